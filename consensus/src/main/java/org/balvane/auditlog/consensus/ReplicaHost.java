@@ -1,0 +1,25 @@
+package org.balvane.auditlog.consensus;
+
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.balvane.auditlog.format.MemberSet;
+
+/**
+ * The clock, network and processors of a {@link Replica}. One thread calls the replica and runs every callback; a
+ * callback never runs inside the call that registers it.
+ */
+public interface ReplicaHost {
+    /** Returns a monotonic time. */
+    long getTimeMillis();
+
+    /** Returns milliseconds since 1970. It goes into reports and decides nothing. */
+    long getWallClockMillis();
+
+    /** Sends to other members of the shard. Any message may be lost, delayed, reordered or duplicated. */
+    void send(MemberSet recipients, Message message);
+
+    void schedule(long delayMillis, Runnable callback);
+
+    /** Runs {@code task}, which touches no mutable state, on any thread; results may arrive in any order. */
+    <T> void compute(Supplier<T> task, Consumer<T> callback);
+}

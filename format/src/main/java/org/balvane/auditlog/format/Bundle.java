@@ -1,0 +1,210 @@
+package org.balvane.auditlog.format;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Consecutive entries of one producer. The signature covers only the last leaf hash, which commits to every earlier
+ * leaf, so anyone can concatenate bundles or remove a prefix without the producer's key. Immutable and thread-safe.
+ */
+public final class Bundle implements Encodable {
+    private static final int FIXED_LENGTH = 8 + 8 + Hash.LENGTH + 4 + Signature.LENGTH;
+
+    private final ProducerId producer;
+    private final ProducerState start;
+    private final List<Entry> entries;
+    private final Signature signature;
+    private final int encodedLength;
+
+    /** Computed on first use, so that a reader of stored blocks pays only for the hashes that it needs. */
+    private volatile @Nullable Bytes leafHashes;
+
+    private Bundle(
+            ProducerId producer,
+            ProducerState start,
+            List<Entry> entries,
+            Signature signature,
+            @Nullable Bytes leafHashes) {
+        FormatException.checkRange("bundle entry count", entries.size(), 1, Limits.MAX_BLOCK_ENTRY_COUNT);
+        this.producer = producer;
+        this.start = start;
+        this.entries = entries;
+        this.signature = signature;
+        this.leafHashes = leafHashes;
+        int length = FIXED_LENGTH;
+        for (Entry entry : entries) {
+            length += entry.getEncodedLength();
+        }
+        this.encodedLength = length;
+    }
+
+    /** Signs {@code entries} as the continuation of the sequence that ends at {@code start}. */
+    public static Bundle sign(
+            Origin origin, ProducerId producer, ProducerState start, List<Entry> entries, Signer signer) {
+        FormatException.checkRange("bundle entry count", entries.size(), 1, Limits.MAX_BLOCK_ENTRY_COUNT);
+        Bytes hashes = computeLeafHashes(producer, start, entries);
+        Hash lastLeafHash = Hash.readFrom(hashes.array(), hashes.length() - Hash.LENGTH);
+        return new Bundle(
+                producer, start, List.copyOf(entries), signer.sign(getSignedMessage(origin, lastLeafHash)), hashes);
+    }
+
+    /** Joins bundles of one producer, each of which starts at the end of the one before. */
+    public static Bundle concatenate(List<Bundle> bundles) {
+        Bundle first = bundles.getFirst();
+        List<Entry> entries = new ArrayList<>();
+        Encoder hashes = new Encoder();
+        ProducerState end = first.start;
+        for (Bundle bundle : bundles) {
+            if (!bundle.producer.equals(first.producer) || !bundle.start.equals(end)) {
+                throw new IllegalArgumentException(bundle + " does not continue sequence " + end.nextSequence());
+            }
+            entries.addAll(bundle.entries);
+            hashes.writeRaw(bundle.getLeafHashes());
+            end = bundle.getEnd();
+        }
+        return new Bundle(
+                first.producer,
+                first.start,
+                Collections.unmodifiableList(entries),
+                bundles.getLast().signature,
+                hashes.toBytes());
+    }
+
+    /** Reads a bundle whose entries are slices of the decoder's input. */
+    public static Bundle readFrom(Decoder decoder) {
+        return new Bundle(
+                ProducerId.readFrom(decoder),
+                ProducerState.readFrom(decoder),
+                decoder.readList("entry", Limits.MAX_BLOCK_ENTRY_COUNT, Entry::readFrom),
+                Signature.readFrom(decoder),
+                null);
+    }
+
+    public ProducerId getProducer() {
+        return producer;
+    }
+
+    /** Returns the producer's state before the first entry. */
+    public ProducerState getStart() {
+        return start;
+    }
+
+    /** Returns the producer's state after the last entry. */
+    public ProducerState getEnd() {
+        return new ProducerState(getEndSequence(), getLeafHash(entries.size() - 1));
+    }
+
+    public long getFirstSequence() {
+        return start.nextSequence();
+    }
+
+    /** Returns the sequence number after the last entry. */
+    public long getEndSequence() {
+        return start.nextSequence() + entries.size();
+    }
+
+    public List<Entry> getEntries() {
+        return entries;
+    }
+
+    public Signature getSignature() {
+        return signature;
+    }
+
+    public int getEncodedLength() {
+        return encodedLength;
+    }
+
+    /** Returns the leaf hashes of all entries, concatenated. */
+    public Bytes getLeafHashes() {
+        Bytes hashes = leafHashes;
+        if (hashes == null) {
+            hashes = computeLeafHashes(producer, start, entries);
+            leafHashes = hashes;
+        }
+        return hashes;
+    }
+
+    public Hash getLeafHash(int entryIndex) {
+        return Hash.fromBytes(getLeafHashes().slice(entryIndex * Hash.LENGTH, Hash.LENGTH));
+    }
+
+    public Leaf getLeaf(int entryIndex) {
+        return createLeaf(
+                producer, getFirstSequence() + entryIndex, getPreviousLeafHash(entryIndex), entries.get(entryIndex));
+    }
+
+    /** Returns the entries that continue {@code state}, or null if there are none: a duplicate, a gap or a conflict. */
+    public @Nullable Bundle findContinuation(ProducerState state) {
+        if (state.nextSequence() < getFirstSequence() || state.nextSequence() >= getEndSequence()) {
+            return null;
+        }
+        int skipCount = (int) (state.nextSequence() - getFirstSequence());
+        if (!getPreviousLeafHash(skipCount).equals(state.lastLeafHash())) {
+            return null;
+        }
+        return skipCount == 0
+                ? this
+                : new Bundle(
+                        producer,
+                        state,
+                        entries.subList(skipCount, entries.size()),
+                        signature,
+                        getLeafHashes().slice(skipCount * Hash.LENGTH, (entries.size() - skipCount) * Hash.LENGTH));
+    }
+
+    public boolean isSignedBy(PublicKey key, Committee committee) {
+        return committee
+                .verifier()
+                .verify(key, getSignedMessage(committee.origin(), getEnd().lastLeafHash()), signature);
+    }
+
+    @Override
+    public void writeTo(Encoder encoder) {
+        encoder.write(producer).write(start).writeList(entries).write(signature);
+    }
+
+    @Override
+    public boolean equals(@Nullable Object other) {
+        return other instanceof Bundle that
+                && producer.equals(that.producer)
+                && start.equals(that.start)
+                && signature.equals(that.signature)
+                && entries.equals(that.entries);
+    }
+
+    @Override
+    public int hashCode() {
+        return signature.hashCode();
+    }
+
+    @Override
+    public String toString() {
+        return "bundle [" + getFirstSequence() + ", " + getEndSequence() + ") of producer " + producer;
+    }
+
+    private Hash getPreviousLeafHash(int entryIndex) {
+        return entryIndex == 0 ? start.lastLeafHash() : getLeafHash(entryIndex - 1);
+    }
+
+    private static Bytes getSignedMessage(Origin origin, Hash lastLeafHash) {
+        return Domain.BUNDLE.createEncoder(origin).write(lastLeafHash).toBytes();
+    }
+
+    private static Leaf createLeaf(ProducerId producer, long sequence, Hash previousLeafHash, Entry entry) {
+        return new Leaf(producer, sequence, previousLeafHash, Hash.compute(entry.data()), entry.key());
+    }
+
+    private static Bytes computeLeafHashes(ProducerId producer, ProducerState start, List<Entry> entries) {
+        byte[] hashes = new byte[entries.size() * Hash.LENGTH];
+        Hash previous = start.lastLeafHash();
+        for (int i = 0; i < entries.size(); i++) {
+            previous = createLeaf(producer, start.nextSequence() + i, previous, entries.get(i))
+                    .computeHash();
+            previous.copyTo(hashes, i * Hash.LENGTH);
+        }
+        return Bytes.wrap(hashes);
+    }
+}

@@ -1,0 +1,23 @@
+package org.balvane.auditlog.format;
+
+/** A checkpoint with the signatures of a quorum, in the compact binary form. */
+public record CertifiedCheckpoint(Checkpoint checkpoint, MemberSignatures signatures) implements Encodable {
+    public static CertifiedCheckpoint readFrom(Decoder decoder) {
+        return new CertifiedCheckpoint(Checkpoint.readFrom(decoder), MemberSignatures.readFrom(decoder));
+    }
+
+    public void verify(Committee committee) throws VerificationException {
+        committee.verifyScope(checkpoint.origin(), checkpoint.epoch());
+        committee.verifyQuorum(checkpoint.getSignedMessage(), signatures);
+    }
+
+    /** Verifies this as a checkpoint of {@code shard}, with the keys of the epoch that it names. */
+    public void verify(ConfigurationChain chain, int shard) throws VerificationException {
+        verify(chain.findCommittee(chain.getOrigin(shard), checkpoint.epoch()));
+    }
+
+    @Override
+    public void writeTo(Encoder encoder) {
+        encoder.write(checkpoint).write(signatures);
+    }
+}

@@ -1,0 +1,41 @@
+package org.balvane.auditlog.format;
+
+/** The nodes of one shard in one epoch. */
+public record Committee(Origin origin, Configuration configuration, SignatureVerifier verifier) {
+    public int getEpoch() {
+        return configuration.epoch();
+    }
+
+    public int getMemberCount() {
+        return configuration.getMemberCount();
+    }
+
+    public int getQuorum() {
+        return configuration.getQuorum();
+    }
+
+    public int getFaultLimit() {
+        return configuration.getFaultLimit();
+    }
+
+    public boolean hasMember(int member) {
+        return member >= 0 && member < getMemberCount();
+    }
+
+    public boolean isSignedBy(int member, Bytes message, Signature signature) {
+        return hasMember(member)
+                && verifier.verify(configuration.members().get(member).signingKey(), message, signature);
+    }
+
+    /** Checks that a quorum signed {@code message}, and that every signature is valid. */
+    public void verifyQuorum(Bytes message, MemberSignatures signatures) throws VerificationException {
+        signatures.verifyQuorum(configuration, Member::signingKey, message, verifier);
+    }
+
+    public void verifyScope(Origin actualOrigin, int epoch) throws VerificationException {
+        if (!actualOrigin.equals(origin) || epoch != getEpoch()) {
+            throw new VerificationException("found origin " + actualOrigin + " and epoch " + epoch + "; expected "
+                    + origin + " and " + getEpoch());
+        }
+    }
+}

@@ -1,0 +1,90 @@
+package org.balvane.auditlog.format;
+
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * The members, keys and addresses of one epoch.
+ *
+ * @param previousHash the hash of the configuration of {@code epoch - 1}; at genesis, a nonce
+ */
+public record Configuration(
+        int epoch,
+        Hash previousHash,
+        int shardCount,
+        List<Member> members,
+        List<Auditor> auditors,
+        List<ClientId> revokedClients)
+        implements Encodable {
+    private static final int MAX_AUDITOR_COUNT = 100;
+    private static final int MAX_REVOKED_CLIENT_COUNT = 65536;
+
+    public Configuration {
+        FormatException.checkRange("shard count", shardCount, 1, Limits.MAX_SHARD_COUNT);
+        FormatException.checkRange("member count", members.size(), Limits.MIN_MEMBER_COUNT, Limits.MAX_MEMBER_COUNT);
+        FormatException.checkRange("auditor count", auditors.size(), 0, MAX_AUDITOR_COUNT);
+        FormatException.checkRange("revoked client count", revokedClients.size(), 0, MAX_REVOKED_CLIENT_COUNT);
+        Set<Object> identifiers = new HashSet<>();
+        for (Member member : members) {
+            FormatException.checkRange(
+                    "address count of " + member.name(), member.addresses().size(), shardCount, shardCount);
+            if (!identifiers.add(member.name())
+                    || !identifiers.add(member.adminKey())
+                    || !identifiers.add(member.signingKey())) {
+                throw new FormatException("member " + member.name() + " repeats a name or key");
+            }
+        }
+        for (Auditor auditor : auditors) {
+            if (!identifiers.add(auditor.name())) {
+                throw new FormatException("auditor " + auditor.name() + " repeats a name");
+            }
+        }
+        members = List.copyOf(members);
+        auditors = List.copyOf(auditors);
+        revokedClients = List.copyOf(revokedClients);
+    }
+
+    public static Configuration readFrom(Decoder decoder) {
+        return new Configuration(
+                decoder.readU32(),
+                decoder.readHash(),
+                decoder.readU16(),
+                decoder.readList("member", Limits.MAX_MEMBER_COUNT, Member::readFrom),
+                decoder.readList("auditor", MAX_AUDITOR_COUNT, Auditor::readFrom),
+                decoder.readList("revoked client", MAX_REVOKED_CLIENT_COUNT, ClientId::readFrom));
+    }
+
+    public int getMemberCount() {
+        return members.size();
+    }
+
+    /** Returns q = floor(2n/3) + 1. */
+    public int getQuorum() {
+        return 2 * members.size() / 3 + 1;
+    }
+
+    /** Returns f = floor((n-1)/3). */
+    public int getFaultLimit() {
+        return (members.size() - 1) / 3;
+    }
+
+    /** Returns the bytes that members sign and that {@link #computeHash} covers. */
+    public Bytes getSignedMessage() {
+        return Domain.CONFIGURATION.createEncoder().write(this).toBytes();
+    }
+
+    public Hash computeHash() {
+        return Hash.compute(getSignedMessage());
+    }
+
+    @Override
+    public void writeTo(Encoder encoder) {
+        encoder.writeU32(epoch)
+                .write(previousHash)
+                .writeU16(shardCount)
+                .writeList(members)
+                .writeList(auditors)
+                .writeList(revokedClients);
+    }
+}

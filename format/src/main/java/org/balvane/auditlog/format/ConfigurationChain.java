@@ -1,0 +1,115 @@
+package org.balvane.auditlog.format;
+
+import java.util.List;
+import java.util.stream.Stream;
+
+/** The verified configurations from genesis to some epoch: the root of trust of every verifier. Immutable. */
+public final class ConfigurationChain {
+    private final Configuration genesis;
+    private final Hash genesisHash;
+    private final List<SignedConfiguration> successors;
+    private final Hash newestHash;
+    private final SignatureVerifier verifier;
+
+    private ConfigurationChain(
+            Configuration genesis, Hash genesisHash, List<SignedConfiguration> successors, SignatureVerifier verifier) {
+        this.genesis = genesis;
+        this.genesisHash = genesisHash;
+        this.successors = successors;
+        this.newestHash = successors.isEmpty()
+                ? genesisHash
+                : successors.getLast().configuration().computeHash();
+        this.verifier = verifier;
+    }
+
+    public static ConfigurationChain fromGenesis(Configuration genesis) {
+        return fromGenesis(genesis, Ed25519.VERIFIER);
+    }
+
+    public static ConfigurationChain fromGenesis(Configuration genesis, SignatureVerifier verifier) {
+        FormatException.checkRange("genesis epoch", genesis.epoch(), 0, 0);
+        return new ConfigurationChain(genesis, genesis.computeHash(), List.of(), verifier);
+    }
+
+    /** Returns this chain with one more epoch. The member and shard counts are fixed at genesis. */
+    public ConfigurationChain extend(SignedConfiguration successor) throws VerificationException {
+        Configuration previous = getNewest();
+        Configuration next = successor.configuration();
+        if (next.epoch() != previous.epoch() + 1 || !next.previousHash().equals(newestHash)) {
+            throw new VerificationException(
+                    "the configuration of epoch " + next.epoch() + " does not follow epoch " + previous.epoch());
+        }
+        if (next.shardCount() != previous.shardCount() || next.getMemberCount() != previous.getMemberCount()) {
+            throw new VerificationException(
+                    "the configuration of epoch " + next.epoch() + " changes the member count or shard count");
+        }
+        successor.signatures().verifyQuorum(previous, Member::adminKey, next.getSignedMessage(), verifier);
+        return new ConfigurationChain(
+                genesis,
+                genesisHash,
+                Stream.concat(successors.stream(), Stream.of(successor)).toList(),
+                verifier);
+    }
+
+    /** Extends this chain by the later epochs in {@code documents}; epochs that it holds already must match. */
+    public ConfigurationChain extendAll(List<SignedConfiguration> documents) throws VerificationException {
+        ConfigurationChain chain = this;
+        for (SignedConfiguration document : documents) {
+            int epoch = document.configuration().epoch();
+            if (epoch > chain.getEpoch()) {
+                chain = chain.extend(document);
+            } else if (!chain.getConfiguration(epoch).equals(document.configuration())) {
+                throw new VerificationException("two different configurations have epoch " + epoch);
+            }
+        }
+        return chain;
+    }
+
+    public Hash getGenesisHash() {
+        return genesisHash;
+    }
+
+    public Hash getNewestHash() {
+        return newestHash;
+    }
+
+    public int getEpoch() {
+        return successors.size();
+    }
+
+    public Configuration getNewest() {
+        return getConfiguration(getEpoch());
+    }
+
+    public Configuration getConfiguration(int epoch) {
+        return epoch == 0 ? genesis : successors.get(epoch - 1).configuration();
+    }
+
+    public List<SignedConfiguration> getSuccessors() {
+        return successors;
+    }
+
+    public SignatureVerifier getVerifier() {
+        return verifier;
+    }
+
+    public Origin getOrigin(int shard) {
+        return new Origin(genesisHash, shard);
+    }
+
+    /** Returns the signers of {@code shard} in the newest epoch. */
+    public Committee getCommittee(int shard) {
+        return new Committee(getOrigin(shard), getNewest(), verifier);
+    }
+
+    /** Returns the signers for an untrusted {@code origin} and {@code epoch}. */
+    public Committee findCommittee(Origin origin, int epoch) throws VerificationException {
+        if (!origin.genesisHash().equals(genesisHash) || origin.shard() >= genesis.shardCount()) {
+            throw new VerificationException("origin " + origin + " is not a shard of this cluster");
+        }
+        if (epoch > getEpoch()) {
+            throw new VerificationException("epoch " + epoch + " is unknown; the newest known epoch is " + getEpoch());
+        }
+        return new Committee(origin, getConfiguration(epoch), verifier);
+    }
+}

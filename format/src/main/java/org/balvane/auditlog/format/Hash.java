@@ -1,0 +1,79 @@
+package org.balvane.auditlog.format;
+
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+import java.security.DigestException;
+import java.security.GeneralSecurityException;
+import java.security.MessageDigest;
+
+/** A SHA-256 digest, held as four big-endian words. */
+public record Hash(long word0, long word1, long word2, long word3) implements Encodable {
+    public static final int LENGTH = 32;
+    public static final Hash ZERO = new Hash(0, 0, 0, 0);
+
+    private static final VarHandle WORD = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
+    private static final ThreadLocal<MessageDigest> DIGEST = ThreadLocal.withInitial(Hash::createDigest);
+
+    public static MessageDigest createDigest() {
+        try {
+            return MessageDigest.getInstance("SHA-256");
+        } catch (GeneralSecurityException e) {
+            throw new IllegalStateException("SHA-256 is unavailable", e);
+        }
+    }
+
+    /** Returns the SHA-256 of {@code data}. */
+    public static Hash compute(Bytes data) {
+        MessageDigest digest = DIGEST.get();
+        digest.update(data.array(), data.offset(), data.length());
+        return readFrom(digest.digest(), 0);
+    }
+
+    /** Writes the SHA-256 of an array range into {@code output} without allocating. The ranges may overlap. */
+    public static void computeInto(byte[] input, int offset, int length, byte[] output, int outputOffset) {
+        MessageDigest digest = DIGEST.get();
+        digest.update(input, offset, length);
+        try {
+            digest.digest(output, outputOffset, LENGTH);
+        } catch (DigestException e) {
+            throw new IllegalStateException("SHA-256 did not produce " + LENGTH + " bytes", e);
+        }
+    }
+
+    public static Hash fromBytes(Bytes bytes) {
+        FormatException.checkRange("hash length", bytes.length(), LENGTH, LENGTH);
+        return readFrom(bytes.array(), bytes.offset());
+    }
+
+    public static Hash readFrom(byte[] array, int offset) {
+        return new Hash(
+                (long) WORD.get(array, offset),
+                (long) WORD.get(array, offset + 8),
+                (long) WORD.get(array, offset + 16),
+                (long) WORD.get(array, offset + 24));
+    }
+
+    public void copyTo(byte[] array, int offset) {
+        WORD.set(array, offset, word0);
+        WORD.set(array, offset + 8, word1);
+        WORD.set(array, offset + 16, word2);
+        WORD.set(array, offset + 24, word3);
+    }
+
+    public Bytes toBytes() {
+        byte[] array = new byte[LENGTH];
+        copyTo(array, 0);
+        return Bytes.wrap(array);
+    }
+
+    @Override
+    public void writeTo(Encoder encoder) {
+        encoder.writeI64(word0).writeI64(word1).writeI64(word2).writeI64(word3);
+    }
+
+    @Override
+    public String toString() {
+        return toBytes().toHex();
+    }
+}

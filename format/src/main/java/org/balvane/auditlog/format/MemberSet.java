@@ -1,0 +1,93 @@
+package org.balvane.auditlog.format;
+
+import java.util.Arrays;
+import java.util.Iterator;
+import java.util.Objects;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+
+/** An immutable set of member numbers from 0 to 127. Iteration is in ascending order. */
+public record MemberSet(long low, long high) implements Encodable, Iterable<Integer> {
+    public static final MemberSet EMPTY = new MemberSet(0, 0);
+
+    public static MemberSet of(int... members) {
+        MemberSet set = EMPTY;
+        for (int member : members) {
+            set = set.with(member);
+        }
+        return set;
+    }
+
+    /** Returns the members from 0 to {@code memberCount - 1} that satisfy {@code predicate}. */
+    public static MemberSet select(int memberCount, IntPredicate predicate) {
+        return of(IntStream.range(0, memberCount).filter(predicate).toArray());
+    }
+
+    public static MemberSet ofAll(int memberCount) {
+        return select(memberCount, member -> true);
+    }
+
+    public static MemberSet readFrom(Decoder decoder) {
+        return new MemberSet(decoder.readI64(), decoder.readI64());
+    }
+
+    public boolean contains(int member) {
+        return member >>> 7 == 0 && ((member < 64 ? low : high) >>> member & 1) != 0;
+    }
+
+    public MemberSet with(int member) {
+        Objects.checkIndex(member, 128);
+        return member < 64 ? new MemberSet(low | 1L << member, high) : new MemberSet(low, high | 1L << member);
+    }
+
+    public MemberSet without(int member) {
+        return subtract(EMPTY.with(member));
+    }
+
+    public MemberSet union(MemberSet other) {
+        return new MemberSet(low | other.low, high | other.high);
+    }
+
+    public MemberSet intersect(MemberSet other) {
+        return new MemberSet(low & other.low, high & other.high);
+    }
+
+    public MemberSet subtract(MemberSet other) {
+        return new MemberSet(low & ~other.low, high & ~other.high);
+    }
+
+    public int size() {
+        return Long.bitCount(low) + Long.bitCount(high);
+    }
+
+    public boolean isEmpty() {
+        return (low | high) == 0;
+    }
+
+    public int[] toArray() {
+        int[] members = new int[size()];
+        int count = 0;
+        for (long bits = low; bits != 0; bits &= bits - 1) {
+            members[count++] = Long.numberOfTrailingZeros(bits);
+        }
+        for (long bits = high; bits != 0; bits &= bits - 1) {
+            members[count++] = 64 + Long.numberOfTrailingZeros(bits);
+        }
+        return members;
+    }
+
+    @Override
+    public Iterator<Integer> iterator() {
+        return Arrays.stream(toArray()).iterator();
+    }
+
+    @Override
+    public void writeTo(Encoder encoder) {
+        encoder.writeI64(low).writeI64(high);
+    }
+
+    @Override
+    public String toString() {
+        return Arrays.toString(toArray());
+    }
+}

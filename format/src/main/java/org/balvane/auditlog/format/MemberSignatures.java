@@ -1,0 +1,66 @@
+package org.balvane.auditlog.format;
+
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.stream.Stream;
+
+/** Signatures of distinct members over one message, in ascending member order. A signer cannot appear twice. */
+public record MemberSignatures(MemberSet signers, List<Signature> signatures) implements Encodable {
+    public static final MemberSignatures EMPTY = new MemberSignatures(MemberSet.EMPTY, List.of());
+
+    public MemberSignatures {
+        FormatException.checkRange("signature count", signatures.size(), signers.size(), signers.size());
+        signatures = List.copyOf(signatures);
+    }
+
+    public static MemberSignatures of(Map<Integer, Signature> signaturesByMember) {
+        Map<Integer, Signature> sorted = new TreeMap<>(signaturesByMember);
+        return new MemberSignatures(
+                MemberSet.of(
+                        sorted.keySet().stream().mapToInt(Integer::intValue).toArray()),
+                List.copyOf(sorted.values()));
+    }
+
+    public static MemberSignatures readFrom(Decoder decoder) {
+        MemberSet signers = MemberSet.readFrom(decoder);
+        return new MemberSignatures(
+                signers,
+                Stream.generate(() -> Signature.readFrom(decoder))
+                        .limit(signers.size())
+                        .toList());
+    }
+
+    public NavigableMap<Integer, Signature> toMap() {
+        NavigableMap<Integer, Signature> signaturesByMember = new TreeMap<>();
+        for (int member : signers) {
+            signaturesByMember.put(member, signatures.get(signaturesByMember.size()));
+        }
+        return signaturesByMember;
+    }
+
+    void verifyQuorum(
+            Configuration configuration, Function<Member, PublicKey> getKey, Bytes message, SignatureVerifier verifier)
+            throws VerificationException {
+        if (signers.size() < configuration.getQuorum()) {
+            throw new VerificationException(
+                    "found " + signers.size() + " distinct signers; expected at least " + configuration.getQuorum());
+        }
+        int[] members = signers.toArray();
+        for (int i = 0; i < members.length; i++) {
+            if (members[i] >= configuration.getMemberCount()
+                    || !verifier.verify(
+                            getKey.apply(configuration.members().get(members[i])), message, signatures.get(i))) {
+                throw new VerificationException("the signature of member " + members[i] + " is invalid");
+            }
+        }
+    }
+
+    @Override
+    public void writeTo(Encoder encoder) {
+        encoder.write(signers);
+        signatures.forEach(encoder::write);
+    }
+}

@@ -1,0 +1,56 @@
+package org.balvane.auditlog.format;
+
+import java.util.List;
+
+/** The content of a block. Records apply first, in order; then each bundle's entries become leaves, in order. */
+public record Payload(List<ControlRecord> records, List<Bundle> bundles) implements Encodable {
+    public static final Payload EMPTY = new Payload(List.of(), List.of());
+
+    public Payload {
+        records = List.copyOf(records);
+        bundles = List.copyOf(bundles);
+    }
+
+    public static Payload readFrom(Decoder decoder) {
+        Payload payload = new Payload(
+                decoder.readList("control record", Limits.MAX_BLOCK_RECORD_COUNT, ControlRecord.CODEC::readFrom),
+                decoder.readList("bundle", Limits.MAX_BLOCK_BUNDLE_COUNT, Bundle::readFrom));
+        FormatException.checkRange("block entry count", payload.getEntryCount(), 0, Limits.MAX_BLOCK_ENTRY_COUNT);
+        return payload;
+    }
+
+    public int getEntryCount() {
+        return bundles.stream().mapToInt(bundle -> bundle.getEntries().size()).sum();
+    }
+
+    /**
+     * Returns the header's payload hash. A bundle contributes its last leaf hash, which commits to every other field
+     * of the bundle, and its signature; so the entries are hashed once, for their leaves.
+     */
+    public Hash computeHash() {
+        Encoder encoder = writeRecords(Domain.PAYLOAD.createEncoder()).writeU32(bundles.size());
+        for (Bundle bundle : bundles) {
+            encoder.writeU32(bundle.getEntries().size())
+                    .write(bundle.getEnd().lastLeafHash())
+                    .write(bundle.getSignature());
+        }
+        return Hash.compute(encoder.toBytes());
+    }
+
+    @Override
+    public Bytes encode() {
+        return new Encoder(
+                        8 + bundles.stream().mapToInt(Bundle::getEncodedLength).sum() + records.size() * 256)
+                .write(this)
+                .toBytes();
+    }
+
+    @Override
+    public void writeTo(Encoder encoder) {
+        writeRecords(encoder).writeList(bundles);
+    }
+
+    private Encoder writeRecords(Encoder encoder) {
+        return encoder.writeList(records.stream().map(ControlRecord.CODEC::tag).toList());
+    }
+}

@@ -1,0 +1,67 @@
+package org.balvane.auditlog.format.merkle;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.balvane.auditlog.format.Bytes;
+import org.balvane.auditlog.format.Decoder;
+import org.balvane.auditlog.format.Encodable;
+import org.balvane.auditlog.format.Encoder;
+import org.balvane.auditlog.format.FormatException;
+import org.balvane.auditlog.format.Hash;
+
+/**
+ * The right edge of an RFC 6962 tree of {@code size} leaves: enough to compute the root and to append.
+ *
+ * @param subtreeRoots the roots of the maximal complete subtrees, from left to right; one per set bit of {@code size}
+ */
+public record MerkleFrontier(long size, List<Hash> subtreeRoots) implements Encodable {
+    public static final MerkleFrontier EMPTY = new MerkleFrontier(0, List.of());
+
+    /** Receives each complete subtree that an append creates, leaves included, in post-order. */
+    public interface SubtreeSink {
+        /** The subtree covers the leaves from {@code index << level} to {@code (index + 1) << level}, exclusive. */
+        void accept(int level, long index, Hash root);
+    }
+
+    public MerkleFrontier {
+        FormatException.checkRange(
+                "frontier hash count", subtreeRoots.size(), Long.bitCount(size), Long.bitCount(size));
+        subtreeRoots = List.copyOf(subtreeRoots);
+    }
+
+    public static MerkleFrontier readFrom(Decoder decoder) {
+        return new MerkleFrontier(decoder.readU64(), decoder.readList("frontier hash", 64, Decoder::readHash));
+    }
+
+    /** Appends concatenated leaf hashes. */
+    public MerkleFrontier append(Bytes leafHashes) {
+        return append(leafHashes, (level, index, root) -> {});
+    }
+
+    public MerkleFrontier append(Bytes leafHashes, SubtreeSink sink) {
+        List<Hash> stack = new ArrayList<>(subtreeRoots);
+        long leafIndex = size;
+        for (int offset = 0; offset < leafHashes.length(); offset += Hash.LENGTH) {
+            Hash root = Hash.readFrom(leafHashes.array(), leafHashes.offset() + offset);
+            sink.accept(0, leafIndex, root);
+            for (int level = 1; level <= Long.numberOfTrailingZeros(~leafIndex); level++) {
+                root = MerkleHashes.hashChildren(stack.removeLast(), root);
+                sink.accept(level, leafIndex >>> level, root);
+            }
+            stack.add(root);
+            leafIndex++;
+        }
+        return new MerkleFrontier(leafIndex, stack);
+    }
+
+    public Hash computeRoot() {
+        return subtreeRoots.reversed().stream()
+                .reduce((right, left) -> MerkleHashes.hashChildren(left, right))
+                .orElse(MerkleHashes.EMPTY_ROOT);
+    }
+
+    @Override
+    public void writeTo(Encoder encoder) {
+        encoder.writeI64(size).writeList(subtreeRoots);
+    }
+}

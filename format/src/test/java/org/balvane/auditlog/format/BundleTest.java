@@ -1,0 +1,69 @@
+package org.balvane.auditlog.format;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class BundleTest {
+    private final TestCluster cluster = new TestCluster(4, 2);
+    private final Committee committee = cluster.chain.getCommittee(0);
+    private final Ed25519 key = Ed25519.importPrivateKey(Ed25519.generate().exportPrivateKey());
+
+    private Bundle sign(ProducerState start, String... texts) {
+        List<Entry> entries = Stream.of(texts)
+                .map(text -> new Entry(Bytes.fromUtf8("key"), Bytes.fromUtf8(text)))
+                .toList();
+        return Bundle.sign(committee.origin(), new ProducerId(1, 2, 3), start, entries, key);
+    }
+
+    @Test
+    void concatenationEqualsOneBundleOfAllEntries() {
+        Bundle first = sign(ProducerState.INITIAL, "a", "b");
+        Bundle joined = Bundle.concatenate(List.of(first, sign(first.getEnd(), "c")));
+        assertThat(joined).isEqualTo(sign(ProducerState.INITIAL, "a", "b", "c"));
+        assertThat(Decoder.decode(joined.encode(), Bundle::readFrom).getLeafHashes())
+                .isEqualTo(joined.getLeafHashes());
+        assertThat(joined.encode().length()).isEqualTo(joined.getEncodedLength());
+    }
+
+    @Test
+    void continuationKeepsTheSignatureValid() {
+        Bundle suffix = sign(ProducerState.INITIAL, "a", "b", "c")
+                .findContinuation(sign(ProducerState.INITIAL, "a").getEnd());
+        assertThat(suffix.getFirstSequence()).isEqualTo(1);
+        assertThat(Decoder.decode(suffix.encode(), Bundle::readFrom).isSignedBy(key.getPublicKey(), committee))
+                .isTrue();
+    }
+
+    @Test
+    void duplicateGapAndConflictHaveNoContinuation() {
+        Bundle bundle = sign(ProducerState.INITIAL, "a", "b");
+        assertThat(bundle.findContinuation(bundle.getEnd())).isNull();
+        assertThat(sign(bundle.getEnd(), "c").findContinuation(ProducerState.INITIAL))
+                .isNull();
+        assertThat(bundle.findContinuation(sign(ProducerState.INITIAL, "x").getEnd()))
+                .isNull();
+    }
+
+    @Test
+    void signatureCoversEveryByteAndTheShard() {
+        Bundle bundle = sign(ProducerState.INITIAL, "a", "b");
+        assertThat(bundle.isSignedBy(key.getPublicKey(), cluster.chain.getCommittee(1)))
+                .isFalse();
+        for (int offset = 0; offset < bundle.getEncodedLength(); offset++) {
+            byte[] altered = bundle.encode().toByteArray();
+            altered[offset] ^= 1;
+            assertThat(isAccepted(altered)).as("offset %d", offset).isFalse();
+        }
+    }
+
+    private boolean isAccepted(byte[] encoded) {
+        try {
+            return Decoder.decode(Bytes.wrap(encoded), Bundle::readFrom).isSignedBy(key.getPublicKey(), committee);
+        } catch (FormatException e) {
+            return false;
+        }
+    }
+}

@@ -1,0 +1,49 @@
+package org.balvane.auditlog.format;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+
+/** Real keys and a genesis for tests. Addresses and TLS authorities are placeholders. */
+public final class TestCluster {
+    public final List<Ed25519> adminKeys = new ArrayList<>();
+    public final List<Ed25519> signingKeys = new ArrayList<>();
+    public final ConfigurationChain chain;
+
+    public TestCluster(int memberCount, int shardCount) {
+        List<Member> members = new ArrayList<>();
+        for (int i = 0; i < memberCount; i++) {
+            adminKeys.add(Ed25519.generate());
+            signingKeys.add(Ed25519.generate());
+            members.add(new Member(
+                    "member-" + i,
+                    adminKeys.get(i).getPublicKey(),
+                    signingKeys.get(i).getPublicKey(),
+                    Bytes.EMPTY,
+                    Collections.nCopies(shardCount, "127.0.0.1:" + (9000 + i))));
+        }
+        chain = ConfigurationChain.fromGenesis(
+                new Configuration(0, Hash.ZERO, shardCount, members, List.of(), List.of()));
+    }
+
+    /** Signs {@code message} with the signing keys of the first {@code signerCount} members. */
+    public MemberSignatures sign(Bytes message, int signerCount) {
+        return new MemberSignatures(
+                MemberSet.ofAll(signerCount),
+                signingKeys.stream()
+                        .limit(signerCount)
+                        .map(key -> key.sign(message))
+                        .toList());
+    }
+
+    public CertifiedHeader certify(BlockHeader header) {
+        return new CertifiedHeader(
+                header,
+                sign(header.toCheckpoint().getSignedMessage(), chain.getNewest().getQuorum()));
+    }
+
+    public ClientCertificate issueCertificate(ClientId client, Signer key) {
+        return ClientCertificate.issue(
+                chain.getGenesisHash(), client, key.getPublicKey(), adminKeys.get(client.member()));
+    }
+}

@@ -1,0 +1,25 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>org.balvane.auditlog</groupId>
+    <artifactId>auditlog-parent</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>auditlog-gateway</artifactId>
+
+  <dependencies>
+    <dependency>
+      <groupId>org.balvane.auditlog</groupId>
+      <artifactId>auditlog-client</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>org.balvane.auditlog</groupId>
+      <artifactId>auditlog-format</artifactId>
+      <version>${project.version}</version>
+      <type>test-jar</type>
+      <scope>test</scope>
+    </dependency>
+  </dependencies>
+</project>
