@@ -1,0 +1,84 @@
+package org.balvane.auditlog.format.json;
+
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.util.UUID;
+import org.balvane.auditlog.format.Bytes;
+import org.balvane.auditlog.format.Domain;
+import org.balvane.auditlog.format.FormatException;
+import tools.jackson.core.JacksonException;
+import tools.jackson.core.StreamReadFeature;
+import tools.jackson.databind.DeserializationFeature;
+import tools.jackson.databind.MapperFeature;
+import tools.jackson.databind.PropertyNamingStrategies;
+import tools.jackson.databind.json.JsonMapper;
+
+/** Strict JSON for records: names in snake case, every component required and not null, no repeated names. */
+public final class Json {
+    private static final JsonMapper MAPPER = JsonMapper.builder()
+            .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
+            .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
+            .enable(DeserializationFeature.FAIL_ON_MISSING_CREATOR_PROPERTIES)
+            .enable(DeserializationFeature.FAIL_ON_NULL_CREATOR_PROPERTIES)
+            .disable(DeserializationFeature.ACCEPT_FLOAT_AS_INT)
+            .disable(MapperFeature.ALLOW_COERCION_OF_SCALARS)
+            .changeDefaultNullHandling(handling -> JsonSetter.Value.forContentNulls(Nulls.FAIL))
+            .build();
+
+    private Json() {}
+
+    public static <T> T parse(Bytes json, Class<T> type) {
+        T value;
+        try {
+            value = MAPPER.readValue(json.array(), json.offset(), json.length(), type);
+        } catch (JacksonException e) {
+            throw new FormatException("invalid JSON: " + e.getOriginalMessage(), e);
+        }
+        if (value == null) {
+            throw new FormatException("invalid JSON: found null; expected an object");
+        }
+        return value;
+    }
+
+    public static <T> T read(Path file, Class<T> type) throws IOException {
+        try {
+            return parse(Bytes.wrap(Files.readAllBytes(file)), type);
+        } catch (FormatException e) {
+            throw new FormatException(file + ": " + e.getMessage(), e);
+        }
+    }
+
+    /** Returns indented JSON that ends in a newline. */
+    public static String format(Object value) {
+        return MAPPER.writerWithDefaultPrettyPrinter().writeValueAsString(value) + "\n";
+    }
+
+    /** Replaces {@code file} atomically and durably. */
+    public static void write(Path file, Object value) throws IOException {
+        Path temporaryFile = file.resolveSibling(file.getFileName() + "." + UUID.randomUUID() + ".tmp");
+        try (FileChannel channel =
+                FileChannel.open(temporaryFile, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE)) {
+            ByteBuffer content = Bytes.fromUtf8(format(value)).asByteBuffer();
+            while (content.hasRemaining()) {
+                channel.write(content);
+            }
+            channel.force(true);
+        }
+        Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
+        try (FileChannel directory = FileChannel.open(file.toAbsolutePath().getParent())) {
+            directory.force(true);
+        }
+    }
+
+    /** Checks the {@code version} field of a document. */
+    public static void checkVersion(int version) {
+        FormatException.checkRange("format version", version, Domain.FORMAT_VERSION, Domain.FORMAT_VERSION);
+    }
+}

@@ -1,0 +1,91 @@
+package org.balvane.auditlog.format.receipt;
+
+import java.io.IOException;
+import java.io.OutputStream;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.balvane.auditlog.format.Bytes;
+import org.balvane.auditlog.format.CertifiedCheckpoint;
+import org.balvane.auditlog.format.ConfigurationChain;
+import org.balvane.auditlog.format.Decoder;
+import org.balvane.auditlog.format.FormatException;
+import org.balvane.auditlog.format.Hash;
+import org.balvane.auditlog.format.Leaf;
+import org.balvane.auditlog.format.VerificationException;
+import org.balvane.auditlog.format.json.Json;
+import org.balvane.auditlog.format.merkle.MerkleProofs;
+import tools.jackson.core.io.JsonStringEncoder;
+
+/**
+ * Receipts as JSON Lines. Nearby receipts share a checkpoint, so an instance caches the conversions of recent
+ * checkpoints. Not thread-safe.
+ */
+public final class ReceiptJson {
+    private static final int CACHED_CHECKPOINT_COUNT = 64;
+
+    private final Map<CertifiedCheckpoint, byte[]> escapedNotes = new LinkedHashMap<>();
+    private final Map<String, CertifiedCheckpoint> parsedNotes = new LinkedHashMap<>();
+
+    record Line(int shard, long index, String leaf, List<String> proof, String checkpoint) {}
+
+    /** Writes one line, with its newline. {@code chain} must include the epoch of the receipt's checkpoint. */
+    public void write(Receipt receipt, ConfigurationChain chain, OutputStream output) throws IOException {
+        StringBuilder prefix = new StringBuilder(2048)
+                .append("{\"shard\":")
+                .append(receipt.getShard())
+                .append(",\"index\":")
+                .append(receipt.index())
+                .append(",\"leaf\":\"")
+                .append(receipt.leaf().encode().toBase64())
+                .append("\",\"proof\":[");
+        String separator = "\"";
+        for (Hash hash : receipt.proof()) {
+            prefix.append(separator).append(hash.toBytes().toBase64()).append('"');
+            separator = ",\"";
+        }
+        byte[] note = escapedNotes.get(receipt.certified());
+        if (note == null) {
+            note = JsonStringEncoder.getInstance().quoteAsUTF8(SignedNote.format(receipt.certified(), chain));
+            putBounded(escapedNotes, receipt.certified(), note);
+        }
+        output.write(
+                Bytes.fromUtf8(prefix.append("],\"checkpoint\":\"").toString()).array());
+        output.write(note);
+        output.write(new byte[] {'"', '}', '\n'});
+    }
+
+    /**
+     * Parses one line without verifying its proof or signatures.
+     *
+     * @throws VerificationException if the checkpoint is not of the line's shard in {@code chain}, or repeats a signer
+     */
+    public Receipt parse(Bytes json, ConfigurationChain chain) throws VerificationException {
+        Line line = Json.parse(json, Line.class);
+        FormatException.checkRange("proof hash count", line.proof().size(), 0, MerkleProofs.MAX_PROOF_LENGTH);
+        CertifiedCheckpoint certified = parsedNotes.get(line.checkpoint());
+        if (certified == null) {
+            certified = SignedNote.parse(line.checkpoint(), chain);
+            putBounded(parsedNotes, line.checkpoint(), certified);
+        }
+        if (certified.checkpoint().origin().shard() != line.shard()) {
+            throw new VerificationException(
+                    "the receipt names shard " + line.shard() + ", but its checkpoint is of shard "
+                            + certified.checkpoint().origin().shard());
+        }
+        List<Hash> proof = new ArrayList<>();
+        for (String hash : line.proof()) {
+            proof.add(Hash.fromBytes(Bytes.fromBase64(hash)));
+        }
+        return new Receipt(
+                line.index(), Decoder.decode(Bytes.fromBase64(line.leaf()), Leaf::readFrom), proof, certified);
+    }
+
+    private static <K, V> void putBounded(Map<K, V> cache, K key, V value) {
+        if (cache.size() == CACHED_CHECKPOINT_COUNT) {
+            cache.remove(cache.keySet().iterator().next());
+        }
+        cache.put(key, value);
+    }
+}
