@@ -1,0 +1,42 @@
+package org.balvane.auditlog.cli;
+
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ScopeType;
+
+/** The {@code auditlog} program. A command prints results to standard output and reports failure by throwing. */
+@Command(
+        name = "auditlog",
+        description = "A Byzantine fault-tolerant, tamper-evident audit log.",
+        mixinStandardHelpOptions = true,
+        versionProvider = Main.ManifestVersion.class,
+        scope = ScopeType.INHERIT,
+        showDefaultValues = true,
+        usageHelpAutoWidth = true,
+        subcommands = {
+            CommandLine.HelpCommand.class,
+        })
+public final class Main {
+    private Main() {}
+
+    public static void main(String[] arguments) {
+        System.exit(createCommandLine().execute(arguments));
+    }
+
+    public static CommandLine createCommandLine() {
+        ErrorHandler errorHandler = new ErrorHandler();
+        return new CommandLine(new Main())
+                // A routing key or file name may start with '@'.
+                .setExpandAtFiles(false)
+                .setCaseInsensitiveEnumValuesAllowed(true)
+                .setParameterExceptionHandler(errorHandler)
+                .setExecutionExceptionHandler(errorHandler);
+    }
+
+    static final class ManifestVersion implements CommandLine.IVersionProvider {
+        @Override
+        public String[] getVersion() {
+            return new String[] {"auditlog " + Main.class.getPackage().getImplementationVersion()};
+        }
+    }
+}
