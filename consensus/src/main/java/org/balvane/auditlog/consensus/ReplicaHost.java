@@ -2,6 +2,7 @@ package org.balvane.auditlog.consensus;
 
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.balvane.auditlog.consensus.message.Message;
 import org.balvane.auditlog.format.MemberSet;
 
 /**

@@ -17,7 +17,12 @@ import org.jspecify.annotations.Nullable;
  * @param blocks every stored block above the snapshot that is not known to be abandoned, parents first
  * @param checkpoint the newest stored checkpoint, or null
  */
-public record StoredState(boolean intact, Bytes voteState, @Nullable Snapshot snapshot, List<Block> blocks, @Nullable CertifiedHeader checkpoint) {
+public record StoredState(
+        boolean intact,
+        Bytes voteState,
+        @Nullable Snapshot snapshot,
+        List<Block> blocks,
+        @Nullable CertifiedHeader checkpoint) {
     /** The state of a disk that was explicitly initialized for a new cluster. */
     public static final StoredState GENESIS = new StoredState(true, Bytes.EMPTY, null, List.of(), null);
 
