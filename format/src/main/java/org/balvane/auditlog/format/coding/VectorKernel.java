@@ -38,7 +38,7 @@ final class VectorKernel {
 
     /** Has the contract of {@link ScalarKernel#multiply}, for chunks of at least {@link #STRIPE_LENGTH} bytes. */
     static void multiply(byte[][] matrix, Bytes[] inputs, Bytes[] outputs) {
-        int length = inputs[0].length();
+        int length = outputs[0].length();
         int lastRow = outputs.length - 1;
         for (int start = 0; start < length; start += BLOCK_LENGTH) {
             int end = Math.min(length, start + BLOCK_LENGTH);
@@ -70,8 +70,8 @@ final class VectorKernel {
             ByteVector left = ByteVector.fromArray(SPECIES, input.array(), input.offset() + offset);
             ByteVector right = ByteVector.fromArray(SPECIES, input.array(), input.offset() + offset + LANE_COUNT);
             // The tables repeat every 16 lanes and selectFrom wraps its indexes, so the nibbles need no mask.
-            ByteVector leftHigh = left.reinterpretAsInts().lanewise(LSHR, 4).reinterpretAsBytes();
-            ByteVector rightHigh = right.reinterpretAsInts().lanewise(LSHR, 4).reinterpretAsBytes();
+            ByteVector leftHigh = left.lanewise(LSHR, 4);
+            ByteVector rightHigh = right.lanewise(LSHR, 4);
 
             int table = (coefficients0[column] & 0xff) * STRIPE_LENGTH;
             ByteVector low = ByteVector.fromArray(SPECIES, TABLES, table);

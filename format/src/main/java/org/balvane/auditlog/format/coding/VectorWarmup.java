@@ -14,7 +14,7 @@ final class VectorWarmup {
     private static final Duration TIMEOUT = Duration.ofMinutes(5);
     private static final Duration COMPILER_POLL_INTERVAL = Duration.ofMillis(20);
     /** Enough rounds to cross the compilation thresholds; later rounds only poll for the result. */
-    private static final int UNPAUSED_ROUND_COUNT = 100;
+    private static final int UNPAUSED_ROUND_COUNT = 60;
 
     private static volatile boolean complete;
 
@@ -29,28 +29,30 @@ final class VectorWarmup {
     }
 
     private static void runUntilCompiled() {
+        byte[][] matrix = new byte[4][24];
+        Bytes[] inputs = allocateChunks(24, 1);
+        Bytes[] outputs = allocateChunks(4, 1);
+        Bytes[] longOutputs = allocateChunks(4, 100);
         long startNanos = System.nanoTime();
         long fastestScalarNanos = Long.MAX_VALUE;
         for (int round = 0; System.nanoTime() - startNanos < TIMEOUT.toNanos(); round++) {
-            int columnCount = 24;
-            byte[][] matrix = new byte[8][columnCount];
-            Bytes[] inputs = allocateChunks(columnCount);
-            Bytes[] outputs = allocateChunks(matrix.length);
             fastestScalarNanos =
                     Math.min(fastestScalarNanos, measureNanos(() -> ScalarKernel.multiply(matrix, inputs, outputs)));
             if (2 * measureNanos(() -> VectorKernel.multiply(matrix, inputs, outputs)) < fastestScalarNanos) {
                 complete = true;
                 return;
             }
+            // A product without inputs raises the invocation counter at a fraction of the cost.
+            VectorKernel.multiply(matrix, new Bytes[0], longOutputs);
             if (round >= UNPAUSED_ROUND_COUNT) {
                 LockSupport.parkNanos(COMPILER_POLL_INTERVAL.toNanos());
             }
         }
     }
 
-    private static Bytes[] allocateChunks(int count) {
+    private static Bytes[] allocateChunks(int count, int stripeCount) {
         Bytes[] chunks = new Bytes[count];
-        Arrays.setAll(chunks, _ -> Bytes.wrap(new byte[4 * VectorKernel.STRIPE_LENGTH]));
+        Arrays.setAll(chunks, _ -> Bytes.wrap(new byte[stripeCount * VectorKernel.STRIPE_LENGTH]));
         return chunks;
     }
 
