@@ -1,0 +1,58 @@
+package org.balvane.auditlog.format;
+
+import static java.math.BigInteger.ONE;
+import static java.math.BigInteger.TWO;
+import static java.math.BigInteger.ZERO;
+
+import java.math.BigInteger;
+import java.util.Optional;
+
+/** Textbook affine arithmetic on edwards25519, to craft signatures that no library would produce. */
+record EdwardsPoint(BigInteger x, BigInteger y) {
+    static final BigInteger PRIME = TWO.pow(255).subtract(BigInteger.valueOf(19));
+    static final BigInteger ORDER = TWO.pow(252).add(new BigInteger("27742317777372353535851937790883648493"));
+    private static final BigInteger D = divide(BigInteger.valueOf(-121665), BigInteger.valueOf(121666));
+    static final EdwardsPoint IDENTITY = new EdwardsPoint(ZERO, ONE);
+    static final EdwardsPoint BASE =
+            findPoint(divide(BigInteger.valueOf(4), BigInteger.valueOf(5))).orElseThrow();
+
+    /** Returns the point with this {@code y} and an even x. */
+    static Optional<EdwardsPoint> findPoint(BigInteger y) {
+        BigInteger square = divide(y.pow(2).subtract(ONE), D.multiply(y.pow(2)).add(ONE));
+        BigInteger x = square.modPow(PRIME.add(BigInteger.valueOf(3)).shiftRight(3), PRIME);
+        if (!x.pow(2).mod(PRIME).equals(square)) {
+            x = x.multiply(TWO.modPow(PRIME.subtract(ONE).shiftRight(2), PRIME)).mod(PRIME);
+        }
+        return x.pow(2).mod(PRIME).equals(square)
+                ? Optional.of(new EdwardsPoint(x.testBit(0) ? PRIME.subtract(x) : x, y))
+                : Optional.empty();
+    }
+
+    static Bytes encodeLittleEndian(BigInteger value) {
+        byte[] bytes = new byte[32];
+        for (int i = 0; i < bytes.length; i++) {
+            bytes[i] = value.shiftRight(8 * i).byteValue();
+        }
+        return Bytes.wrap(bytes);
+    }
+
+    EdwardsPoint add(EdwardsPoint other) {
+        BigInteger product = D.multiply(x).multiply(other.x).multiply(y).multiply(other.y);
+        return new EdwardsPoint(
+                divide(x.multiply(other.y).add(other.x.multiply(y)), ONE.add(product)),
+                divide(y.multiply(other.y).add(x.multiply(other.x)), ONE.subtract(product)));
+    }
+
+    EdwardsPoint multiply(BigInteger scalar) {
+        EdwardsPoint sum = IDENTITY;
+        for (int bit = scalar.bitLength() - 1; bit >= 0; bit--) {
+            sum = sum.add(sum);
+            sum = scalar.testBit(bit) ? sum.add(this) : sum;
+        }
+        return sum;
+    }
+
+    private static BigInteger divide(BigInteger dividend, BigInteger divisor) {
+        return dividend.multiply(divisor.modInverse(PRIME)).mod(PRIME);
+    }
+}
