@@ -1,7 +1,6 @@
 package org.balvane.auditlog.format;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -17,7 +16,7 @@ public final class GoProgram {
     /** Returns the verdicts that the program prints, one a line. */
     public static List<Boolean> collectVerdicts(String sourceName, Path... arguments)
             throws IOException, InterruptedException {
-        assumeTrue(
+        ExternalPrograms.requireCondition(
                 Files.isDirectory(GOPATH.resolve("src/golang.org/x/mod")),
                 "install golang-go and golang-golang-x-mod-dev");
         Path source = Path.of(System.getProperty("auditlog.root"), "format/src/test/go", sourceName);
