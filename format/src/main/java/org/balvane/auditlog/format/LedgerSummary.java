@@ -3,7 +3,7 @@ package org.balvane.auditlog.format;
 /**
  * The part of a header that follows from the log, as it stands after the block. Every node recomputes it.
  *
- * @param stateHash the SHA-256 of {@link Snapshot#state}
+ * @param stateHash the SHA-256 of the version and tag of {@link Snapshot#state} and the SHA-256 of each of its sections
  * @param timeMillis the log time, in milliseconds since 1970
  * @param window the open scoring window
  * @param eligible the members that pass the gate and may lead

@@ -1,0 +1,58 @@
+package org.balvane.auditlog.ledger;
+
+import org.balvane.auditlog.format.Decoder;
+import org.balvane.auditlog.format.Encodable;
+import org.balvane.auditlog.format.Encoder;
+
+/**
+ * Decides when the scores end a term, and rate-limits such handovers with exponential backoff.
+ *
+ * @param turnaround the score of the current leader's turnaround
+ * @param graceEndWindow the first window in which a leader that was ineligible when elected must hand over
+ * @param verdictWindow the window of the newest handover by verdict
+ * @param spacingWindowCount the minimum distance from {@code verdictWindow} to the next one; 0 before the first
+ */
+record HandoverPolicy(Score turnaround, long graceEndWindow, long verdictWindow, int spacingWindowCount)
+        implements Encodable {
+    static final HandoverPolicy INITIAL = new HandoverPolicy(Score.INITIAL, 0, 0, 0);
+    static final int MIN_SPACING_WINDOW_COUNT = 30;
+    static final int MAX_SPACING_WINDOW_COUNT = 480;
+
+    static HandoverPolicy readFrom(Decoder decoder) {
+        return new HandoverPolicy(Score.readFrom(decoder), decoder.readU64(), decoder.readU64(), decoder.readU16());
+    }
+
+    boolean isHandoverDue(long window, boolean leaderEligible) {
+        return window >= verdictWindow + spacingWindowCount
+                && (!turnaround.passing() || (!leaderEligible && window >= graceEndWindow));
+    }
+
+    HandoverPolicy withTurnaround(Score newTurnaround) {
+        return new HandoverPolicy(newTurnaround, graceEndWindow, verdictWindow, spacingWindowCount);
+    }
+
+    /** An ineligible leader is elected when the eligible candidates failed, so replacing it at once would not help. */
+    HandoverPolicy withNewTerm(long window, boolean leaderEligible) {
+        return new HandoverPolicy(
+                Score.INITIAL,
+                leaderEligible ? 0 : window + MIN_SPACING_WINDOW_COUNT,
+                verdictWindow,
+                spacingWindowCount);
+    }
+
+    /** Doubles the spacing if this handover comes less than two spacings after the previous one, and resets it otherwise. */
+    HandoverPolicy withHandover(long window) {
+        int spacing = window < verdictWindow + 2L * spacingWindowCount
+                ? Math.min(MAX_SPACING_WINDOW_COUNT, 2 * spacingWindowCount)
+                : MIN_SPACING_WINDOW_COUNT;
+        return new HandoverPolicy(turnaround, graceEndWindow, window, spacing);
+    }
+
+    @Override
+    public void writeTo(Encoder encoder) {
+        encoder.write(turnaround)
+                .writeI64(graceEndWindow)
+                .writeI64(verdictWindow)
+                .writeU16(spacingWindowCount);
+    }
+}

@@ -1,0 +1,53 @@
+package org.balvane.auditlog.ledger;
+
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.balvane.auditlog.format.BlockHeader;
+import org.balvane.auditlog.format.Encoder;
+import org.balvane.auditlog.format.Hash;
+import org.balvane.auditlog.format.MemberSet;
+import org.balvane.auditlog.format.Origin;
+
+/** The order in which the members of one shard become candidates. It is fixed at genesis, so no leader can bias it. */
+public final class LeaderRing {
+    private final List<Integer> members;
+
+    /** Orders the members by the SHA-256 of the origin and the member number. */
+    public LeaderRing(Origin origin, int memberCount) {
+        List<String> sortKeys = IntStream.range(0, memberCount)
+                .mapToObj(member -> Hash.compute(
+                                new Encoder().write(origin).writeU16(member).toBytes())
+                        .toString())
+                .toList();
+        members = IntStream.range(0, memberCount)
+                .boxed()
+                .sorted(Comparator.comparing(sortKeys::get))
+                .toList();
+    }
+
+    /**
+     * Returns the candidate for {@code term}. The terms after {@code newestCheckpointed} go first to each eligible
+     * member once, starting after its leader, and then cycle over all unbanned members.
+     */
+    public int getCandidate(BlockHeader newestCheckpointed, long term) {
+        if (term <= newestCheckpointed.term()) {
+            throw new IllegalArgumentException("term is " + term + "; expected more than " + newestCheckpointed.term());
+        }
+        long attemptIndex = term - newestCheckpointed.term() - 1;
+        MemberSet candidates = newestCheckpointed.summary().eligible();
+        if (attemptIndex >= candidates.size()) {
+            attemptIndex -= candidates.size();
+            MemberSet all = MemberSet.ofAll(members.size());
+            MemberSet unbanned = all.subtract(newestCheckpointed.summary().banned());
+            candidates = unbanned.isEmpty() ? all : unbanned;
+        }
+        int startIndex = newestCheckpointed.height() == 0 ? 0 : members.indexOf(newestCheckpointed.leader()) + 1;
+        return IntStream.range(startIndex, startIndex + members.size())
+                .map(index -> members.get(index % members.size()))
+                .filter(candidates::contains)
+                .skip(attemptIndex % candidates.size())
+                .findFirst()
+                .orElseThrow();
+    }
+}

@@ -1,0 +1,207 @@
+package org.balvane.auditlog.ledger;
+
+import java.util.List;
+import org.balvane.auditlog.format.Block;
+import org.balvane.auditlog.format.BlockHeader;
+import org.balvane.auditlog.format.BlockId;
+import org.balvane.auditlog.format.Bundle;
+import org.balvane.auditlog.format.CertifiedHeader;
+import org.balvane.auditlog.format.ClientCertificate;
+import org.balvane.auditlog.format.ClientId;
+import org.balvane.auditlog.format.ConfigurationChain;
+import org.balvane.auditlog.format.ControlRecord;
+import org.balvane.auditlog.format.FormatException;
+import org.balvane.auditlog.format.Handover;
+import org.balvane.auditlog.format.Hash;
+import org.balvane.auditlog.format.Leadership;
+import org.balvane.auditlog.format.LedgerSummary;
+import org.balvane.auditlog.format.MemberSignatures;
+import org.balvane.auditlog.format.Origin;
+import org.balvane.auditlog.format.Payload;
+import org.balvane.auditlog.format.PayloadDescriptor;
+import org.balvane.auditlog.format.ProducerId;
+import org.balvane.auditlog.format.ProducerState;
+import org.balvane.auditlog.format.PublicKey;
+import org.balvane.auditlog.format.SignedConfiguration;
+import org.balvane.auditlog.format.Snapshot;
+import org.balvane.auditlog.format.VerificationException;
+import org.balvane.auditlog.format.merkle.MerkleFrontier;
+import org.jspecify.annotations.Nullable;
+
+/** The state of one shard after one block, with that block's header. Immutable and thread-safe. */
+public final class LedgerState {
+    /** How long a node waits between seeing a scoring window open and reporting on it. */
+    public static final long WINDOW_MILLIS = 2000;
+
+    private final BlockHeader header;
+    private final BlockId id;
+    private final MerkleFrontier frontier;
+    private final StateContents contents;
+
+    private LedgerState(BlockHeader header, MerkleFrontier frontier, StateContents contents) {
+        this.header = header;
+        this.id = header.computeId();
+        this.frontier = frontier;
+        this.contents = contents;
+    }
+
+    /** Returns the state at height 0. Successors in {@code genesis} are ignored: only the log activates them. */
+    public static LedgerState createGenesis(ConfigurationChain genesis, int shard) {
+        FormatException.checkRange("shard", shard, 0, genesis.getNewest().shardCount() - 1);
+        Origin origin = genesis.getOrigin(shard);
+        StateContents contents = StateContents.createGenesis(origin, removeSuccessors(genesis));
+        BlockHeader header = new BlockHeader(
+                origin,
+                new Leadership(0, 0, 0, 0, 0),
+                0,
+                Hash.ZERO,
+                new PayloadDescriptor(
+                        Payload.EMPTY.computeHash(), Payload.EMPTY.encode().length(), 0, Hash.ZERO),
+                contents.summarize(MerkleFrontier.EMPTY, contents.computeGate()),
+                Handover.NONE);
+        return new LedgerState(header, MerkleFrontier.EMPTY, contents);
+    }
+
+    /** Verifies every part of an untrusted {@code snapshot} against {@code genesis}, and returns its state. */
+    public static LedgerState restore(ConfigurationChain genesis, int shard, Snapshot snapshot)
+            throws VerificationException {
+        ConfigurationChain configurations = removeSuccessors(genesis);
+        for (SignedConfiguration successor : snapshot.configurations()) {
+            configurations = configurations.extend(successor);
+        }
+        Origin origin = genesis.getOrigin(shard);
+        BlockHeader header = snapshot.header();
+        snapshot.certified().verify(configurations.findCommittee(origin, header.epoch()));
+        MerkleFrontier frontier = snapshot.frontier();
+        if (frontier.size() != header.treeSize()
+                || !frontier.computeRoot().equals(header.summary().treeRoot())) {
+            throw new VerificationException(
+                    "the snapshot's frontier does not match the tree root at height " + header.height());
+        }
+        try {
+            List<Section> sections = Section.decodeAll(snapshot.state());
+            if (!Section.hashAll(sections).equals(header.summary().stateHash())) {
+                throw new VerificationException(
+                        "the snapshot's state does not match the state hash at height " + header.height());
+            }
+            return new LedgerState(header, frontier, StateContents.fromSections(origin, configurations, sections));
+        } catch (FormatException e) {
+            throw new VerificationException("the snapshot's state is malformed: " + e.getMessage(), e);
+        }
+    }
+
+    /** Returns this state as a snapshot; {@code checkpointSignatures} must certify {@link #getHeader}. */
+    public Snapshot toSnapshot(MemberSignatures checkpointSignatures) {
+        return new Snapshot(
+                new CertifiedHeader(header, checkpointSignatures),
+                frontier,
+                getConfigurations().getSuccessors(),
+                Section.encodeAll(contents.toSections()));
+    }
+
+    public BlockHeader getHeader() {
+        return header;
+    }
+
+    public BlockId getId() {
+        return id;
+    }
+
+    public MerkleFrontier getFrontier() {
+        return frontier;
+    }
+
+    /** Returns the configurations activated so far, including by this block. */
+    public ConfigurationChain getConfigurations() {
+        return contents.configurations();
+    }
+
+    /** Returns whether this block or an ancestor activated the successor of this block's epoch. */
+    public boolean isEpochClosed() {
+        return header.epoch() < getConfigurations().getEpoch();
+    }
+
+    /** Returns the end of the producer's sequence; {@link ProducerState#INITIAL} if it has no entry. */
+    public ProducerState getProducerState(ProducerId producer) {
+        return contents.clients().getProducerState(producer);
+    }
+
+    /** Returns the client's key, or null if it is unregistered, revoked, or certified by a retired admin key. */
+    public @Nullable PublicKey findClientKey(ClientId client) {
+        return contents.clients().findKey(client);
+    }
+
+    /** Returns whether {@code producer} may append under {@code certificate}, whose signature is not verified. */
+    public boolean canAppend(ProducerId producer, ClientCertificate certificate) {
+        return contents.clients().canAppend(producer, certificate);
+    }
+
+    /** Returns whether the next block of the newest epoch could hold {@code record}, signatures aside. False for an election. */
+    public boolean isAdmissible(ControlRecord record) {
+        return contents.findViolation(record) == null;
+    }
+
+    /** Verifies the signatures of {@code record} with the activated configurations. */
+    public boolean isAuthentic(ControlRecord record) {
+        try {
+            contents.verifySignatures(record);
+            return true;
+        } catch (VerificationException _) {
+            return false;
+        }
+    }
+
+    public Standing getStanding(int member) {
+        LedgerSummary summary = header.summary();
+        return new Gate(summary.eligible(), summary.banned())
+                .getStanding(member, contents.reputation().members().get(member), summary.window());
+    }
+
+    /**
+     * Returns the state after the child {@code block}. The caller verifies the leader's signature and {@link
+     * Block#isPayloadIntact}.
+     */
+    public LedgerState apply(Block block, Validation validation) throws InvalidBlockException {
+        try {
+            return applyChild(block.header(), block.payload(), validation);
+        } catch (VerificationException e) {
+            throw new InvalidBlockException(block.header(), e);
+        }
+    }
+
+    StateContents getContents() {
+        return contents;
+    }
+
+    private LedgerState applyChild(BlockHeader child, Payload payload, Validation validation)
+            throws VerificationException {
+        if (!child.origin().equals(header.origin())
+                || child.height() != header.height() + 1
+                || !child.parentHash().equals(id.hash())) {
+            throw new VerificationException("it is not a child of " + id + " in " + header.origin());
+        }
+        Transition transition = new Transition(this, child.leadership(), validation);
+        for (ControlRecord record : payload.records()) {
+            transition.addRecord(record);
+        }
+        for (Bundle bundle : payload.bundles()) {
+            transition.addBundle(bundle);
+        }
+        Transition.Result result = transition.computeResult();
+        if (!child.summary().equals(result.summary())) {
+            throw new VerificationException("the summary is " + child.summary() + "; expected " + result.summary());
+        }
+        Handover expectedHandover = transition.chooseHandover(result, child.handover());
+        if (child.handover() != expectedHandover) {
+            throw new VerificationException(
+                    "the handover flag is " + child.handover() + "; expected " + expectedHandover);
+        }
+        return new LedgerState(child, result.frontier(), result.contents());
+    }
+
+    private static ConfigurationChain removeSuccessors(ConfigurationChain chain) {
+        return chain.getEpoch() == 0
+                ? chain
+                : ConfigurationChain.fromGenesis(chain.getConfiguration(0), chain.getVerifier());
+    }
+}

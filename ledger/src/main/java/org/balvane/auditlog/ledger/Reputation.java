@@ -1,0 +1,79 @@
+package org.balvane.auditlog.ledger;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.UnaryOperator;
+import org.balvane.auditlog.format.BlockHeader;
+import org.balvane.auditlog.format.Configuration;
+import org.balvane.auditlog.format.Decoder;
+import org.balvane.auditlog.format.Encodable;
+import org.balvane.auditlog.format.Encoder;
+import org.balvane.auditlog.format.Handover;
+import org.balvane.auditlog.format.Leadership;
+import org.balvane.auditlog.format.Report;
+
+/** The scores, strikes and bans of one shard; docs/reputation.md states the rules. */
+record Reputation(ScoringWindows windows, List<MemberReputation> members, HandoverPolicy policy) implements Encodable {
+    static Reputation createInitial(int memberCount) {
+        return new Reputation(
+                ScoringWindows.createInitial(memberCount),
+                Collections.nCopies(memberCount, MemberReputation.INITIAL),
+                HandoverPolicy.INITIAL);
+    }
+
+    static Reputation readFrom(Decoder decoder, int memberCount) {
+        return new Reputation(
+                ScoringWindows.readFrom(decoder, memberCount),
+                decoder.readList("member", memberCount, MemberReputation::readFrom),
+                HandoverPolicy.readFrom(decoder));
+    }
+
+    Gate computeGate(Configuration configuration) {
+        return Gate.compute(members, windows.openWindow(), configuration.getFaultLimit());
+    }
+
+    /** Counts {@code report}. A verdict applies as soon as it has a majority, because no later report can overturn it. */
+    Reputation withReport(Report report, Leadership leadership, Configuration configuration) {
+        WindowTally previous = windows.getTally(report.observation().window());
+        WindowTally tally = previous.withReport(report, leadership);
+        List<MemberReputation> judged = new ArrayList<>(members);
+        for (int member = 0; member < members.size(); member++) {
+            MemberReputation reputation = members.get(member);
+            Score score = tally.judgeMember(previous, member, reputation.score());
+            if (!score.equals(reputation.score())) {
+                judged.set(member, reputation.withScore(score));
+            }
+        }
+        return new Reputation(
+                windows.withTally(report.observation(), tally, configuration),
+                judged,
+                policy.withTurnaround(tally.judgeTurnaround(previous, policy.turnaround())));
+    }
+
+    /** Starts the term of {@code leader} after {@code parent}, whose leader gets a strike unless it handed over. */
+    Reputation withNewTerm(BlockHeader parent, int leader, Configuration configuration) {
+        long window = windows.openWindow();
+        Reputation struck = parent.height() > 0 && parent.handover() == Handover.NONE
+                ? updateMember(parent.leader(), member -> member.withStrike(window))
+                : this;
+        boolean leaderEligible = struck.computeGate(configuration).eligible().contains(leader);
+        return new Reputation(
+                windows.withoutLeaderCounts(), struck.members, policy.withNewTerm(window, leaderEligible));
+    }
+
+    Reputation withVerdictHandover() {
+        return new Reputation(windows, members, policy.withHandover(windows.openWindow()));
+    }
+
+    Reputation updateMember(int member, UnaryOperator<MemberReputation> update) {
+        List<MemberReputation> updated = new ArrayList<>(members);
+        updated.set(member, update.apply(members.get(member)));
+        return new Reputation(windows, updated, policy);
+    }
+
+    @Override
+    public void writeTo(Encoder encoder) {
+        encoder.write(windows).writeList(members).write(policy);
+    }
+}

@@ -1,0 +1,236 @@
+package org.balvane.auditlog.ledger;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import org.balvane.auditlog.format.Anchor;
+import org.balvane.auditlog.format.Checkpoint;
+import org.balvane.auditlog.format.ClientCertificate;
+import org.balvane.auditlog.format.Committee;
+import org.balvane.auditlog.format.Configuration;
+import org.balvane.auditlog.format.ConfigurationChain;
+import org.balvane.auditlog.format.ControlRecord;
+import org.balvane.auditlog.format.Decoder;
+import org.balvane.auditlog.format.Election;
+import org.balvane.auditlog.format.Evidence;
+import org.balvane.auditlog.format.FormatException;
+import org.balvane.auditlog.format.Leadership;
+import org.balvane.auditlog.format.LedgerSummary;
+import org.balvane.auditlog.format.Origin;
+import org.balvane.auditlog.format.Report;
+import org.balvane.auditlog.format.SignedConfiguration;
+import org.balvane.auditlog.format.VerificationException;
+import org.balvane.auditlog.format.merkle.MerkleFrontier;
+import org.jspecify.annotations.Nullable;
+
+/** Everything that the state hash covers, with the rules of the control records other than the election. */
+record StateContents(
+        Origin origin,
+        ConfigurationChain configurations,
+        AnchorTable anchors,
+        Reputation reputation,
+        ClientRegistry clients) {
+    private static final int REPUTATION_SECTION_INDEX = 2;
+    private static final int FIRST_MEMBER_SECTION_INDEX = 3;
+
+    static StateContents createGenesis(Origin origin, ConfigurationChain genesis) {
+        Configuration configuration = genesis.getNewest();
+        int memberCount = configuration.getMemberCount();
+        return new StateContents(
+                origin,
+                genesis,
+                AnchorTable.EMPTY,
+                Reputation.createInitial(memberCount),
+                ClientRegistry.create(Collections.nCopies(memberCount, MemberClients.EMPTY), configuration));
+    }
+
+    /** The inverse of {@link #toSections}, for sections that match a certified state hash. */
+    static StateContents fromSections(Origin origin, ConfigurationChain configurations, List<Section> sections)
+            throws VerificationException {
+        Configuration configuration = configurations.getNewest();
+        int memberCount = configuration.getMemberCount();
+        int sectionCount = FIRST_MEMBER_SECTION_INDEX + 2 * memberCount;
+        FormatException.checkRange("section count", sections.size(), sectionCount, sectionCount);
+        if (!sections.getFirst()
+                .getBytes()
+                .equals(configurations.getNewestHash().toBytes())) {
+            throw new VerificationException("the snapshot's configurations end at epoch " + configurations.getEpoch()
+                    + ", which is not the state's configuration");
+        }
+        List<MemberClients> members = new ArrayList<>();
+        for (int index = FIRST_MEMBER_SECTION_INDEX; index < sectionCount; index += 2) {
+            members.add(MemberClients.fromSections(sections.get(index), sections.get(index + 1)));
+        }
+        return new StateContents(
+                origin,
+                configurations,
+                AnchorTable.fromSection(sections.get(1)),
+                Decoder.decode(
+                        sections.get(REPUTATION_SECTION_INDEX).getBytes(),
+                        decoder -> Reputation.readFrom(decoder, memberCount)),
+                ClientRegistry.create(members, configuration));
+    }
+
+    List<Section> toSections() {
+        List<Section> sections = new ArrayList<>(
+                FIRST_MEMBER_SECTION_INDEX + 2 * clients.members().size());
+        sections.add(new Section(configurations.getNewestHash().toBytes()));
+        sections.add(anchors.rows().section());
+        sections.add(new Section(reputation.encode()));
+        for (MemberClients member : clients.members()) {
+            sections.add(member.keys().section());
+            sections.add(member.producers().section());
+        }
+        return sections;
+    }
+
+    LedgerSummary summarize(MerkleFrontier frontier, Gate gate) {
+        return new LedgerSummary(
+                frontier.size(),
+                frontier.computeRoot(),
+                Section.hashAll(toSections()),
+                reputation.windows().timeMillis(),
+                reputation.windows().openWindow(),
+                gate.eligible(),
+                gate.banned());
+    }
+
+    Gate computeGate() {
+        return reputation.computeGate(configurations.getNewest());
+    }
+
+    /** Returns the rule that {@code record} violates, or null. It verifies no signature. */
+    @Nullable
+    String findViolation(ControlRecord record) {
+        return switch (record) {
+            case Election _ -> "an election is valid only as the first record of a term-start block";
+            case ClientCertificate certificate -> clients.findViolation(certificate);
+            case Report report -> reputation.windows().findViolation(report, configurations.getNewest());
+            case Evidence evidence -> findEvidenceViolation(evidence);
+            case SignedConfiguration signed -> findConfigurationViolation(signed.configuration());
+            case Anchor anchor -> findAnchorViolation(anchor.certified().checkpoint());
+        };
+    }
+
+    void verifySignatures(ControlRecord record) throws VerificationException {
+        Committee committee = configurations.getCommittee(origin.shard());
+        switch (record) {
+            case Election election ->
+                election.verify(configurations.findCommittee(
+                        origin, election.candidacy().epoch()));
+            case ClientCertificate certificate -> {
+                if (!certificate.isAuthentic(committee)) {
+                    throw new VerificationException(
+                            "the certificate of " + certificate.client() + " has an invalid signature");
+                }
+            }
+            case Report report -> {
+                if (!report.isAuthentic(committee)) {
+                    throw new VerificationException(
+                            "the report of member " + report.observer() + " has an invalid signature");
+                }
+            }
+            case Evidence evidence -> evidence.verify(configurations);
+            case SignedConfiguration signed -> configurations.extend(signed);
+            case Anchor anchor ->
+                anchor.certified()
+                        .verify(
+                                configurations,
+                                anchor.certified().checkpoint().origin().shard());
+        }
+    }
+
+    /**
+     * Applies a {@code record} that violates no rule.
+     *
+     * @throws VerificationException if it is a configuration with invalid signatures, which a chain never accepts
+     */
+    StateContents withRecord(ControlRecord record, Leadership leadership) throws VerificationException {
+        return switch (record) {
+            case Election _ -> throw new IllegalArgumentException("record is an election");
+            case ClientCertificate certificate -> withClients(clients.withCertificate(certificate));
+            case Report report -> withReputation(reputation.withReport(report, leadership, configurations.getNewest()));
+            case Evidence evidence ->
+                withReputation(reputation.updateMember(evidence.getAccused(), MemberReputation::withBan));
+            case SignedConfiguration signed -> withConfigurations(configurations.extend(signed));
+            case Anchor anchor ->
+                new StateContents(
+                        origin,
+                        configurations,
+                        anchors.withCheckpoint(anchor.certified().checkpoint()),
+                        reputation,
+                        clients);
+        };
+    }
+
+    StateContents withReputation(Reputation newReputation) {
+        return new StateContents(origin, configurations, anchors, newReputation, clients);
+    }
+
+    StateContents withClients(ClientRegistry newClients) {
+        return new StateContents(origin, configurations, anchors, reputation, newClients);
+    }
+
+    private StateContents withConfigurations(ConfigurationChain extended) {
+        Configuration previous = configurations.getNewest();
+        Configuration next = extended.getNewest();
+        Reputation updated = reputation;
+        for (int member = 0; member < next.getMemberCount(); member++) {
+            if (isReplaced(member, previous, next)) {
+                updated = updated.updateMember(member, _ -> MemberReputation.INITIAL);
+            }
+        }
+        return new StateContents(origin, extended, anchors, updated, clients.withConfiguration(previous, next));
+    }
+
+    private @Nullable String findEvidenceViolation(Evidence evidence) {
+        int accused = evidence.getAccused();
+        if (!isKnownScope(evidence.first().header().origin(), evidence.getEpoch())
+                || accused >= reputation.members().size()) {
+            return "the evidence against member " + accused + " names an unknown member, shard or epoch";
+        }
+        if (reputation.members().get(accused).banned()) {
+            return "member " + accused + " is already banned";
+        }
+        if (isReplaced(accused, configurations.getConfiguration(evidence.getEpoch()), configurations.getNewest())) {
+            return "member " + accused + " of epoch " + evidence.getEpoch() + " has been replaced";
+        }
+        return Evidence.isConflict(evidence.first().header(), evidence.second().header())
+                ? null
+                : "the two headers of member " + accused + " do not conflict";
+    }
+
+    private @Nullable String findConfigurationViolation(Configuration next) {
+        Configuration newest = configurations.getNewest();
+        return next.epoch() == newest.epoch() + 1
+                        && next.previousHash().equals(configurations.getNewestHash())
+                        && next.shardCount() == newest.shardCount()
+                        && next.getMemberCount() == newest.getMemberCount()
+                ? null
+                : "the configuration of epoch " + next.epoch() + " is not a successor of epoch " + newest.epoch();
+    }
+
+    private @Nullable String findAnchorViolation(Checkpoint checkpoint) {
+        if (checkpoint.origin().equals(origin) || !isKnownScope(checkpoint.origin(), checkpoint.epoch())) {
+            return "an anchor has origin " + checkpoint.origin() + " and epoch " + checkpoint.epoch()
+                    + "; expected another shard and an activated epoch";
+        }
+        return anchors.isNewer(checkpoint)
+                ? null
+                : "the anchor at height " + checkpoint.height() + " of shard "
+                        + checkpoint.origin().shard() + " is not above the previous one";
+    }
+
+    private boolean isKnownScope(Origin other, int epoch) {
+        return other.genesisHash().equals(origin.genesisHash())
+                && other.shard() < configurations.getNewest().shardCount()
+                && epoch <= configurations.getEpoch();
+    }
+
+    private static boolean isReplaced(int member, Configuration earlier, Configuration later) {
+        return !earlier.members()
+                .get(member)
+                .name()
+                .equals(later.members().get(member).name());
+    }
+}

@@ -1,0 +1,57 @@
+package org.balvane.auditlog.ledger;
+
+import java.util.List;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import org.balvane.auditlog.format.MemberSet;
+import org.balvane.auditlog.format.Observation;
+import org.balvane.auditlog.format.Report;
+import org.balvane.auditlog.format.TestCluster;
+
+/** Signs reports for the open window of a {@link TestChain}. */
+public final class TestReports {
+    public static final long START_MILLIS = 1_800_000_000_000L;
+
+    private final TestCluster cluster;
+    private final TestChain chain;
+
+    public TestReports(TestCluster cluster, TestChain chain) {
+        this.cluster = cluster;
+        this.chain = chain;
+    }
+
+    public long getOpenWindow() {
+        return chain.getState().getHeader().summary().window();
+    }
+
+    /** Returns the reading of a correct clock at the end of the open window. */
+    public long getClockMillis() {
+        return START_MILLIS + getOpenWindow() * LedgerState.WINDOW_MILLIS;
+    }
+
+    /** Returns every member's report; each rates as fresh the members that {@code getLagging} does not name. */
+    public List<Report> signWindow(IntFunction<MemberSet> getLagging) {
+        return IntStream.range(0, cluster.signingKeys.size())
+                .mapToObj(observer -> sign(observer, getLagging.apply(observer), false, getClockMillis()))
+                .toList();
+    }
+
+    public Report sign(int observer, MemberSet lagging, boolean leaderSlow, long clockMillis) {
+        LedgerState state = chain.getState();
+        return sign(
+                observer,
+                new Observation(
+                        state.getConfigurations().getEpoch(),
+                        getOpenWindow(),
+                        clockMillis,
+                        MemberSet.ofAll(cluster.signingKeys.size()).subtract(lagging),
+                        lagging,
+                        state.getHeader().term(),
+                        leaderSlow,
+                        false));
+    }
+
+    public Report sign(int observer, Observation observation) {
+        return Report.sign(chain.getOrigin(), observer, observation, cluster.signingKeys.get(observer));
+    }
+}
