@@ -1,0 +1,64 @@
+package org.balvane.auditlog.transport.api;
+
+import java.util.List;
+import org.balvane.auditlog.format.CertifiedRange;
+import org.balvane.auditlog.format.Decoder;
+import org.balvane.auditlog.format.Encodable;
+import org.balvane.auditlog.format.Encoder;
+import org.balvane.auditlog.format.Entry;
+import org.balvane.auditlog.format.Hash;
+import org.balvane.auditlog.format.Limits;
+import org.balvane.auditlog.format.ProducerId;
+import org.balvane.auditlog.format.ProducerState;
+import org.balvane.auditlog.format.merkle.RangeProof;
+
+/**
+ * Consecutive entries of a shard.
+ *
+ * @param proof ties the entries' leaves to the checkpoint of the enclosing page
+ * @param headers proves each entry's log time; it starts at a block before the first entry and covers the last
+ */
+public record LogExcerpt(List<Run> runs, RangeProof proof, CertifiedRange headers) implements Encodable {
+    private static final int MAX_HEADER_BYTES = 384;
+    private static final int MAX_PROOF_AND_SIGNATURE_BYTES = 14 * 1024;
+
+    /** Consecutive entries of one producer, whose state before the first is {@code start}. */
+    public record Run(ProducerId producer, ProducerState start, List<Entry> entries) implements Encodable {
+        public static final int FIXED_LENGTH = 8 + 8 + Hash.LENGTH + 4;
+
+        static Run readFrom(Decoder decoder) {
+            return new Run(
+                    ProducerId.readFrom(decoder),
+                    ProducerState.readFrom(decoder),
+                    decoder.readList("entry", Limits.MAX_BLOCK_ENTRY_COUNT, Entry::readFrom));
+        }
+
+        @Override
+        public void writeTo(Encoder encoder) {
+            encoder.write(producer).write(start).writeList(entries);
+        }
+    }
+
+    public static LogExcerpt readFrom(Decoder decoder) {
+        return new LogExcerpt(
+                decoder.readList("run", Integer.MAX_VALUE, Run::readFrom),
+                RangeProof.readFrom(decoder),
+                CertifiedRange.readFrom(decoder));
+    }
+
+    int estimateLength() {
+        int length = MAX_PROOF_AND_SIGNATURE_BYTES + (headers.ancestors().size() + 1) * MAX_HEADER_BYTES;
+        for (Run run : runs) {
+            length += Run.FIXED_LENGTH;
+            for (Entry entry : run.entries()) {
+                length += entry.getEncodedLength();
+            }
+        }
+        return length;
+    }
+
+    @Override
+    public void writeTo(Encoder encoder) {
+        encoder.writeList(runs).write(proof).write(headers);
+    }
+}

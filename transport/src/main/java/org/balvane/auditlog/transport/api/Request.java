@@ -1,0 +1,122 @@
+package org.balvane.auditlog.transport.api;
+
+import org.balvane.auditlog.format.Bundle;
+import org.balvane.auditlog.format.ClientCertificate;
+import org.balvane.auditlog.format.Encodable;
+import org.balvane.auditlog.format.Encoder;
+import org.balvane.auditlog.format.ProducerId;
+import org.balvane.auditlog.format.SignedConfiguration;
+import org.balvane.auditlog.format.TaggedCodec;
+
+/** A message from a client to a node. The node may answer any request with {@link Response.Refusal}. */
+public sealed interface Request extends Encodable {
+    TaggedCodec<Request> CODEC = new TaggedCodec<Request>("request")
+            .register(0, WatchConfigurations.class, decoder -> new WatchConfigurations(decoder.readU32()))
+            .register(
+                    1,
+                    Append.class,
+                    decoder -> new Append(ClientCertificate.readFrom(decoder), Bundle.readFrom(decoder)))
+            .register(2, GetProducerState.class, decoder -> new GetProducerState(ProducerId.readFrom(decoder)))
+            .register(
+                    3,
+                    Read.class,
+                    decoder -> new Read(
+                            Freshness.readFrom(decoder), decoder.readU64(), decoder.readU32(), decoder.readBoolean()))
+            .register(4, GetCheckpoint.class, decoder -> new GetCheckpoint(Freshness.readFrom(decoder)))
+            .register(
+                    5,
+                    ProveInclusion.class,
+                    decoder -> new ProveInclusion(Freshness.readFrom(decoder), decoder.readU64()))
+            .register(6, GetStatus.class, decoder -> new GetStatus())
+            .register(7, HandOver.class, decoder -> new HandOver())
+            .register(
+                    8,
+                    SubmitConfiguration.class,
+                    decoder -> new SubmitConfiguration(SignedConfiguration.readFrom(decoder)))
+            .register(9, GetEvidence.class, decoder -> new GetEvidence());
+
+    /**
+     * The first request of a connection. The node sends each epoch after {@code knownEpoch} as a {@link
+     * Response.NewConfiguration} before any message that depends on it, and answers {@link Response.Accepted}.
+     */
+    record WatchConfigurations(int knownEpoch) implements Request {
+        @Override
+        public void writeTo(Encoder encoder) {
+            encoder.writeU32(knownEpoch);
+        }
+    }
+
+    /**
+     * Submits or resubmits a bundle. Success has no direct response: the node notifies the client with {@link
+     * Response.Receipts} and {@link Response.Conflict}. One connection serves one producer.
+     */
+    record Append(ClientCertificate certificate, Bundle bundle) implements Request {
+        @Override
+        public void writeTo(Encoder encoder) {
+            encoder.write(certificate).write(bundle);
+        }
+    }
+
+    /** Asks for a {@link Response.ProducerEnd}. The node confirms freshness first. */
+    record GetProducerState(ProducerId producer) implements Request {
+        @Override
+        public void writeTo(Encoder encoder) {
+            encoder.write(producer);
+        }
+    }
+
+    /**
+     * Asks for a {@link Response.Page}.
+     *
+     * @param maxBytes bounds the encoded entries; the page holds at least one if the log has any from {@code firstIndex}
+     * @param awaitEntries whether the node waits up to two seconds for an entry before it answers with an empty page
+     */
+    record Read(Freshness freshness, long firstIndex, int maxBytes, boolean awaitEntries) implements Request {
+        @Override
+        public void writeTo(Encoder encoder) {
+            encoder.write(freshness).writeI64(firstIndex).writeU32(maxBytes).writeBoolean(awaitEntries);
+        }
+    }
+
+    /** Asks for a {@link Response.Head}, which holds a consistency proof. */
+    record GetCheckpoint(Freshness freshness) implements Request {
+        @Override
+        public void writeTo(Encoder encoder) {
+            encoder.write(freshness);
+        }
+    }
+
+    /** Asks for a {@link Response.Inclusion}. It needs only the tree, so the entry itself may be pruned. */
+    record ProveInclusion(Freshness freshness, long index) implements Request {
+        @Override
+        public void writeTo(Encoder encoder) {
+            encoder.write(freshness).writeI64(index);
+        }
+    }
+
+    /** Asks for a {@link NodeStatus}. */
+    record GetStatus() implements Request {
+        @Override
+        public void writeTo(Encoder encoder) {}
+    }
+
+    /** Asks the leader to end its term. Only an operator of the node's own member may send it. */
+    record HandOver() implements Request {
+        @Override
+        public void writeTo(Encoder encoder) {}
+    }
+
+    /** Offers the next configuration to the shard. Its signatures are its authority. */
+    record SubmitConfiguration(SignedConfiguration configuration) implements Request {
+        @Override
+        public void writeTo(Encoder encoder) {
+            encoder.write(configuration);
+        }
+    }
+
+    /** Asks for an {@link Response.EvidenceList}. */
+    record GetEvidence() implements Request {
+        @Override
+        public void writeTo(Encoder encoder) {}
+    }
+}

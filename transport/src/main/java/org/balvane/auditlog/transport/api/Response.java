@@ -1,0 +1,156 @@
+package org.balvane.auditlog.transport.api;
+
+import java.util.List;
+import org.balvane.auditlog.format.CertifiedCheckpoint;
+import org.balvane.auditlog.format.Decoder;
+import org.balvane.auditlog.format.Encodable;
+import org.balvane.auditlog.format.Encoder;
+import org.balvane.auditlog.format.Evidence;
+import org.balvane.auditlog.format.Hash;
+import org.balvane.auditlog.format.ProducerState;
+import org.balvane.auditlog.format.SignedConfiguration;
+import org.balvane.auditlog.format.TaggedCodec;
+import org.balvane.auditlog.format.merkle.MerkleProofs;
+import org.balvane.auditlog.format.receipt.Receipt;
+import org.jspecify.annotations.Nullable;
+
+/** A message from a node to a client. A client believes none of it without verification. */
+public sealed interface Response extends Encodable
+        permits Response.Accepted,
+                Response.Refusal,
+                Response.NewConfiguration,
+                Response.Receipts,
+                Response.Conflict,
+                Response.ProducerEnd,
+                Response.Head,
+                Response.Page,
+                Response.Inclusion,
+                Response.EvidenceList,
+                NodeStatus {
+    int MAX_TEXT_BYTES = 4096;
+
+    TaggedCodec<Response> CODEC = new TaggedCodec<Response>("response")
+            .register(0, Accepted.class, decoder -> new Accepted())
+            .register(
+                    1, Refusal.class, decoder -> new Refusal(decoder.readEnum(RefusalReason.class), readText(decoder)))
+            .register(2, NewConfiguration.class, decoder -> new NewConfiguration(SignedConfiguration.readFrom(decoder)))
+            .register(
+                    3,
+                    Receipts.class,
+                    decoder -> new Receipts(
+                            CertifiedCheckpoint.readFrom(decoder),
+                            decoder.readList("run", Integer.MAX_VALUE, IncludedRun::readFrom)))
+            .register(4, Conflict.class, decoder -> new Conflict(Receipt.readFrom(decoder)))
+            .register(5, ProducerEnd.class, decoder -> new ProducerEnd(ProducerState.readFrom(decoder)))
+            .register(6, Head.class, Head::readFrom)
+            .register(
+                    7,
+                    Page.class,
+                    decoder -> new Page(Head.readFrom(decoder), decoder.readNullable(LogExcerpt::readFrom)))
+            .register(8, Inclusion.class, decoder -> new Inclusion(Head.readFrom(decoder), readProof(decoder)))
+            .register(
+                    9,
+                    EvidenceList.class,
+                    decoder -> new EvidenceList(decoder.readList("evidence", Integer.MAX_VALUE, Evidence::readFrom)))
+            .register(10, NodeStatus.class, NodeStatus::readFrom);
+
+    /** Reads a node's free text, and replaces the control characters with which it could forge terminal or log output. */
+    static String readText(Decoder decoder) {
+        return decoder.readString("text", MAX_TEXT_BYTES).replaceAll("[\\p{Cc}\\p{Cf}]", "?");
+    }
+
+    private static List<Hash> readProof(Decoder decoder) {
+        return decoder.readList("proof hash", MerkleProofs.MAX_PROOF_LENGTH, Decoder::readHash);
+    }
+
+    /** The node acted on the request. */
+    record Accepted() implements Response {
+        @Override
+        public void writeTo(Encoder encoder) {}
+    }
+
+    record Refusal(RefusalReason reason, String detail) implements Response {
+        @Override
+        public void writeTo(Encoder encoder) {
+            encoder.writeEnum(reason).writeString(detail);
+        }
+    }
+
+    /** A notification of the next epoch. */
+    record NewConfiguration(SignedConfiguration configuration) implements Response {
+        @Override
+        public void writeTo(Encoder encoder) {
+            encoder.write(configuration);
+        }
+    }
+
+    /** A notification that entries submitted on this connection are in the tree of {@code certified}. */
+    record Receipts(CertifiedCheckpoint certified, List<IncludedRun> runs) implements Response {
+        @Override
+        public void writeTo(Encoder encoder) {
+            encoder.write(certified).writeList(runs);
+        }
+    }
+
+    /** A notification that the log holds another leaf at a sequence number that a submitted bundle uses or follows. */
+    record Conflict(Receipt proof) implements Response {
+        @Override
+        public void writeTo(Encoder encoder) {
+            encoder.write(proof);
+        }
+    }
+
+    /** The end of a producer's sequence. It has no proof: a client needs the same answer from f+1 nodes. */
+    record ProducerEnd(ProducerState state) implements Response {
+        @Override
+        public void writeTo(Encoder encoder) {
+            encoder.write(state);
+        }
+    }
+
+    /** The node's newest checkpoint, with its proof of consistency with {@link Freshness#knownTreeSize}. */
+    record Head(CertifiedCheckpoint certified, List<Hash> consistencyProof) implements Response {
+        static Head readFrom(Decoder decoder) {
+            return new Head(CertifiedCheckpoint.readFrom(decoder), readProof(decoder));
+        }
+
+        public long getTreeSize() {
+            return certified.checkpoint().treeSize();
+        }
+
+        @Override
+        public void writeTo(Encoder encoder) {
+            encoder.write(certified).writeList(consistencyProof);
+        }
+    }
+
+    /** Entries from {@link Request.Read#firstIndex}; {@code excerpt} is null if the tree of {@code head} has none. */
+    record Page(Head head, @Nullable LogExcerpt excerpt) implements Response {
+        private static final int MAX_HEAD_BYTES = 10 * 1024;
+
+        int estimateLength() {
+            return MAX_HEAD_BYTES + (excerpt == null ? 0 : excerpt.estimateLength());
+        }
+
+        @Override
+        public void writeTo(Encoder encoder) {
+            encoder.write(head).writeNullable(excerpt);
+        }
+    }
+
+    /** The inclusion proof of one index in the tree of {@code head}. */
+    record Inclusion(Head head, List<Hash> proof) implements Response {
+        @Override
+        public void writeTo(Encoder encoder) {
+            encoder.write(head).writeList(proof);
+        }
+    }
+
+    /** The proofs of equivocation that the node holds. */
+    record EvidenceList(List<Evidence> evidence) implements Response {
+        @Override
+        public void writeTo(Encoder encoder) {
+            encoder.writeList(evidence);
+        }
+    }
+}
