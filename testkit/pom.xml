@@ -30,6 +30,7 @@
   </dependencies>
 
   <build>
+    <finalName>auditlog-testkit</finalName>
     <plugins>
       <plugin>
         <artifactId>maven-failsafe-plugin</artifactId>

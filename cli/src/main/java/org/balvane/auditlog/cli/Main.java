@@ -24,8 +24,13 @@ public final class Main {
     }
 
     public static CommandLine createCommandLine() {
+        return createCommandLine(new Main());
+    }
+
+    /** Returns a parser for {@code command} with this program's conventions for errors and exit codes. */
+    public static CommandLine createCommandLine(Object command) {
         ErrorHandler errorHandler = new ErrorHandler();
-        return new CommandLine(new Main())
+        return new CommandLine(command)
                 // A routing key or file name may start with '@'.
                 .setExpandAtFiles(false)
                 .setCaseInsensitiveEnumValuesAllowed(true)

@@ -1,0 +1,25 @@
+package org.balvane.auditlog.testkit;
+
+import org.balvane.auditlog.cli.Main;
+import org.balvane.auditlog.testkit.faults.network.NetworkCommand;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ScopeType;
+
+/** The {@code bin/testkit} program. */
+@Command(
+        name = "testkit",
+        description = "Test tools for auditlog. They are not part of a release.",
+        mixinStandardHelpOptions = true,
+        scope = ScopeType.INHERIT,
+        showDefaultValues = true,
+        usageHelpAutoWidth = true,
+        subcommands = {
+            NetworkCommand.class,
+        })
+public final class TestkitMain {
+    private TestkitMain() {}
+
+    public static void main(String[] arguments) {
+        System.exit(Main.createCommandLine(new TestkitMain()).execute(arguments));
+    }
+}
