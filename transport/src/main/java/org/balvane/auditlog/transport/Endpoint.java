@@ -1,0 +1,203 @@
+package org.balvane.auditlog.transport;
+
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.EventLoop;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.security.cert.CertificateException;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import org.balvane.auditlog.format.ConfigurationChain;
+import org.balvane.auditlog.transport.tls.Credentials;
+import org.balvane.auditlog.transport.tls.Identity;
+import org.balvane.auditlog.transport.tls.TlsContext;
+import org.balvane.auditlog.transport.tls.TrustStore;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One process's TLS identity and connections, on one event loop. Any thread may call its methods. Callbacks run on the
+ * event loop.
+ */
+@SuppressWarnings("FutureReturnValueIgnored")
+public final class Endpoint implements AutoCloseable {
+    /** The period of heartbeat checks, rate limits and reconnection. */
+    public static final int TICK_MILLIS = 250;
+
+    private final EventLoop eventLoop;
+    private final long bootId;
+    private final TlsContext tls;
+    private final Counters counters = new Counters();
+    private final Set<Connection> connections = new HashSet<>();
+    private final List<Runnable> tickListeners = new CopyOnWriteArrayList<>();
+    private final ReassemblyBudget nodeBudget = new ReassemblyBudget(2L * Connection.MAX_MESSAGE_BYTES + (24 << 20));
+    private final Future<?> ticker;
+    private volatile ConfigurationChain configurations;
+    private volatile @Nullable Server server;
+    private volatile boolean isClosed;
+
+    /**
+     * Creates an endpoint on a loop of {@link Sockets#createEventLoops}; several endpoints may share a loop.
+     *
+     * @param bootId a random number drawn at the start of a node's process; 0 for a client
+     */
+    public Endpoint(EventLoop eventLoop, ConfigurationChain configurations, Credentials credentials, long bootId)
+            throws IOException {
+        this.eventLoop = eventLoop;
+        this.configurations = configurations;
+        this.bootId = bootId;
+        this.tls = new TlsContext(credentials, new TrustStore(configurations.getNewest()));
+        this.ticker =
+                eventLoop.scheduleWithFixedDelay(this::advanceTick, TICK_MILLIS, TICK_MILLIS, TimeUnit.MILLISECONDS);
+    }
+
+    public EventLoop getEventLoop() {
+        return eventLoop;
+    }
+
+    public Counters getCounters() {
+        return counters;
+    }
+
+    public ConfigurationChain getConfigurations() {
+        return configurations;
+    }
+
+    /** Returns who this endpoint is under the newest configuration, or throws if peers would reject its certificate. */
+    public Identity getIdentity() throws CertificateException {
+        return getTrustStore().authenticate(tls.getCredentials().certificate());
+    }
+
+    /** Returns the {@code host:port} of {@code node} in the newest configuration. */
+    public String getAddress(Identity.Node node) {
+        return configurations
+                .getNewest()
+                .members()
+                .get(node.member())
+                .addresses()
+                .get(node.shard());
+    }
+
+    /**
+     * Makes one attempt to connect to a node as a client. The future completes on the event loop before {@code handler}
+     * gets any call, or fails with an {@code IOException} that names the cause; {@code handler} then gets no call.
+     */
+    public CompletableFuture<Connection> connect(int member, int shard, ConnectionHandler handler) {
+        return connect(new Identity.Node(member, shard), Purpose.CLIENT, () -> true, connection -> handler);
+    }
+
+    /** Makes one attempt to connect, which is abandoned if {@code isNeeded} is false after the TLS handshake. */
+    public CompletableFuture<Connection> connect(
+            Identity.Node target, Purpose purpose, BooleanSupplier isNeeded, Acceptor acceptor) {
+        return new Dial(this, target, purpose, isNeeded, acceptor).start();
+    }
+
+    /** Accepts connections as node {@code self}. Blocks until the socket is bound, so it must not run on the event loop. */
+    public void listen(Identity.Node self, InetSocketAddress address, Acceptor nodeAcceptor, Acceptor clientAcceptor)
+            throws IOException {
+        Server newServer = new Server(this, self, nodeAcceptor, clientAcceptor);
+        ChannelFuture binding = newServer.bind(address).awaitUninterruptibly();
+        if (!binding.isSuccess()) {
+            throw new IOException(
+                    "cannot listen on TCP " + address + ": " + binding.cause().getMessage(), binding.cause());
+        }
+        server = newServer;
+        addTickListener(newServer::advanceTick);
+    }
+
+    /** Runs {@code listener} on the event loop every {@link #TICK_MILLIS} until the endpoint closes. */
+    public void addTickListener(Runnable listener) {
+        tickListeners.add(listener);
+    }
+
+    /** Adopts the authorities, revocations and addresses of a later epoch, and closes the connections that it invalidates. */
+    public synchronized void updateConfigurations(ConfigurationChain newConfigurations) {
+        if (newConfigurations.getEpoch() > configurations.getEpoch()) {
+            configurations = newConfigurations;
+            tls.setTrustStore(new TrustStore(newConfigurations.getNewest()));
+            eventLoop.execute(() ->
+                    forEachConnection(connection -> connection.getHandshake().reauthenticate(connection)));
+        }
+    }
+
+    /** Presents a renewed certificate, which must have the same subject, in later handshakes. Connections stay open. */
+    public void updateCredentials(Credentials credentials) throws CertificateException {
+        getTrustStore().authenticate(credentials.certificate());
+        if (!credentials
+                .certificate()
+                .getSubjectX500Principal()
+                .equals(tls.getCredentials().certificate().getSubjectX500Principal())) {
+            throw new CertificateException(
+                    "the certificate subject is " + credentials + "; expected " + tls.getCredentials());
+        }
+        eventLoop.execute(() -> tls.setCredentials(credentials));
+    }
+
+    /** Closes the listening socket and all connections; off the event loop, waits for that. The loop keeps running. */
+    @Override
+    public void close() {
+        isClosed = true;
+        ticker.cancel(false);
+        if (eventLoop.inEventLoop()) {
+            closeSockets();
+        } else if (!eventLoop.isShuttingDown()) {
+            eventLoop.submit(this::closeSockets).awaitUninterruptibly();
+        }
+    }
+
+    public boolean isClosed() {
+        return isClosed;
+    }
+
+    long getBootId() {
+        return bootId;
+    }
+
+    TrustStore getTrustStore() {
+        return tls.getTrustStore();
+    }
+
+    ReassemblyBudget getNodeBudget() {
+        return nodeBudget;
+    }
+
+    Connection addConnection(Channel channel, boolean isDialer, Handshake handshake) {
+        Sockets.configureChannel(channel);
+        Connection connection = new Connection(this, channel, handshake);
+        connections.add(connection);
+        connection.startHandshake(tls.createHandler(isDialer, channel.alloc()));
+        if (isClosed) {
+            connection.close("the endpoint is closed");
+        }
+        return connection;
+    }
+
+    void removeConnection(Connection connection) {
+        connections.remove(connection);
+    }
+
+    private void closeSockets() {
+        Server listeningServer = server;
+        if (listeningServer != null) {
+            listeningServer.close();
+        }
+        forEachConnection(connection -> connection.close("the endpoint is closed"));
+    }
+
+    private void advanceTick() {
+        forEachConnection(Connection::advanceTick);
+        tickListeners.forEach(Runnable::run);
+    }
+
+    private void forEachConnection(Consumer<Connection> action) {
+        new ArrayList<>(connections).forEach(action);
+    }
+}

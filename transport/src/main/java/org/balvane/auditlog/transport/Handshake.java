@@ -1,0 +1,98 @@
+package org.balvane.auditlog.transport;
+
+import java.io.IOException;
+import java.security.cert.CertificateException;
+import java.security.cert.X509Certificate;
+import java.util.Objects;
+import org.balvane.auditlog.format.Origin;
+import org.balvane.auditlog.transport.tls.Identity;
+import org.jspecify.annotations.Nullable;
+
+/** Takes a connection from the TLS handshake through the exchange of hello messages, and keeps what it learned. */
+abstract class Handshake {
+    /** Long enough for hundreds of processes that start at once on one machine. */
+    private static final int TIMEOUT_MILLIS = 15_000;
+
+    final Endpoint endpoint;
+    private @Nullable X509Certificate certificate;
+    private @Nullable Identity peer;
+    private @Nullable Hello peerHello;
+    private int elapsedMillis;
+
+    Handshake(Endpoint endpoint) {
+        this.endpoint = endpoint;
+    }
+
+    /** Runs once the peer's identity is known. */
+    abstract void onAuthenticated(Connection connection) throws RejectedConnectionException;
+
+    /** Checks the peer's hello and establishes the connection. */
+    abstract void onHello(Connection connection, Hello hello) throws RejectedConnectionException;
+
+    /** Runs if the connection closes before it is established. */
+    abstract void fail(Connection connection, IOException cause);
+
+    abstract int getMaxOutboundLength();
+
+    final void authenticate(Connection connection, X509Certificate peerCertificate) {
+        certificate = peerCertificate;
+        try {
+            peer = endpoint.getTrustStore().authenticate(peerCertificate);
+            onAuthenticated(connection);
+        } catch (CertificateException | RejectedConnectionException e) {
+            reject(connection, e);
+        }
+    }
+
+    /** Closes the connection unless the peer has the same identity under the current configuration. */
+    final void reauthenticate(Connection connection) {
+        try {
+            if (certificate != null
+                    && !endpoint.getTrustStore().authenticate(certificate).equals(peer)) {
+                connection.close("the configuration has changed the identity of " + peer);
+            }
+        } catch (CertificateException e) {
+            connection.close(String.valueOf(e.getMessage()));
+        }
+    }
+
+    final void readHello(Connection connection, Hello hello) {
+        peerHello = hello;
+        try {
+            onHello(connection, hello);
+        } catch (RejectedConnectionException e) {
+            reject(connection, e);
+        }
+    }
+
+    final void advanceTick(Connection connection) {
+        elapsedMillis += Endpoint.TICK_MILLIS;
+        if (elapsedMillis >= TIMEOUT_MILLIS) {
+            connection.close("the handshake timed out after " + TIMEOUT_MILLIS + " ms");
+        }
+    }
+
+    final boolean isAuthenticated() {
+        return peer != null;
+    }
+
+    final Identity getPeer() {
+        return Objects.requireNonNull(peer);
+    }
+
+    final Hello getPeerHello() {
+        return Objects.requireNonNull(peerHello);
+    }
+
+    static void checkOrigin(Origin actual, Origin expected) throws RejectedConnectionException {
+        if (!actual.equals(expected)) {
+            throw new RejectedConnectionException(
+                    "wrong " + (actual.genesisHash().equals(expected.genesisHash()) ? "shard" : "cluster")
+                            + ": origin is " + actual + "; expected " + expected);
+        }
+    }
+
+    private static void reject(Connection connection, Exception cause) {
+        connection.close(new RejectedConnectionException(String.valueOf(cause.getMessage())));
+    }
+}

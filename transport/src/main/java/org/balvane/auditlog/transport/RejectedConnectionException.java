@@ -1,0 +1,12 @@
+package org.balvane.auditlog.transport;
+
+import java.io.IOException;
+
+/** One side refused a connection because of a certificate, the hello message or a limit. */
+public final class RejectedConnectionException extends IOException {
+    private static final long serialVersionUID = 1;
+
+    public RejectedConnectionException(String message) {
+        super(message);
+    }
+}

@@ -1,0 +1,164 @@
+package org.balvane.auditlog.transport;
+
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFactory;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.ServerChannel;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.Set;
+import org.balvane.auditlog.format.Origin;
+import org.balvane.auditlog.transport.Counters.Counter;
+import org.balvane.auditlog.transport.tls.Identity;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A node's listening socket, and the limits on incoming connections. */
+@SuppressWarnings("FutureReturnValueIgnored")
+final class Server {
+    static final int MAX_HANDSHAKE_COUNT = 512;
+    static final int MAX_OWN_CLIENT_COUNT = 2048;
+    static final int MAX_FOREIGN_CLIENT_COUNT = 256;
+
+    /** Bounds the event loop's time in TLS handshakes; the excess waits in the listen backlog. */
+    private static final int MAX_ACCEPTS_PER_TICK = 512 * Endpoint.TICK_MILLIS / 1000;
+
+    private static final Logger LOGGER = LoggerFactory.getLogger(Server.class);
+
+    private final Endpoint endpoint;
+    private final Identity.Node self;
+    private final Acceptor nodeAcceptor;
+    private final Acceptor clientAcceptor;
+    private final LinkedHashSet<Connection> handshakes = new LinkedHashSet<>();
+
+    /** The clients of each member (by number) and auditor (by name), so that none can exhaust another's limits. */
+    private final Map<Object, ClientGroup> clientGroups = new HashMap<>();
+
+    private final ServerChannel channel;
+    private int tickAcceptCount;
+
+    private record ClientGroup(Set<Connection> connections, int maxCount, ReassemblyBudget budget) {}
+
+    Server(Endpoint endpoint, Identity.Node self, Acceptor nodeAcceptor, Acceptor clientAcceptor) {
+        this.endpoint = endpoint;
+        this.self = self;
+        this.nodeAcceptor = nodeAcceptor;
+        this.clientAcceptor = clientAcceptor;
+        this.channel = Sockets.createServerChannel();
+    }
+
+    ChannelFuture bind(InetSocketAddress address) {
+        return new ServerBootstrap()
+                .group(endpoint.getEventLoop())
+                .channelFactory((ChannelFactory<ServerChannel>) () -> channel)
+                .option(ChannelOption.SO_REUSEADDR, true)
+                .childHandler(new ChannelInitializer<>() {
+                    @Override
+                    protected void initChannel(Channel child) {
+                        acceptChannel(child);
+                    }
+                })
+                .bind(address);
+    }
+
+    void advanceTick() {
+        if (tickAcceptCount >= MAX_ACCEPTS_PER_TICK) {
+            channel.config().setAutoRead(true);
+        }
+        tickAcceptCount = 0;
+    }
+
+    void close() {
+        channel.close();
+    }
+
+    private void acceptChannel(Channel child) {
+        if (++tickAcceptCount >= MAX_ACCEPTS_PER_TICK) {
+            channel.config().setAutoRead(false);
+        }
+        if (handshakes.size() >= MAX_HANDSHAKE_COUNT) {
+            handshakes.getFirst().close("more than " + MAX_HANDSHAKE_COUNT + " handshakes are pending");
+        }
+        Connection connection = endpoint.addConnection(child, false, new Admission());
+        if (connection.isOpen()) {
+            handshakes.add(connection);
+        }
+    }
+
+    private ClientGroup findClientGroup(Identity peer) throws RejectedConnectionException {
+        Object owner = switch (peer) {
+            case Identity.Client client -> client.id().member();
+            case Identity.Operator operator -> operator.member();
+            case Identity.Auditor auditor -> auditor.name();
+            case Identity.Node node -> throw new RejectedConnectionException(node + " cannot connect as a client");
+        };
+        ClientGroup group = clientGroups.computeIfAbsent(
+                owner,
+                key -> key.equals(self.member())
+                        ? new ClientGroup(
+                                new HashSet<>(),
+                                MAX_OWN_CLIENT_COUNT,
+                                new ReassemblyBudget(64L * Connection.MAX_REQUEST_BYTES))
+                        : new ClientGroup(
+                                new HashSet<>(),
+                                MAX_FOREIGN_CLIENT_COUNT,
+                                new ReassemblyBudget(8L * Connection.MAX_REQUEST_BYTES)));
+        group.connections().removeIf(connection -> !connection.isOpen());
+        if (group.connections().size() >= group.maxCount()) {
+            throw new RejectedConnectionException(
+                    "the owner of " + peer + " has reached its limit of " + group.maxCount() + " connections");
+        }
+        return group;
+    }
+
+    private final class Admission extends Handshake {
+        Admission() {
+            super(Server.this.endpoint);
+        }
+
+        @Override
+        void onAuthenticated(Connection connection) {}
+
+        @Override
+        void onHello(Connection connection, Hello hello) throws RejectedConnectionException {
+            Origin origin = endpoint.getConfigurations().getOrigin(self.shard());
+            checkOrigin(hello.origin(), origin);
+            ClientGroup group = hello.purpose() == Purpose.CLIENT ? findClientGroup(getPeer()) : null;
+            // The reply precedes whatever the acceptor sends, and is withdrawn if the acceptor rejects the connection.
+            connection.sendFrame(Connection.HELLO, new Hello(origin, hello.purpose(), endpoint.getBootId()).encode());
+            try {
+                if (group == null) {
+                    connection.establish(
+                            nodeAcceptor.accept(connection), Connection.MAX_MESSAGE_BYTES, endpoint.getNodeBudget());
+                } else {
+                    connection.establish(
+                            clientAcceptor.accept(connection), Connection.MAX_REQUEST_BYTES, group.budget());
+                    group.connections().add(connection);
+                }
+            } catch (RejectedConnectionException e) {
+                connection.discardQueuedFrames();
+                throw e;
+            }
+            handshakes.remove(connection);
+        }
+
+        @Override
+        void fail(Connection connection, IOException cause) {
+            handshakes.remove(connection);
+            endpoint.getCounters().add(Counter.REJECTED_CONNECTIONS, 1);
+            LOGGER.debug("Rejected a connection from {}: {}", connection.getRemoteAddress(), cause.getMessage());
+        }
+
+        @Override
+        int getMaxOutboundLength() {
+            return Connection.MAX_MESSAGE_BYTES;
+        }
+    }
+}

@@ -1,0 +1,130 @@
+package org.balvane.auditlog.transport;
+
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelConfig;
+import io.netty.channel.ChannelException;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.FixedRecvByteBufAllocator;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.ServerChannel;
+import io.netty.channel.WriteBufferWaterMark;
+import io.netty.channel.epoll.Epoll;
+import io.netty.channel.epoll.EpollChannelOption;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.channel.epoll.EpollServerSocketChannel;
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.channel.unix.RawUnixChannelOption;
+import io.netty.util.NetUtil;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.UnknownHostException;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Event loops, channels and socket options: epoll on Linux, NIO elsewhere. */
+public final class Sockets {
+    private static final Logger LOGGER = LoggerFactory.getLogger(Sockets.class);
+    private static final int CONGESTION_NAME_LENGTH = 16;
+    private static final RawUnixChannelOption TCP_CONGESTION =
+            new RawUnixChannelOption("TCP_CONGESTION", 6, 13, CONGESTION_NAME_LENGTH);
+    private static final AtomicBoolean IS_BBR_PROBLEM_LOGGED = new AtomicBoolean();
+
+    /** Bounds the unsent bytes in the kernel, so that a backlog forms in the connection's queue, where it is visible. */
+    private static final long MAX_UNSENT_BYTES = 256 * 1024;
+
+    private Sockets() {}
+
+    /** Creates daemon event loop threads. The caller shuts the group down after it has closed its endpoints. */
+    public static EventLoopGroup createEventLoops(String threadName, int threadCount) {
+        return new MultiThreadIoEventLoopGroup(
+                threadCount,
+                new DefaultThreadFactory(threadName, true),
+                Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+    }
+
+    /** Returns why this process cannot select BBR congestion control, or null if it can. */
+    public static @Nullable String findBbrProblem() {
+        Channel channel = createChannel();
+        try {
+            return selectBbr(channel);
+        } finally {
+            channel.unsafe().closeForcibly();
+        }
+    }
+
+    /** Resolves {@code host:port}; blocks on DNS unless the host is an IP address. */
+    public static InetSocketAddress resolveAddress(String address) throws UnknownHostException {
+        int separator = address.lastIndexOf(':');
+        return new InetSocketAddress(
+                InetAddress.getAllByName(address.substring(0, separator))[0],
+                Integer.parseInt(address.substring(separator + 1)));
+    }
+
+    /** Resolves {@code host:port} without blocking the caller. */
+    static CompletableFuture<InetSocketAddress> resolveAddressAsync(String address) {
+        CompletableFuture<InetSocketAddress> result = new CompletableFuture<>();
+        Runnable task = () -> {
+            try {
+                result.complete(resolveAddress(address));
+            } catch (UnknownHostException e) {
+                result.completeExceptionally(e);
+            }
+        };
+        if (NetUtil.createByteArrayFromIpAddressString(address.substring(0, address.lastIndexOf(':'))) != null) {
+            task.run();
+        } else {
+            Thread.startVirtualThread(task);
+        }
+        return result;
+    }
+
+    static Channel createChannel() {
+        return Epoll.isAvailable() ? new EpollSocketChannel() : new NioSocketChannel();
+    }
+
+    static ServerChannel createServerChannel() {
+        return Epoll.isAvailable() ? new EpollServerSocketChannel() : new NioServerSocketChannel();
+    }
+
+    static void configureChannel(Channel channel) {
+        ChannelConfig config = channel.config();
+        config.setOption(ChannelOption.TCP_NODELAY, true);
+        config.setOption(EpollChannelOption.TCP_NOTSENT_LOWAT, MAX_UNSENT_BYTES);
+        // At most four reads in a row, so that one busy connection cannot starve the others.
+        config.setRecvByteBufAllocator(new FixedRecvByteBufAllocator(64 * 1024).maxMessagesPerRead(4));
+        config.setWriteBufferWaterMark(new WriteBufferWaterMark(64 * 1024, 128 * 1024));
+        String problem = selectBbr(channel);
+        if (problem != null && !IS_BBR_PROBLEM_LOGGED.getAndSet(true)) {
+            LOGGER.warn("{}", problem);
+        }
+    }
+
+    /** Makes the kernel close the connection once data stays unacknowledged for {@code timeoutMillis}; 0 disables it. */
+    static void setAcknowledgementTimeout(Channel channel, int timeoutMillis) {
+        channel.config().setOption(EpollChannelOption.TCP_USER_TIMEOUT, timeoutMillis);
+    }
+
+    private static @Nullable String selectBbr(Channel channel) {
+        String remedy =
+                "; TCP throughput will collapse under packet loss. On Linux, run 'modprobe tcp_bbr' and add bbr to net.ipv4.tcp_allowed_congestion_control";
+        try {
+            ByteBuffer name =
+                    ByteBuffer.allocate(CONGESTION_NAME_LENGTH).put(0, "bbr".getBytes(StandardCharsets.US_ASCII));
+            return channel.config().setOption(TCP_CONGESTION, name)
+                    ? null
+                    : "BBR is unavailable without epoll" + remedy;
+        } catch (ChannelException e) {
+            return "BBR is unavailable (" + e.getMessage() + ")" + remedy;
+        }
+    }
+}

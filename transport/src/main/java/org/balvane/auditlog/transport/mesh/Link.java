@@ -1,0 +1,102 @@
+package org.balvane.auditlog.transport.mesh;
+
+import org.balvane.auditlog.format.Bytes;
+import org.balvane.auditlog.transport.Acceptor;
+import org.balvane.auditlog.transport.Connection;
+import org.balvane.auditlog.transport.ConnectionHandler;
+import org.balvane.auditlog.transport.Counters.Counter;
+import org.balvane.auditlog.transport.Endpoint;
+import org.balvane.auditlog.transport.Purpose;
+import org.balvane.auditlog.transport.RejectedConnectionException;
+import org.balvane.auditlog.transport.tls.Identity;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps one connection to a node. One side dials. A silent connection stays in use until its replacement is
+ * established, so a false alarm costs a handshake and loses nothing.
+ */
+final class Link {
+    private static final Logger LOGGER = LoggerFactory.getLogger(Link.class);
+    private static final int RETRY_TICKS = 500 / Endpoint.TICK_MILLIS;
+
+    private final Endpoint endpoint;
+    private final Identity.Node target;
+    private final Purpose purpose;
+    private final Acceptor acceptor;
+    private @Nullable Connection connection;
+    private boolean isDialing;
+    private boolean isRejectionLogged;
+    private int ticksSinceDial = RETRY_TICKS;
+
+    /** Creates a link whose {@code acceptor} may veto each new connection, and supplies its handler. */
+    Link(Endpoint endpoint, Identity.Node target, Purpose purpose, Acceptor acceptor) {
+        this.endpoint = endpoint;
+        this.target = target;
+        this.purpose = purpose;
+        this.acceptor = acceptor;
+    }
+
+    @Nullable
+    Connection getConnection() {
+        return connection != null && connection.isOpen() ? connection : null;
+    }
+
+    boolean isLive() {
+        Connection current = getConnection();
+        return current != null && !current.isSilent();
+    }
+
+    /** Queues {@code message}, or drops it if there is no connection or {@code maxQueuedBytes} are queued already. */
+    void send(int channel, Bytes message, long maxQueuedBytes) {
+        Connection current = getConnection();
+        if (current != null && current.getQueuedBytes() < maxQueuedBytes) {
+            current.send(channel, message);
+        } else {
+            endpoint.getCounters().add(Counter.DROPPED_MESSAGES, 1);
+            endpoint.getCounters().add(Counter.DROPPED_BYTES, message.length());
+        }
+    }
+
+    /** Makes {@code candidate} the link's connection. */
+    ConnectionHandler adoptConnection(Connection candidate) throws RejectedConnectionException {
+        ConnectionHandler handler = acceptor.accept(candidate);
+        Connection replaced = getConnection();
+        if (replaced != null) {
+            endpoint.getCounters().add(Counter.REPLACED_CONNECTIONS, 1);
+            replaced.close("the connection is replaced");
+        }
+        connection = candidate;
+        isRejectionLogged = false;
+        return handler;
+    }
+
+    /** Runs once per tick on the side that dials. */
+    void advanceTick() {
+        ticksSinceDial = Math.min(ticksSinceDial + 1, RETRY_TICKS);
+        dialIfNeeded();
+    }
+
+    @SuppressWarnings("FutureReturnValueIgnored")
+    void dialIfNeeded() {
+        if (isLive() || isDialing || ticksSinceDial < RETRY_TICKS) {
+            return;
+        }
+        isDialing = true;
+        ticksSinceDial = 0;
+        endpoint.connect(target, purpose, () -> !isLive(), this::adoptConnection)
+                .whenCompleteAsync((established, failure) -> finishDial(failure), endpoint.getEventLoop());
+    }
+
+    private void finishDial(@Nullable Throwable failure) {
+        isDialing = false;
+        if (failure instanceof RejectedConnectionException && !isRejectionLogged) {
+            isRejectionLogged = true;
+            LOGGER.warn("{}", failure.getMessage());
+        }
+        if (failure != null && !endpoint.isClosed()) {
+            dialIfNeeded();
+        }
+    }
+}

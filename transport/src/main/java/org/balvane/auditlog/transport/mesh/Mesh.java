@@ -1,0 +1,158 @@
+package org.balvane.auditlog.transport.mesh;
+
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.security.cert.CertificateException;
+import java.util.Arrays;
+import java.util.Objects;
+import org.balvane.auditlog.format.Bytes;
+import org.balvane.auditlog.format.Configuration;
+import org.balvane.auditlog.format.MemberSet;
+import org.balvane.auditlog.transport.Acceptor;
+import org.balvane.auditlog.transport.Connection;
+import org.balvane.auditlog.transport.ConnectionHandler;
+import org.balvane.auditlog.transport.Endpoint;
+import org.balvane.auditlog.transport.Purpose;
+import org.balvane.auditlog.transport.RejectedConnectionException;
+import org.balvane.auditlog.transport.Sockets;
+import org.balvane.auditlog.transport.tls.Identity;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A node's connections to the other nodes of its shard (peers) and to its member's nodes in other shards (siblings). Of
+ * each pair, the lower member or shard number dials. Except for {@link #start}, call every method on the endpoint's
+ * event loop. Closing the endpoint closes the mesh.
+ */
+public final class Mesh {
+    /** Messages carry a channel number below this, so that several services can share the mesh. */
+    public static final int CHANNEL_COUNT = 16;
+
+    private static final Logger LOGGER = LoggerFactory.getLogger(Mesh.class);
+    private static final long SIBLING_QUEUE_BYTES = 256 * 1024;
+
+    private final Endpoint endpoint;
+    private final Identity.Node self;
+    private final MeshSettings settings;
+    private final MeshListener listener;
+
+    // Indexed by member and by shard. The node's own elements never connect.
+    private final Peer[] peers;
+    private final Link[] siblings;
+
+    /** Creates the mesh of the node that the endpoint's certificate names; nothing happens until {@link #start}. */
+    public Mesh(Endpoint endpoint, MeshSettings settings, MeshListener listener) throws CertificateException {
+        Identity identity = endpoint.getIdentity();
+        if (!(identity instanceof Identity.Node node)) {
+            throw new CertificateException("the TLS certificate belongs to " + identity + "; expected a node");
+        }
+        this.endpoint = endpoint;
+        this.self = node;
+        this.settings = settings;
+        this.listener = new GuardedListener(listener, endpoint.getCounters());
+        Configuration configuration = endpoint.getConfigurations().getNewest();
+        this.peers = new Peer[configuration.getMemberCount()];
+        this.siblings = new Link[configuration.shardCount()];
+        Arrays.setAll(peers, member -> new Peer(endpoint, new Identity.Node(member, node.shard()), this.listener));
+        Arrays.setAll(
+                siblings,
+                shard -> new Link(
+                        endpoint,
+                        new Identity.Node(node.member(), shard),
+                        Purpose.SIBLING,
+                        connection -> admitSibling(shard)));
+    }
+
+    /**
+     * Binds the node's port and starts to connect. Blocks, so it must not run on the event loop.
+     *
+     * @param clientAcceptor gets the connections of clients, operators and auditors
+     */
+    public void start(Acceptor clientAcceptor) throws IOException {
+        InetSocketAddress address =
+                Sockets.resolveAddress(Objects.requireNonNullElse(settings.listenAddress(), endpoint.getAddress(self)));
+        endpoint.listen(self, address, this::acceptNode, clientAcceptor);
+        endpoint.addTickListener(this::maintainLinks);
+        endpoint.getEventLoop().execute(this::maintainLinks);
+    }
+
+    public Identity.Node getSelf() {
+        return self;
+    }
+
+    /** Sends {@code message}, which must not change afterwards, to each of {@code recipients} but this node. */
+    public void send(MemberSet recipients, TrafficClass trafficClass, int channel, Bytes message) {
+        Objects.checkIndex(channel, CHANNEL_COUNT);
+        for (int member : recipients.toArray()) {
+            if (member != self.member()) {
+                peers[member].send(trafficClass, channel, message);
+            }
+        }
+    }
+
+    /** Sends a small message to this member's nodes in all other shards. */
+    public void sendToSiblings(int channel, Bytes message) {
+        for (int shard = 0; shard < siblings.length; shard++) {
+            if (shard != self.shard()) {
+                sendToSibling(shard, channel, message);
+            }
+        }
+    }
+
+    public void sendToSibling(int shard, int channel, Bytes message) {
+        siblings[shard].send(Objects.checkIndex(channel, CHANNEL_COUNT), message, SIBLING_QUEUE_BYTES);
+    }
+
+    /** Returns the peers whose connections are open and not silent. */
+    public MemberSet getConnectedPeers() {
+        return MemberSet.select(peers.length, member -> peers[member].isLive());
+    }
+
+    /** Returns whether the bulk queue to {@code member} is short, so that a background transfer should continue. */
+    public boolean isWritable(int member) {
+        Connection connection = peers[member].getLink(Purpose.BULK).getConnection();
+        return connection != null && connection.isWritable();
+    }
+
+    static void logClosure(Connection connection, String reason) {
+        LOGGER.debug("The {} connection with {} closed: {}", connection.getPurpose(), connection.getPeer(), reason);
+    }
+
+    private void maintainLinks() {
+        for (int member = self.member() + 1; member < peers.length; member++) {
+            peers[member].maintainLinks();
+        }
+        for (int shard = self.shard() + 1; shard < siblings.length; shard++) {
+            siblings[shard].advanceTick();
+        }
+    }
+
+    private ConnectionHandler acceptNode(Connection connection) throws RejectedConnectionException {
+        if (connection.getPeer() instanceof Identity.Node node && !node.equals(self)) {
+            boolean isSibling = connection.getPurpose() == Purpose.SIBLING;
+            if (isSibling && node.member() == self.member()) {
+                return siblings[node.shard()].adoptConnection(connection);
+            }
+            if (!isSibling && node.shard() == self.shard()) {
+                return peers[node.member()].getLink(connection.getPurpose()).adoptConnection(connection);
+            }
+        }
+        throw new RejectedConnectionException(
+                connection.getPeer() + " may not open a " + connection.getPurpose() + " connection to " + self);
+    }
+
+    private ConnectionHandler admitSibling(int shard) {
+        endpoint.getEventLoop().execute(() -> listener.onSiblingConnected(shard));
+        return new ConnectionHandler() {
+            @Override
+            public void onMessage(Connection connection, int channel, Bytes message) {
+                listener.onSiblingMessage(shard, channel, message);
+            }
+
+            @Override
+            public void onClosed(Connection connection, String reason) {
+                logClosure(connection, reason);
+            }
+        };
+    }
+}

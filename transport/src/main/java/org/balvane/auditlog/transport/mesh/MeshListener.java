@@ -1,0 +1,23 @@
+package org.balvane.auditlog.transport.mesh;
+
+import org.balvane.auditlog.format.Bytes;
+
+/**
+ * The events of a {@link Mesh}, on its event loop and never inside a call to the mesh. The listener may keep a message.
+ * If it throws {@code FormatException}, the message is counted as malformed and the connection stays open.
+ */
+public interface MeshListener {
+    void onMessage(int member, int channel, Bytes message);
+
+    /** Signals new connections to {@code member}; earlier messages in either direction may have been lost. */
+    void onPeerConnected(int member);
+
+    /** Receives a message from this member's node in {@code shard}. */
+    default void onSiblingMessage(int shard, int channel, Bytes message) {}
+
+    /** Signals a new connection to this member's node in {@code shard}; earlier messages may have been lost. */
+    default void onSiblingConnected(int shard) {}
+
+    /** Reports that two processes run as {@code member}'s node. Only the one that connected first is served. */
+    default void onDuplicateNode(int member, long liveBootId, long rejectedBootId) {}
+}

@@ -1,0 +1,123 @@
+package org.balvane.auditlog.transport.mesh;
+
+import java.util.List;
+import org.balvane.auditlog.format.Bytes;
+import org.balvane.auditlog.transport.Connection;
+import org.balvane.auditlog.transport.ConnectionHandler;
+import org.balvane.auditlog.transport.Endpoint;
+import org.balvane.auditlog.transport.Purpose;
+import org.balvane.auditlog.transport.RejectedConnectionException;
+import org.balvane.auditlog.transport.tls.Identity;
+import org.jspecify.annotations.Nullable;
+
+/** Another member's node in this shard: its control and bulk connections, which always lead to one process. */
+final class Peer implements ConnectionHandler {
+    /** Shared by the queues of all peers. One peer's share must still hold the chunks of a few blocks. */
+    private static final long TOTAL_CHUNK_QUEUE_BYTES = 96L << 20;
+
+    private static final long CONTROL_QUEUE_BYTES = 2 << 20;
+    private static final long VOTE_QUEUE_BYTES = 1 << 20;
+    private static final long FORWARD_QUEUE_BYTES = 16 << 20;
+
+    /** Shared by all peers; bounds the event loop's time that one peer can take. */
+    private static final int TOTAL_FRAMES_PER_SECOND = 200_000;
+
+    private final Endpoint endpoint;
+    private final MeshListener listener;
+    private final int member;
+    private final int peerCount;
+    private final Link control;
+    private final Link bulk;
+
+    /** A boot id that was rejected, and is reported once the live process proves to be still running. */
+    private @Nullable Long rejectedBootId;
+
+    private @Nullable Long reportedBootId;
+
+    Peer(Endpoint endpoint, Identity.Node node, MeshListener listener) {
+        this.endpoint = endpoint;
+        this.listener = listener;
+        this.member = node.member();
+        this.peerCount = endpoint.getConfigurations().getNewest().getMemberCount() - 1;
+        this.control = new Link(endpoint, node, Purpose.CONTROL, this::admitConnection);
+        this.bulk = new Link(endpoint, node, Purpose.BULK, this::admitConnection);
+    }
+
+    Link getLink(Purpose purpose) {
+        return purpose == Purpose.CONTROL ? control : bulk;
+    }
+
+    boolean isLive() {
+        return control.isLive() && bulk.isLive();
+    }
+
+    void send(TrafficClass trafficClass, int channel, Bytes message) {
+        long chunkQueueBytes = TOTAL_CHUNK_QUEUE_BYTES / peerCount;
+        switch (trafficClass) {
+            case CONTROL -> control.send(channel, message, CONTROL_QUEUE_BYTES);
+            case VOTE -> control.send(channel, message, VOTE_QUEUE_BYTES);
+            case CHUNK -> bulk.send(channel, message, chunkQueueBytes);
+            case BULK -> bulk.send(channel, message, 2 * chunkQueueBytes);
+            case FORWARD -> bulk.send(channel, message, Math.max(FORWARD_QUEUE_BYTES, chunkQueueBytes));
+        }
+    }
+
+    /** Runs once per tick on the side that dials. */
+    void maintainLinks() {
+        control.advanceTick();
+        if (control.getConnection() != null) {
+            bulk.advanceTick();
+        }
+    }
+
+    @Override
+    public void onMessage(Connection connection, int channel, Bytes message) {
+        reportDuplicate(connection.getPeerBootId());
+        listener.onMessage(member, channel, message);
+    }
+
+    @Override
+    public void onClosed(Connection connection, String reason) {
+        Mesh.logClosure(connection, reason);
+    }
+
+    private ConnectionHandler admitConnection(Connection candidate) throws RejectedConnectionException {
+        long bootId = candidate.getPeerBootId();
+        for (Link link : List.of(control, bulk)) {
+            Connection current = link.getConnection();
+            if (current != null && current.getPeerBootId() != bootId) {
+                if (control.isLive()) {
+                    rejectedBootId = bootId;
+                    throw new RejectedConnectionException("another process, with boot id " + current.getPeerBootId()
+                            + ", is connected as member " + member);
+                }
+                current.close("member " + member + " has restarted with boot id " + bootId);
+            }
+        }
+        candidate.limitFrameRate(TOTAL_FRAMES_PER_SECOND / peerCount);
+        endpoint.getEventLoop().execute(() -> announceConnection(candidate));
+        return this;
+    }
+
+    private void announceConnection(Connection connection) {
+        if (!connection.isOpen()) {
+            return;
+        }
+        if (control.getConnection() != null && bulk.getConnection() != null) {
+            listener.onPeerConnected(member);
+        } else if (connection.isDialer()) {
+            bulk.dialIfNeeded();
+        }
+    }
+
+    private void reportDuplicate(long liveBootId) {
+        Long bootId = rejectedBootId;
+        if (bootId != null) {
+            rejectedBootId = null;
+            if (bootId != liveBootId && !bootId.equals(reportedBootId)) {
+                reportedBootId = bootId;
+                listener.onDuplicateNode(member, liveBootId, bootId);
+            }
+        }
+    }
+}

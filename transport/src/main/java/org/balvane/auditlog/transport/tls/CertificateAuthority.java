@@ -1,0 +1,126 @@
+package org.balvane.auditlog.transport.tls;
+
+import java.io.IOException;
+import java.math.BigInteger;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.KeyPair;
+import java.security.KeyPairGenerator;
+import java.security.SecureRandom;
+import java.security.spec.ECGenParameterSpec;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Date;
+import org.balvane.auditlog.format.Bytes;
+import org.balvane.auditlog.format.FormatException;
+import org.balvane.auditlog.transport.tls.Subject.Role;
+import org.bouncycastle.asn1.x509.BasicConstraints;
+import org.bouncycastle.asn1.x509.Extension;
+import org.bouncycastle.asn1.x509.KeyUsage;
+import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
+import org.bouncycastle.operator.OperatorCreationException;
+import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
+import org.jspecify.annotations.Nullable;
+
+/** The issuer of one member's or auditor's TLS certificates. Its private key can stay offline. */
+public final class CertificateAuthority {
+    public static final Duration DEFAULT_VALIDITY = Duration.ofDays(825);
+
+    private static final Duration AUTHORITY_VALIDITY = Duration.ofDays(30 * 365);
+
+    /** Certificates are backdated by this much, so that a peer whose clock is behind accepts them. */
+    private static final Duration CLOCK_TOLERANCE = Duration.ofDays(7);
+
+    private static final SecureRandom RANDOM = new SecureRandom();
+
+    private final Credentials credentials;
+    private final Subject subject;
+    private final Duration validity;
+
+    private CertificateAuthority(Credentials credentials, Duration validity) {
+        this.credentials = credentials;
+        this.subject = Subject.parse(credentials.certificate().getSubjectX500Principal());
+        this.validity = validity;
+        if (subject.role() != Role.AUTHORITY) {
+            throw new FormatException("the certificate subject is " + subject + "; expected an authority");
+        }
+    }
+
+    /** Creates an authority for the member or auditor that the configuration lists under {@code name}. */
+    public static CertificateAuthority create(String name) {
+        return new CertificateAuthority(
+                issue(new Subject(name, Role.AUTHORITY, 0), AUTHORITY_VALIDITY, null), DEFAULT_VALIDITY);
+    }
+
+    public static CertificateAuthority read(Path file) throws IOException {
+        return new CertificateAuthority(Credentials.read(file), DEFAULT_VALIDITY);
+    }
+
+    public void write(Path file) throws IOException {
+        credentials.write(file);
+    }
+
+    /** Returns the {@code tlsAuthority} of a {@code Member} or {@code Auditor}. */
+    public Bytes getEncodedCertificate() {
+        return credentials.getEncodedCertificate();
+    }
+
+    /** Returns this authority, issuing certificates that expire {@code newValidity} after they are issued. */
+    public CertificateAuthority withValidity(Duration newValidity) {
+        return new CertificateAuthority(credentials, newValidity);
+    }
+
+    public Credentials issueNode(int shard) {
+        return issue(Role.NODE, shard);
+    }
+
+    public Credentials issueClient(int clientNumber) {
+        return issue(Role.CLIENT, clientNumber);
+    }
+
+    public Credentials issueOperator() {
+        return issue(Role.OPERATOR, 0);
+    }
+
+    public Credentials issueAuditor() {
+        return issue(Role.AUDITOR, 0);
+    }
+
+    private Credentials issue(Role role, int number) {
+        return issue(new Subject(subject.owner(), role, number), validity, credentials);
+    }
+
+    /** Generates a key pair and certifies it; without an {@code issuer} the result is a self-signed authority. */
+    static Credentials issue(Subject subject, Duration validity, @Nullable Credentials issuer) {
+        try {
+            KeyPairGenerator generator = KeyPairGenerator.getInstance("EC", Credentials.PROVIDER);
+            generator.initialize(new ECGenParameterSpec("secp256r1"));
+            KeyPair keyPair = generator.generateKeyPair();
+            Instant now = Instant.now();
+            byte[] der = new JcaX509v3CertificateBuilder(
+                            issuer == null
+                                    ? subject.toPrincipal()
+                                    : issuer.certificate().getSubjectX500Principal(),
+                            new BigInteger(127, RANDOM),
+                            Date.from(now.minus(CLOCK_TOLERANCE)),
+                            Date.from(now.plus(validity)),
+                            subject.toPrincipal(),
+                            keyPair.getPublic())
+                    .addExtension(
+                            Extension.basicConstraints,
+                            true,
+                            issuer == null ? new BasicConstraints(0) : new BasicConstraints(false))
+                    .addExtension(
+                            Extension.keyUsage,
+                            true,
+                            new KeyUsage(issuer == null ? KeyUsage.keyCertSign : KeyUsage.digitalSignature))
+                    .build(new JcaContentSignerBuilder(Credentials.SIGNATURE_ALGORITHM)
+                            .setProvider(Credentials.PROVIDER)
+                            .build(issuer == null ? keyPair.getPrivate() : issuer.privateKey()))
+                    .getEncoded();
+            return new Credentials(Credentials.parseCertificate(Bytes.wrap(der)), keyPair.getPrivate());
+        } catch (GeneralSecurityException | IOException | OperatorCreationException e) {
+            throw new IllegalStateException("cannot issue a certificate for " + subject, e);
+        }
+    }
+}

@@ -1,0 +1,83 @@
+package org.balvane.auditlog.transport.tls;
+
+import java.security.GeneralSecurityException;
+import java.security.cert.CertificateException;
+import java.security.cert.X509Certificate;
+import org.balvane.auditlog.format.Auditor;
+import org.balvane.auditlog.format.Bytes;
+import org.balvane.auditlog.format.ClientId;
+import org.balvane.auditlog.format.Configuration;
+import org.balvane.auditlog.format.FormatException;
+import org.balvane.auditlog.format.Member;
+import org.balvane.auditlog.transport.tls.Subject.Role;
+
+/**
+ * Maps certificates to identities under one configuration. A certificate names its owner and must be signed directly by
+ * the authority that the configuration lists for that owner, so no authority can certify another member's identity.
+ */
+public record TrustStore(Configuration configuration) {
+    public Identity authenticate(X509Certificate certificate) throws CertificateException {
+        Subject subject;
+        try {
+            subject = Subject.parse(certificate.getSubjectX500Principal());
+        } catch (FormatException e) {
+            throw new CertificateException(e.getMessage(), e);
+        }
+        if (subject.role() == Role.AUDITOR) {
+            for (Auditor auditor : configuration.auditors()) {
+                if (auditor.name().equals(subject.owner())) {
+                    verifyCertificate(certificate, subject, auditor.tlsAuthority());
+                    return new Identity.Auditor(auditor.name());
+                }
+            }
+        } else {
+            for (int member = 0; member < configuration.getMemberCount(); member++) {
+                Member candidate = configuration.members().get(member);
+                if (candidate.name().equals(subject.owner())) {
+                    verifyCertificate(certificate, subject, candidate.tlsAuthority());
+                    return identifyRole(member, subject);
+                }
+            }
+        }
+        throw new CertificateException("the owner of certificate " + subject + " is not in the configuration of epoch "
+                + configuration.epoch());
+    }
+
+    private Identity identifyRole(int member, Subject subject) throws CertificateException {
+        if (subject.role() == Role.OPERATOR) {
+            return new Identity.Operator(member);
+        }
+        if (subject.role() == Role.NODE && subject.number() < configuration.shardCount()) {
+            return new Identity.Node(member, subject.number());
+        }
+        if (subject.role() != Role.CLIENT) {
+            throw new CertificateException("certificate " + subject + " has no role in this cluster");
+        }
+        ClientId client = new ClientId(member, subject.number());
+        if (configuration.revokedClients().contains(client)) {
+            throw new CertificateException("certificate " + subject + " is revoked");
+        }
+        return new Identity.Client(client);
+    }
+
+    private void verifyCertificate(X509Certificate certificate, Subject subject, Bytes authority)
+            throws CertificateException {
+        try {
+            certificate.verify(Credentials.parseCertificate(authority).getPublicKey(), Credentials.PROVIDER);
+        } catch (GeneralSecurityException e) {
+            throw new CertificateException(
+                    "certificate " + subject + " is not signed by its owner's authority in epoch "
+                            + configuration.epoch() + "; it may belong to another cluster",
+                    e);
+        }
+        try {
+            certificate.checkValidity();
+        } catch (CertificateException e) {
+            throw new CertificateException(
+                    "certificate " + subject + " is valid only from "
+                            + certificate.getNotBefore().toInstant() + " to "
+                            + certificate.getNotAfter().toInstant(),
+                    e);
+        }
+    }
+}
