@@ -1,0 +1,68 @@
+package org.balvane.auditlog.storage;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Locale;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** The paths inside a data directory; docs/storage.md describes them. */
+record DataLayout(Path directory) {
+    private static final Pattern OPEN_NAME = Pattern.compile("([0-9]{12,18})\\.open");
+
+    Path getLockFile() {
+        return directory.resolve("lock");
+    }
+
+    Path getVoteFile() {
+        return directory.resolve("votes");
+    }
+
+    Path getSealRequestFile() {
+        return directory.resolve("seal-request");
+    }
+
+    /** Holds files until they are complete. Emptied at start-up. */
+    Path getTemporaryDirectory() {
+        return directory.resolve("tmp");
+    }
+
+    /** Keeps damaged files for the operator; the node never reads them. */
+    Path getDamagedDirectory() {
+        return directory.resolve("damaged");
+    }
+
+    Path getSegmentDirectory() {
+        return directory.resolve("segments");
+    }
+
+    Path getOpenSegment(long startHeight) {
+        return directory.resolve(String.format(Locale.ROOT, "%012d.open", startHeight + 1));
+    }
+
+    /** Returns the open segments by the height before their first block. */
+    NavigableMap<Long, Path> listOpenSegments() throws IOException {
+        NavigableMap<Long, Path> paths = new TreeMap<>();
+        for (Path path : Disk.list(directory)) {
+            Matcher matcher = OPEN_NAME.matcher(String.valueOf(path.getFileName()));
+            if (matcher.matches()) {
+                paths.put(Long.parseLong(matcher.group(1)) - 1, path);
+            }
+        }
+        return paths;
+    }
+
+    Path getSegment(SegmentRange range) {
+        return getSegmentDirectory().resolve(range.getRelativePath());
+    }
+
+    Path getIndex(SegmentRange range) {
+        return getSegmentDirectory().resolve(range.getRelativePath("index"));
+    }
+
+    Path getPruneMarker(SegmentRange range) {
+        return getSegmentDirectory().resolve(range.getRelativePath("pruned"));
+    }
+}

@@ -1,0 +1,124 @@
+package org.balvane.auditlog.storage;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.OpenOption;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.balvane.auditlog.format.Bytes;
+import org.balvane.auditlog.format.FormatException;
+
+/** Every operation that modifies a data directory. Tests override these to fail or tear them. */
+class Disk {
+    /** The alignment of the buffer, offset and length of a direct write. */
+    static final int PAGE_BYTES = 4096;
+
+    private static final OpenOption DIRECT = loadDirectOption();
+
+    /** The JDK exports this option, but naming its class draws a compiler warning that cannot be suppressed. */
+    private static OpenOption loadDirectOption() {
+        try {
+            return (OpenOption) Class.forName("com.sun.nio.file.ExtendedOpenOption")
+                    .getField("DIRECT")
+                    .get(null);
+        } catch (ReflectiveOperationException e) {
+            throw new LinkageError("this JDK has no O_DIRECT option", e);
+        }
+    }
+
+    static int alignToPage(int length) {
+        return Math.ceilDiv(length, PAGE_BYTES) * PAGE_BYTES;
+    }
+
+    static ByteBuffer allocateAligned(int capacity) {
+        return ByteBuffer.allocateDirect(capacity + PAGE_BYTES)
+                .alignedSlice(PAGE_BYTES)
+                .slice(0, capacity);
+    }
+
+    /** Reads exactly {@code length} bytes; throws {@link FormatException} if the file ends before them. */
+    static Bytes read(FileChannel channel, long offset, int length) throws IOException {
+        ByteBuffer buffer = ByteBuffer.allocate(length);
+        while (buffer.position() < length) {
+            // The JDK keeps a native buffer per thread that is as large as that thread's largest read.
+            buffer.limit(Math.min(length, buffer.position() + 128 * 1024));
+            if (channel.read(buffer, offset + buffer.position()) < 0) {
+                throw new FormatException("the file ends before offset " + (offset + length));
+            }
+        }
+        return Bytes.wrap(buffer.array());
+    }
+
+    /** Lists {@code directory} in name order; a missing directory is empty. */
+    static List<Path> list(Path directory) throws IOException {
+        try (Stream<Path> paths = Files.list(directory)) {
+            return paths.sorted().toList();
+        } catch (NoSuchFileException e) {
+            return List.of();
+        }
+    }
+
+    FileChannel open(Path path, OpenOption... options) throws IOException {
+        return FileChannel.open(path, options);
+    }
+
+    /** Opens or creates a file whose writes bypass the page cache; see journal/disk-writes.md. */
+    final FileChannel openDirect(Path path) throws IOException {
+        return open(path, StandardOpenOption.CREATE, StandardOpenOption.WRITE, DIRECT);
+    }
+
+    void write(FileChannel channel, ByteBuffer buffer, long offset) throws IOException {
+        for (long position = offset; buffer.hasRemaining(); ) {
+            position += channel.write(buffer, position);
+        }
+    }
+
+    void sync(FileChannel channel) throws IOException {
+        channel.force(false);
+    }
+
+    void truncate(FileChannel channel, long length) throws IOException {
+        channel.truncate(length);
+    }
+
+    void syncDirectory(Path directory) throws IOException {
+        try (FileChannel channel = FileChannel.open(directory)) {
+            channel.force(true);
+        }
+    }
+
+    void rename(Path source, Path target) throws IOException {
+        Files.move(source, target, StandardCopyOption.ATOMIC_MOVE);
+    }
+
+    void delete(Path path) throws IOException {
+        Files.deleteIfExists(path);
+    }
+
+    /** Creates {@code directory} and its parents durably. */
+    final void createDirectories(Path directory) throws IOException {
+        Path parent = getParent(directory);
+        if (!Files.isDirectory(parent)) {
+            createDirectories(parent);
+        }
+        Files.createDirectories(directory);
+        syncDirectory(parent);
+    }
+
+    /** Renames a synced file durably. */
+    final void publish(Path source, Path target) throws IOException {
+        rename(source, target);
+        syncDirectory(getParent(target));
+    }
+
+    static Path getParent(Path path) {
+        return Objects.requireNonNull(path.toAbsolutePath().getParent());
+    }
+}

@@ -1,0 +1,311 @@
+package org.balvane.auditlog.storage;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.function.Predicate;
+import org.balvane.auditlog.format.Block;
+import org.balvane.auditlog.format.BlockHeader;
+import org.balvane.auditlog.format.Bundle;
+import org.balvane.auditlog.format.Bytes;
+import org.balvane.auditlog.format.CertifiedHeader;
+import org.balvane.auditlog.format.CertifiedRange;
+import org.balvane.auditlog.format.Entry;
+import org.balvane.auditlog.format.Hash;
+import org.balvane.auditlog.format.ProducerId;
+import org.balvane.auditlog.format.Snapshot;
+import org.balvane.auditlog.format.merkle.SubtreeSource;
+import org.balvane.auditlog.storage.HistoryUnavailableException.Reason;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads the committed log. Thread-safe. Methods may block on the disk, except for the newest blocks and their subtrees,
+ * and throw {@link HistoryUnavailableException}.
+ */
+public final class LogHistory implements SubtreeSource {
+    private static final int TARGET_HEADER_COUNT = 256;
+
+    private final SegmentAccess segments;
+    private final RecentBlocks recentBlocks;
+
+    /** The outcome of looking for a sequence number in one segment. */
+    private record SequenceProbe(SegmentRange range, boolean hasEarlier, boolean hasLater, OptionalLong leafIndex) {}
+
+    LogHistory(SegmentAccess segments, RecentBlocks recentBlocks) {
+        this.segments = segments;
+        this.recentBlocks = recentBlocks;
+    }
+
+    /** Returns the newest committed checkpoint, or null at genesis. */
+    public @Nullable CertifiedHeader getCheckpoint() {
+        SegmentIndex newest = segments.getNewestIndex();
+        return newest == null ? null : newest.end();
+    }
+
+    public long getHeight() {
+        CertifiedHeader checkpoint = getCheckpoint();
+        return checkpoint == null ? 0 : checkpoint.header().height();
+    }
+
+    public long getTreeSize() {
+        CertifiedHeader checkpoint = getCheckpoint();
+        return checkpoint == null ? 0 : checkpoint.header().treeSize();
+    }
+
+    public Block readBlock(long height) {
+        Block recent = recentBlocks.find(height);
+        if (recent != null) {
+            return recent;
+        }
+        return segments.query(height, (segment, index) -> {
+            long offset = index.getBlockOffset(height);
+            Block block = segments.readFile(
+                    segment,
+                    offset,
+                    channel -> DiskRecord.Frame.read(channel, offset)
+                            .decodeBody(channel, DiskRecord.Type.BLOCK, BlockRecord::decode));
+            index.checkHeader(height, block.header());
+            return block;
+        });
+    }
+
+    public Block readBlockOfLeaf(long leafIndex) {
+        return readBlock(segments.queryCeiling(findSegmentOfLeaf(leafIndex), (segment, index) -> {
+            checkLeafPresent(segment.range(), leafIndex);
+            return index.findHeightOfLeaf(leafIndex);
+        }));
+    }
+
+    /** Reads the headers from {@code firstHeight} to a stored checkpoint of the same epoch, a few hundred if possible. */
+    public CertifiedRange readHeaders(long firstHeight) {
+        CertifiedRange range = readHeaders(firstHeight, TARGET_HEADER_COUNT);
+        if (range.getHeaders().getFirst().epoch() != range.last().header().epoch()) {
+            range = readHeaders(firstHeight, 1);
+        }
+        if (range.getHeaders().getFirst().epoch() != range.last().header().epoch()) {
+            throw new HistoryUnavailableException(Reason.GAP, "no checkpoint ends the epoch of height " + firstHeight);
+        }
+        return range;
+    }
+
+    /** Returns the first stored checkpoint at or above {@code height}. */
+    public CertifiedHeader readCheckpoint(long height) {
+        return segments.query(height, (segment, index) -> readCheckpoint(segment, index, height));
+    }
+
+    /** Returns the snapshot before the segment that holds {@code height}, or empty for genesis. */
+    public Optional<Snapshot> readSegmentStart(long height) {
+        return segments.query(
+                height,
+                (segment, index) -> Optional.ofNullable(
+                        segments.readFile(segment, 0, SegmentStart::read).snapshot()));
+    }
+
+    /** Works for pruned segments too. Of a gap, only the subtrees in the frontier after it are available. */
+    @Override
+    public Hash getSubtreeRoot(int level, long index) {
+        long lastLeaf = ((index + 1) << level) - 1;
+        SegmentIndex newest = segments.getNewestIndex();
+        Optional<Hash> root =
+                newest == null || lastLeaf >= newest.end().header().treeSize()
+                        ? Optional.empty()
+                        : newest.findSubtreeRoot(level, index);
+        return root.orElseGet(() -> segments.queryCeiling(
+                findSegmentOfLeaf(lastLeaf),
+                (segment, segmentIndex) ->
+                        segmentIndex.findSubtreeRoot(level, index).orElseThrow(() -> createGapException(lastLeaf))));
+    }
+
+    /** Returns the position of a producer's entry, or empty if it is not in the log. */
+    public OptionalLong findLeafIndex(ProducerId producer, long sequence) {
+        long low = 1;
+        long high = getHeight();
+        // A binary search over heights that starts at the end. It steps back over segments without this producer.
+        long pivot = high;
+        long height = pivot;
+        boolean incomplete = false;
+        while (low <= high) {
+            SequenceProbe probe =
+                    segments.queryCeiling(height, (segment, index) -> probeSequence(index, producer, sequence));
+            SegmentRange range = probe.range();
+            if (probe.leafIndex().isPresent()) {
+                return probe.leafIndex();
+            }
+            if (probe.hasEarlier() && height >= range.firstHeight()) {
+                low = Math.max(pivot, range.lastHeight()) + 1;
+            } else if (probe.hasLater()) {
+                high = Math.min(height, range.firstHeight()) - 1;
+                incomplete = true;
+            } else {
+                incomplete |= height < range.firstHeight();
+                height = findPreviousHeight(Math.min(height + 1, range.firstHeight()));
+                if (height >= low) {
+                    continue;
+                }
+                low = pivot + 1;
+            }
+            pivot = (low + high) >>> 1;
+            height = pivot;
+        }
+        if (incomplete) {
+            throw new HistoryUnavailableException(
+                    Reason.GAP, "this node does not hold sequence " + sequence + " of producer " + producer);
+        }
+        return OptionalLong.empty();
+    }
+
+    /** Returns the index of the first leaf whose block's log time is at least {@code timeMillis}, or the tree size. */
+    public long findFirstIndexAt(long timeMillis) {
+        CertifiedHeader checkpoint = getCheckpoint();
+        if (checkpoint == null || checkpoint.header().summary().timeMillis() < timeMillis) {
+            return checkpoint == null ? 0 : checkpoint.header().treeSize();
+        }
+        long height = findFirstSegment(
+                checkpoint.header().height(),
+                range -> segments.queryCeiling(
+                        range.lastHeight(),
+                        (segment, index) -> index.end().header().summary().timeMillis() >= timeMillis));
+        return segments.queryCeiling(height, (segment, index) -> {
+            if (index.start() != null && index.start().header().summary().timeMillis() >= timeMillis) {
+                throw new HistoryUnavailableException(Reason.GAP, "this node does not hold log time " + timeMillis);
+            }
+            return index.findFirstIndexAt(timeMillis);
+        });
+    }
+
+    /** Returns the first {@code maxCount} leaves from {@code firstIndex} to {@code endIndex}, exclusive, with {@code key}. */
+    public List<Long> findKey(Bytes key, long firstIndex, long endIndex, int maxCount) {
+        List<Long> matches = new ArrayList<>();
+        Block block = null;
+        for (long next = firstIndex; next < endIndex; ) {
+            long first = next;
+            Map.Entry<Long, long[]> candidates = segments.queryCeiling(findSegmentOfLeaf(first), (segment, index) -> {
+                checkLeafPresent(segment.range(), first);
+                return Map.entry(
+                        segment.range().endIndex(),
+                        index.findKeyCandidates(key)
+                                .filter(leaf -> leaf >= first && leaf < endIndex)
+                                .toArray());
+            });
+            for (long leafIndex : candidates.getValue()) {
+                if (matches.size() == maxCount) {
+                    return matches;
+                }
+                if (block == null || leafIndex >= block.header().treeSize()) {
+                    block = readBlockOfLeaf(leafIndex);
+                }
+                if (getEntry(block, leafIndex).key().equals(key)) {
+                    matches.add(leafIndex);
+                }
+            }
+            next = candidates.getKey();
+        }
+        return matches;
+    }
+
+    private static Entry getEntry(Block block, long leafIndex) {
+        long position = leafIndex - block.getFirstIndex();
+        for (Bundle bundle : block.payload().bundles()) {
+            if (position < bundle.getEntries().size()) {
+                return bundle.getEntries().get((int) position);
+            }
+            position -= bundle.getEntries().size();
+        }
+        throw new IllegalArgumentException("height " + block.header().height() + " does not hold index " + leafIndex);
+    }
+
+    private static SequenceProbe probeSequence(SegmentIndex index, ProducerId producer, long sequence) {
+        List<SegmentIndex.BundleRow> bundles = index.findBundles(producer);
+        OptionalLong leafIndex = bundles.stream()
+                .filter(bundle ->
+                        sequence >= bundle.firstSequence() && sequence - bundle.firstSequence() < bundle.entryCount())
+                .mapToLong(bundle -> bundle.firstIndex() + sequence - bundle.firstSequence())
+                .findFirst();
+        boolean hasLater = !bundles.isEmpty() && bundles.getFirst().firstSequence() > sequence;
+        return new SequenceProbe(index.getRange(), !bundles.isEmpty() && !hasLater, hasLater, leafIndex);
+    }
+
+    private CertifiedRange readHeaders(long firstHeight, int targetCount) {
+        return segments.query(firstHeight, (segment, index) -> {
+            CertifiedHeader last = readCheckpoint(segment, index, firstHeight + targetCount - 1);
+            long lastHeight = last.header().height();
+            if (lastHeight - firstHeight > CertifiedRange.MAX_ANCESTOR_COUNT) {
+                throw new HistoryUnavailableException(Reason.GAP, "no stored checkpoint is near height " + firstHeight);
+            }
+            return segments.readFile(segment, index.getBlockOffset(lastHeight), channel -> {
+                List<BlockHeader> headers = new ArrayList<>();
+                for (long height = firstHeight; height < lastHeight; height++) {
+                    BlockHeader header = BlockRecord.readHeader(
+                            channel, DiskRecord.Frame.read(channel, index.getBlockOffset(height)));
+                    index.checkHeader(height, header);
+                    headers.add(header);
+                }
+                return new CertifiedRange(headers, last);
+            });
+        });
+    }
+
+    private CertifiedHeader readCheckpoint(SegmentCatalog.Segment segment, SegmentIndex index, long height)
+            throws IOException {
+        OptionalLong offset = index.findCheckpointOffset(height);
+        if (offset.isEmpty()) {
+            return index.end();
+        }
+        return segments.readFile(
+                segment,
+                offset.getAsLong(),
+                channel -> DiskRecord.Frame.read(channel, offset.getAsLong())
+                        .decodeBody(channel, DiskRecord.Type.CHECKPOINT, CertifiedHeader::readFrom));
+    }
+
+    /** Returns a height whose ceiling is the segment that holds {@code leafIndex}, or else the next segment. */
+    private long findSegmentOfLeaf(long leafIndex) {
+        SegmentIndex newest = segments.getNewestIndex();
+        if (newest == null
+                || leafIndex < 0
+                || leafIndex >= newest.end().header().treeSize()) {
+            throw new HistoryUnavailableException(Reason.NOT_COMMITTED, "index " + leafIndex + " is not committed");
+        }
+        long height = newest.end().header().height();
+        return leafIndex >= newest.startFrontier().size()
+                ? height
+                : findFirstSegment(height, range -> range.endIndex() > leafIndex);
+    }
+
+    /** Returns the last height below {@code endHeight} that a segment holds, or 0. */
+    private long findPreviousHeight(long endHeight) {
+        if (endHeight <= 1 || segments.findCeiling(endHeight - 1).firstHeight() < endHeight) {
+            return endHeight - 1;
+        }
+        return findFirstSegment(endHeight - 1, range -> range.firstHeight() >= endHeight) - 1;
+    }
+
+    /** Returns the lowest height whose ceiling satisfies a monotonic {@code predicate}, as that of {@code lastHeight} does. */
+    private long findFirstSegment(long lastHeight, Predicate<SegmentRange> predicate) {
+        long low = 1;
+        long high = lastHeight;
+        while (low < high) {
+            long middle = (low + high) >>> 1;
+            SegmentRange range = segments.findCeiling(middle);
+            if (predicate.test(range)) {
+                high = middle;
+            } else {
+                low = range.lastHeight() + 1;
+            }
+        }
+        return high;
+    }
+
+    private static void checkLeafPresent(SegmentRange range, long leafIndex) {
+        if (leafIndex < range.firstIndex() || leafIndex >= range.endIndex()) {
+            throw createGapException(leafIndex);
+        }
+    }
+
+    private static HistoryUnavailableException createGapException(long leafIndex) {
+        return new HistoryUnavailableException(Reason.GAP, "this node does not hold index " + leafIndex);
+    }
+}

@@ -1,0 +1,282 @@
+package org.balvane.auditlog.storage;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.nio.file.FileSystemException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Supplier;
+import org.balvane.auditlog.format.Block;
+import org.balvane.auditlog.format.BlockHeader;
+import org.balvane.auditlog.format.Bytes;
+import org.balvane.auditlog.format.CertifiedHeader;
+import org.balvane.auditlog.format.FormatException;
+import org.balvane.auditlog.format.Handover;
+import org.balvane.auditlog.format.Hash;
+import org.balvane.auditlog.format.Origin;
+import org.balvane.auditlog.format.Snapshot;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One node's data directory: its blocks, checkpoints and vote state. Thread-safe. No method but {@link #close} waits
+ * for the disk. Callbacks run on the store's threads and must not block; none runs after a failure.
+ */
+public final class LogStore implements Closeable {
+    public static final long DEFAULT_SEGMENT_BYTES = 128L * 1024 * 1024;
+    public static final int MIN_SEGMENT_BYTES = 16 * 1024;
+    public static final int MAX_SEGMENT_BYTES = 512 * 1024 * 1024;
+
+    /** These two bound the memory of the open segment's index. */
+    static final int MAX_SEGMENT_ENTRY_COUNT = 192 * 1024;
+
+    static final int MAX_SEGMENT_BLOCK_COUNT = 16 * 1024;
+
+    /** Checkpoints that add no entries are stored only this often. */
+    static final int CHECKPOINT_INTERVAL_BLOCKS = 64;
+
+    /** These bound the blocks that a restart replays. */
+    private static final int SNAPSHOT_INTERVAL_BLOCKS = 1024;
+
+    private static final int MIN_SNAPSHOT_INTERVAL_BYTES = 4 * 1024 * 1024;
+    private static final int MAX_SNAPSHOT_INTERVAL_BYTES = 32 * 1024 * 1024;
+
+    private final DirectoryLock lock;
+    private final SegmentCatalog catalog;
+    private final long segmentBytes;
+    private final LogWriter logWriter;
+    private final VoteWriter voteWriter;
+    private final RecentBlocks recentBlocks = new RecentBlocks();
+    private final LogHistory history;
+    private final HistoryMaintenance maintenance;
+    private final AtomicBoolean closed = new AtomicBoolean();
+    private @Nullable RecoveredState recoveredState;
+    private OpenSegment segment;
+    private long sealLength;
+    private boolean sealRequested;
+    private long storedCheckpointHeight;
+    private long nextSnapshotHeight;
+    private long nextSnapshotLength;
+
+    /** The snapshot at the committed height; null until the first commit after opening. */
+    private @Nullable Supplier<Snapshot> committedSnapshot;
+
+    private LogStore(DirectoryLock lock, SegmentCatalog catalog, int member, long segmentBytes, StoreListener listener)
+            throws IOException {
+        this.lock = lock;
+        this.catalog = catalog;
+        this.segmentBytes = segmentBytes;
+        Recovery.Result result = new Recovery(catalog, member, listener).recover();
+        recoveredState = result.state();
+        segment = result.segment();
+        sealLength = segmentBytes;
+        storedCheckpointHeight = segment.getCommittedHeight();
+        publishIndex();
+        StoreHealth health = new StoreHealth(listener);
+        VoteFile voteFile = new VoteFile(catalog.getDisk(), catalog.getLayout());
+        try {
+            logWriter = new LogWriter(catalog, health, result.slot().syncedPosition());
+        } catch (IOException e) {
+            voteFile.close();
+            throw e;
+        }
+        voteWriter = new VoteWriter(voteFile, result.slot(), logWriter::getSyncedPosition, health);
+        maintenance = new HistoryMaintenance(catalog, listener, this::requestSeal);
+        history = new LogHistory(new SegmentAccess(catalog, logWriter, maintenance), recentBlocks);
+    }
+
+    /** Marks an empty or missing directory as that of a node in a new cluster, which has never voted. */
+    public static void initialize(Path directory, Origin origin, int member) throws IOException {
+        initialize(new Disk(), directory, origin, member);
+    }
+
+    /**
+     * Opens and recovers a directory. An empty or missing one is a lost disk. Throws {@link FileSystemException} if it
+     * is in use, or belongs to another cluster, shard or member.
+     *
+     * @param segmentBytes the approximate size at which a segment is sealed
+     */
+    public static LogStore open(Path directory, Origin origin, int member, long segmentBytes, StoreListener listener)
+            throws IOException {
+        return open(new Disk(), directory, origin, member, segmentBytes, listener);
+    }
+
+    static void initialize(Disk disk, Path directory, Origin origin, int member) throws IOException {
+        if (!Disk.list(directory).stream().allMatch(path -> path.endsWith("lost+found"))) {
+            throw new FileSystemException(directory.toString(), null, "the data directory is not empty");
+        }
+        DataLayout layout = new DataLayout(directory);
+        disk.createDirectories(layout.getTemporaryDirectory());
+        VoteFile.create(disk, layout, new VoteSlot(origin, member, true, LogPosition.ZERO, Bytes.EMPTY));
+    }
+
+    static LogStore open(
+            Disk disk, Path directory, Origin origin, int member, long segmentBytes, StoreListener listener)
+            throws IOException {
+        FormatException.checkRange("segment size in bytes", segmentBytes, MIN_SEGMENT_BYTES, MAX_SEGMENT_BYTES);
+        DataLayout layout = new DataLayout(directory);
+        disk.createDirectories(layout.getTemporaryDirectory());
+        DirectoryLock lock = DirectoryLock.acquire(layout);
+        try {
+            return new LogStore(lock, new SegmentCatalog(disk, layout, origin), member, segmentBytes, listener);
+        } catch (IOException | RuntimeException e) {
+            lock.close();
+            throw e;
+        }
+    }
+
+    /** Returns what the directory held. It can be called once, so that the store does not retain the blocks. */
+    public synchronized RecoveredState takeRecoveredState() {
+        RecoveredState state = Objects.requireNonNull(recoveredState, "the recovered state was already taken");
+        recoveredState = null;
+        return state;
+    }
+
+    public LogHistory getHistory() {
+        return history;
+    }
+
+    public HistoryMaintenance getMaintenance() {
+        return maintenance;
+    }
+
+    /** Stores a block whose parent was written or is committed. Callbacks run in call order. */
+    public synchronized void writeBlock(Block block, Runnable onDurable) {
+        Hash hash = block.header().computeHash();
+        if (block.header().height() <= segment.getCommittedHeight() || segment.hasPending(hash)) {
+            logWriter.sync(onDurable);
+        } else {
+            logWriter.append(segment.addBlock(hash, block), onDurable);
+        }
+    }
+
+    /** Atomically replaces the vote state, of at most 128 KiB. Call it again only after {@code onDurable}. */
+    public void writeVoteState(Bytes voteState, Runnable onDurable) {
+        voteWriter.write(voteState, onDurable);
+    }
+
+    /**
+     * Appends the written block of {@code certified} and its ancestors to the log, and abandons the blocks that do not
+     * descend from it. The history shows them when this returns. A height that is already committed is ignored.
+     *
+     * @param snapshot the snapshot at {@code certified}; it may be evaluated on any thread, or never
+     */
+    public synchronized void commit(CertifiedHeader certified, Supplier<Snapshot> snapshot) {
+        BlockHeader header = certified.header();
+        if (header.height() <= segment.getCommittedHeight()) {
+            return;
+        }
+        int previousEntryCount = segment.getEntryCount();
+        List<Block> blocks = segment.commit(certified);
+        committedSnapshot = snapshot;
+        recentBlocks.addAll(blocks);
+        publishIndex();
+        if (sealRequested
+                || header.handover() == Handover.CONFIGURATION
+                || segment.getCommittedLength() >= sealLength
+                || segment.getEntryCount() >= MAX_SEGMENT_ENTRY_COUNT
+                || header.height() - segment.getStart().getHeight() >= MAX_SEGMENT_BLOCK_COUNT) {
+            startSegment(snapshot.get());
+        } else if (header.height() >= nextSnapshotHeight || segment.getLength() >= nextSnapshotLength) {
+            storeCheckpoint();
+            DiskRecord record = DiskRecord.of(DiskRecord.Type.SNAPSHOT, snapshot.get());
+            segment.allocate(record);
+            logWriter.append(record, null);
+            scheduleSnapshot(record.getLength());
+        } else if (segment.getEntryCount() > previousEntryCount
+                || header.height() >= storedCheckpointHeight + CHECKPOINT_INTERVAL_BLOCKS) {
+            storeCheckpoint();
+        }
+    }
+
+    /** Continues the log from a verified snapshot above the committed height, leaving a gap in the history. */
+    public synchronized void installSnapshot(Snapshot snapshot, Runnable onDurable) {
+        if (snapshot.header().height() > segment.getCommittedHeight()) {
+            startSegment(snapshot);
+            maintenance.noteGap();
+        }
+        logWriter.sync(onDurable);
+    }
+
+    /** Seals the open segment if it holds entries, finishes the queued writes, and releases the directory. */
+    @Override
+    public void close() throws IOException {
+        if (closed.getAndSet(true)) {
+            return;
+        }
+        synchronized (this) {
+            if (segment.getEntryCount() > 0) {
+                requestSeal();
+            }
+            storeCheckpoint();
+        }
+        try (lock) {
+            logWriter.stop();
+            voteWriter.stop();
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new InterruptedIOException(
+                    "interrupted while closing " + catalog.getLayout().directory());
+        }
+    }
+
+    /** Seals the open segment now or, if its snapshot is unknown, at the next commit. */
+    private synchronized void requestSeal() {
+        if (committedSnapshot != null) {
+            startSegment(committedSnapshot.get());
+        } else {
+            sealRequested = segment.getCommittedHeight() > segment.getStart().getHeight();
+        }
+    }
+
+    private void storeCheckpoint() {
+        SegmentIndex index = segment.getIndex();
+        if (index != null && storedCheckpointHeight < segment.getCommittedHeight()) {
+            logWriter.append(segment.addCheckpoint(index.end()), null);
+            storedCheckpointHeight = segment.getCommittedHeight();
+        }
+    }
+
+    /** Starts a segment at {@code snapshot}. It takes over the pending blocks, which sealing cuts from the old one. */
+    private void startSegment(Snapshot snapshot) {
+        storeCheckpoint();
+        SegmentStart previousStart = segment.getStart();
+        SegmentIndex previousIndex = segment.getIndex();
+        Map<Hash, OpenSegment.PendingBlock> pendingBlocks =
+                segment.retainDescendants(snapshot.header().computeHash());
+        SegmentStart start = new SegmentStart(catalog.getOrigin(), snapshot);
+        List<DiskRecord> records = new ArrayList<>(List.of(start.toRecord()));
+        segment = new OpenSegment(
+                start,
+                new IndexBuilder(start),
+                snapshot.certified(),
+                records.getFirst().getLength());
+        pendingBlocks.forEach((hash, pending) -> records.add(segment.addBlock(hash, pending.block())));
+        publishIndex();
+        logWriter.startSegment(start.getHeight(), records, () -> catalog.seal(previousStart, previousIndex));
+        // Nodes seal at different heights, so that a quorum never pauses for it at once.
+        sealLength = segmentBytes - ThreadLocalRandom.current().nextLong(segmentBytes / 8);
+        sealRequested = false;
+        committedSnapshot = null;
+        storedCheckpointHeight = start.getHeight();
+        scheduleSnapshot(records.getFirst().getLength());
+    }
+
+    private void scheduleSnapshot(int snapshotLength) {
+        nextSnapshotHeight = segment.getCommittedHeight() + SNAPSHOT_INTERVAL_BLOCKS;
+        nextSnapshotLength = segment.getLength()
+                + Math.clamp(100L * snapshotLength, MIN_SNAPSHOT_INTERVAL_BYTES, MAX_SNAPSHOT_INTERVAL_BYTES);
+    }
+
+    private void publishIndex() {
+        SegmentIndex index = segment.getIndex();
+        if (index != null) {
+            catalog.putOpenIndex(index);
+        }
+    }
+}

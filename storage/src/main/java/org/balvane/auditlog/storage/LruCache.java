@@ -1,0 +1,36 @@
+package org.balvane.auditlog.storage;
+
+import java.io.IOException;
+import java.util.LinkedHashMap;
+
+/** A thread-safe cache of at most {@code capacity} values. */
+final class LruCache<K, V> {
+    private final LinkedHashMap<K, V> values = new LinkedHashMap<>(16, 0.75f, true);
+    private final int capacity;
+
+    interface Loader<V> {
+        V load() throws IOException;
+    }
+
+    LruCache(int capacity) {
+        this.capacity = capacity;
+    }
+
+    /** Loads a missing value without holding the lock, so two threads may both load it. */
+    V get(K key, Loader<V> loader) throws IOException {
+        synchronized (values) {
+            V value = values.get(key);
+            if (value != null) {
+                return value;
+            }
+        }
+        V value = loader.load();
+        synchronized (values) {
+            values.put(key, value);
+            if (values.size() > capacity) {
+                values.pollFirstEntry();
+            }
+        }
+        return value;
+    }
+}

@@ -1,0 +1,290 @@
+package org.balvane.auditlog.storage;
+
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.NavigableSet;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.StampedLock;
+import java.util.regex.Pattern;
+import org.balvane.auditlog.format.CertifiedHeader;
+import org.balvane.auditlog.format.FormatException;
+import org.balvane.auditlog.format.Origin;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The segments of a data directory. Sealed ones are found by file name and opened on demand, so neither memory nor
+ * start-up time depends on their number. They may overlap, but none contains another. Thread-safe.
+ */
+final class SegmentCatalog {
+    private static final int CACHED_BUCKET_COUNT = 16;
+    private static final int CACHED_INDEX_COUNT = 32;
+    private static final Pattern BUCKET_NAME = Pattern.compile("[0-9]{7,14}");
+
+    private final Disk disk;
+    private final DataLayout layout;
+    private final Origin origin;
+    private final NavigableSet<Long> buckets = new ConcurrentSkipListSet<>();
+
+    /** The indexes of the open segment and of one that is being sealed, by the height before their first block. */
+    private final NavigableMap<Long, SegmentIndex> openIndexes = new ConcurrentSkipListMap<>();
+
+    /** Held for writing only around renames, and for reading only by a query that overlapped with one. */
+    private final StampedLock renameLock = new StampedLock();
+
+    private final AtomicLong temporaryFileCount = new AtomicLong();
+    private volatile Caches caches = new Caches();
+
+    /** A segment; {@code openIndex} is null if it is sealed. */
+    record Segment(SegmentRange range, @Nullable SegmentIndex openIndex) {}
+
+    /** Replaced as a whole on every change, so that a load that overlapped with the change is discarded. */
+    private static final class Caches {
+        final LruCache<Long, NavigableMap<Long, SegmentRange>> listings = new LruCache<>(CACHED_BUCKET_COUNT);
+        final LruCache<SegmentRange, SegmentIndex> indexes = new LruCache<>(CACHED_INDEX_COUNT);
+    }
+
+    interface Change {
+        void apply() throws IOException;
+    }
+
+    SegmentCatalog(Disk disk, DataLayout layout, Origin origin) throws IOException {
+        this.disk = disk;
+        this.layout = layout;
+        this.origin = origin;
+        for (Path path : Disk.list(layout.getSegmentDirectory())) {
+            String name = String.valueOf(path.getFileName());
+            if (BUCKET_NAME.matcher(name).matches()) {
+                buckets.add(Long.parseLong(name));
+            }
+        }
+    }
+
+    Disk getDisk() {
+        return disk;
+    }
+
+    DataLayout getLayout() {
+        return layout;
+    }
+
+    Origin getOrigin() {
+        return origin;
+    }
+
+    Path createTemporaryPath() {
+        return layout.getTemporaryDirectory().resolve(Long.toString(temporaryFileCount.incrementAndGet()));
+    }
+
+    void putOpenIndex(SegmentIndex index) {
+        openIndexes.put(index.getRange().firstHeight() - 1, index);
+    }
+
+    /** Returns the index that ends at the newest checkpoint, or null at genesis. */
+    @Nullable
+    SegmentIndex getNewestIndex() {
+        Map.Entry<Long, SegmentIndex> newest = openIndexes.lastEntry();
+        return newest == null ? null : newest.getValue();
+    }
+
+    /** Runs {@code query}, and runs it again if a file was renamed meanwhile. */
+    <T> T query(LruCache.Loader<T> query) throws IOException {
+        long stamp = renameLock.tryOptimisticRead();
+        if (stamp != 0) {
+            try {
+                T result = query.load();
+                if (renameLock.validate(stamp)) {
+                    return result;
+                }
+            } catch (IOException | RuntimeException e) {
+                if (renameLock.validate(stamp)) {
+                    throw e;
+                }
+            }
+        }
+        stamp = renameLock.readLock();
+        try {
+            return query.load();
+        } finally {
+            renameLock.unlockRead(stamp);
+        }
+    }
+
+    /** Returns the segment that holds {@code height}, or else the next one, which may be empty; null if none follows. */
+    @Nullable
+    Segment findCeiling(long height) throws IOException {
+        Segment open = null;
+        for (SegmentIndex index : openIndexes.descendingMap().values()) {
+            if (index.end().header().height() >= height) {
+                open = new Segment(index.getRange(), index);
+            }
+        }
+        if (open != null && open.range().firstHeight() <= height) {
+            return open;
+        }
+        SegmentRange sealed = findSealedCeiling(height);
+        return sealed == null
+                        || (open != null && sealed.firstHeight() > open.range().firstHeight())
+                ? open
+                : new Segment(sealed, null);
+    }
+
+    @Nullable
+    SegmentRange findSealedCeiling(long height) throws IOException {
+        Caches current = caches;
+        for (long bucket : buckets.tailSet(SegmentRange.getBucket(height), true)) {
+            Map.Entry<Long, SegmentRange> entry =
+                    current.listings.get(bucket, () -> listBucket(bucket)).ceilingEntry(height);
+            if (entry != null) {
+                return entry.getValue();
+            }
+        }
+        return null;
+    }
+
+    SegmentIndex getIndex(Segment segment) throws IOException {
+        SegmentRange range = segment.range();
+        return segment.openIndex() != null
+                ? segment.openIndex()
+                : caches.indexes.get(range, () -> IndexFile.open(layout.getIndex(range), origin, range));
+    }
+
+    Path getPath(Segment segment) {
+        return segment.openIndex() != null
+                ? layout.getOpenSegment(segment.range().firstHeight() - 1)
+                : layout.getSegment(segment.range());
+    }
+
+    boolean isPruned(SegmentRange range) {
+        return Files.exists(layout.getPruneMarker(range));
+    }
+
+    /** Ends the open segment of {@code index} after its last committed block and makes it a sealed segment. */
+    void seal(SegmentStart start, @Nullable SegmentIndex index) throws IOException {
+        Path path = layout.getOpenSegment(start.getHeight());
+        Change forget = () -> openIndexes.remove(start.getHeight());
+        if (index == null || index.end().header().height() == start.getHeight()) {
+            change(forget);
+            disk.delete(path);
+            return;
+        }
+        long length = index.blocksEndOffset();
+        try (FileAppender output = new FileAppender(disk, path, length)) {
+            output.append(DiskRecord.of(DiskRecord.Type.CHECKPOINT, index.end()));
+            output.finish();
+        }
+        add(path, start, index, forget);
+    }
+
+    /** Adds the synced, complete segment file {@code source}, replacing the segments that it contains. */
+    synchronized void add(Path source, SegmentStart start, SegmentIndex index, Change alongside) throws IOException {
+        SegmentRange range = index.getRange();
+        SegmentRange next = findSealedCeiling(range.lastHeight());
+        if (next != null && next.contains(range) && !next.equals(range)) {
+            change(alongside);
+            disk.delete(source);
+            return;
+        }
+        List<SegmentRange> replaced = new ArrayList<>();
+        for (SegmentRange other = findSealedCeiling(range.firstHeight());
+                other != null && other.lastHeight() <= range.lastHeight();
+                other = findSealedCeiling(other.lastHeight() + 1)) {
+            if (range.contains(other) && !other.equals(range)) {
+                replaced.add(other);
+            }
+        }
+        Path target = layout.getSegment(range);
+        Path temporaryIndex = writeIndex(start, index);
+        disk.createDirectories(Disk.getParent(target));
+        change(() -> {
+            buckets.add(SegmentRange.getBucket(range.lastHeight()));
+            disk.rename(source, target);
+            disk.rename(temporaryIndex, layout.getIndex(range));
+            alongside.apply();
+        });
+        disk.syncDirectory(Disk.getParent(target));
+        for (SegmentRange other : replaced) {
+            change(() -> {
+                disk.delete(layout.getSegment(other));
+                disk.delete(layout.getIndex(other));
+                disk.delete(layout.getPruneMarker(other));
+            });
+        }
+    }
+
+    /** Derives the index of a sealed segment again; throws {@link FormatException} if the segment is damaged. */
+    void rebuildIndex(SegmentRange range) throws IOException {
+        Path path = layout.getSegment(range);
+        try (FileChannel channel = FileChannel.open(path)) {
+            SegmentScan scan = new SegmentScan(channel, Long.MAX_VALUE);
+            scan.getStart().checkOrigin(path, origin);
+            CertifiedHeader end = scan.readCheckpoint(range.lastHeight());
+            if (end == null) {
+                throw new FormatException("the checkpoint at height " + range.lastHeight() + " is missing");
+            }
+            SegmentIndex index = scan.buildIndex(range.lastHeight()).build(end);
+            if (!index.getRange().equals(range)) {
+                throw new FormatException("the segment holds " + index.getRange() + "; expected " + range);
+            }
+            Path temporary = writeIndex(scan.getStart(), index);
+            change(() -> disk.rename(temporary, layout.getIndex(range)));
+        }
+    }
+
+    /** Moves a sealed segment to the directory of damaged files, which leaves a gap. */
+    synchronized void discard(SegmentRange range) throws IOException {
+        disk.createDirectories(layout.getDamagedDirectory());
+        Path path = layout.getSegment(range);
+        change(() -> {
+            if (Files.exists(path)) {
+                disk.rename(path, layout.getDamagedDirectory().resolve(path.getFileName()));
+            }
+            disk.delete(layout.getIndex(range));
+        });
+    }
+
+    private Path writeIndex(SegmentStart start, SegmentIndex index) throws IOException {
+        Path temporary = createTemporaryPath();
+        try (FileAppender output = new FileAppender(disk, temporary, 0)) {
+            IndexFile.write(output, start, index);
+            output.finish();
+        } catch (IOException e) {
+            disk.delete(temporary);
+            throw e;
+        }
+        return temporary;
+    }
+
+    private void change(Change change) throws IOException {
+        long stamp = renameLock.writeLock();
+        try {
+            change.apply();
+        } finally {
+            caches = new Caches();
+            renameLock.unlockWrite(stamp);
+        }
+    }
+
+    /** A crash while segments were replaced can leave one that another contains; it is ignored. */
+    private NavigableMap<Long, SegmentRange> listBucket(long bucket) throws IOException {
+        NavigableMap<Long, SegmentRange> ranges = new TreeMap<>();
+        for (Path path : Disk.list(layout.getSegmentDirectory().resolve(SegmentRange.getBucketName(bucket)))) {
+            SegmentRange range = SegmentRange.parse(path);
+            if (range != null && (ranges.isEmpty() || range.lastHeight() > ranges.lastKey())) {
+                if (!ranges.isEmpty() && range.contains(ranges.lastEntry().getValue())) {
+                    ranges.pollLastEntry();
+                }
+                ranges.put(range.lastHeight(), range);
+            }
+        }
+        return ranges;
+    }
+}

@@ -1,0 +1,64 @@
+package org.balvane.auditlog.storage;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.FileVisitOption;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.stream.Stream;
+
+/** Finds segment files without locking or modifying anything. */
+public final class SegmentFiles {
+    private SegmentFiles() {}
+
+    /**
+     * Lists the segments of one shard by first height. They may overlap or leave gaps.
+     *
+     * @param path a data directory, any directory with sealed segments below it, or one sealed segment
+     */
+    public static List<SegmentFile> list(Path path) throws IOException {
+        List<SegmentFile> files = new ArrayList<>();
+        DataLayout layout = new DataLayout(path);
+        if (Files.isDirectory(path)) {
+            VoteFile.Content votes = VoteFile.read(layout.getVoteFile());
+            NavigableMap<Long, Path> openSegments = layout.listOpenSegments();
+            for (Map.Entry<Long, Path> open : openSegments.entrySet()) {
+                boolean newest = open.getKey().equals(openSegments.lastKey());
+                long syncedLength = newest ? votes.getSyncedLength(open.getKey(), open.getValue()) : 0;
+                files.add(new SegmentFile(open.getValue(), open.getKey() + 1, null, syncedLength));
+            }
+        }
+        for (Path file : findFiles(path, ".segment")) {
+            SegmentRange range = SegmentRange.parse(file);
+            if (range != null) {
+                files.add(SegmentFile.ofSealed(file, range));
+            }
+        }
+        files.sort(Comparator.comparingLong(SegmentFile::firstHeight));
+        return files;
+    }
+
+    /** Lists the ranges that were pruned from a data directory, by first height. */
+    public static List<SegmentRange> listPruned(Path dataDirectory) throws IOException {
+        return findFiles(dataDirectory, ".pruned").stream()
+                .map(SegmentRange::parse)
+                .filter(Objects::nonNull)
+                .toList();
+    }
+
+    private static List<Path> findFiles(Path root, String suffix) throws IOException {
+        try (Stream<Path> paths = Files.walk(root, FileVisitOption.FOLLOW_LINKS)) {
+            return paths.filter(path -> path.toString().endsWith(suffix))
+                    .sorted()
+                    .toList();
+        } catch (UncheckedIOException e) {
+            throw e.getCause();
+        }
+    }
+}

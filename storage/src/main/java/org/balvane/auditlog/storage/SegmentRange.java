@@ -1,0 +1,64 @@
+package org.balvane.auditlog.storage;
+
+import java.nio.file.Path;
+import java.util.Locale;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The content of a sealed segment, which is also its file name: the blocks from {@code firstHeight} to
+ * {@code lastHeight}, inclusive, and the leaves from {@code firstIndex} to {@code endIndex}, exclusive.
+ */
+public record SegmentRange(long firstHeight, long lastHeight, long firstIndex, long endIndex) {
+    private static final Pattern FILE_NAME =
+            Pattern.compile("([0-9]{12,18})-([0-9]{12,18})-([0-9]{15,18})-([0-9]{15,18})\\.(segment|index|pruned)");
+
+    /** Bounds the size of a directory listing. */
+    private static final int BUCKET_HEIGHT_BITS = 18;
+
+    static @Nullable SegmentRange parse(Path file) {
+        Matcher matcher = FILE_NAME.matcher(String.valueOf(file.getFileName()));
+        return matcher.matches()
+                ? new SegmentRange(
+                        Long.parseLong(matcher.group(1)),
+                        Long.parseLong(matcher.group(2)),
+                        Long.parseLong(matcher.group(3)),
+                        Long.parseLong(matcher.group(4)))
+                : null;
+    }
+
+    static long getBucket(long height) {
+        return height >> BUCKET_HEIGHT_BITS;
+    }
+
+    static String getBucketName(long bucket) {
+        return String.format(Locale.ROOT, "%07d", bucket);
+    }
+
+    /** Returns the segment's path below a data directory's {@code segments} or below a shard of an archive. */
+    public String getRelativePath() {
+        return getRelativePath("segment");
+    }
+
+    String getRelativePath(String extension) {
+        return String.format(
+                Locale.ROOT,
+                "%s/%012d-%012d-%015d-%015d.%s",
+                getBucketName(getBucket(lastHeight)),
+                firstHeight,
+                lastHeight,
+                firstIndex,
+                endIndex,
+                extension);
+    }
+
+    boolean contains(SegmentRange other) {
+        return firstHeight <= other.firstHeight && other.lastHeight <= lastHeight;
+    }
+
+    @Override
+    public String toString() {
+        return "heights " + firstHeight + " to " + lastHeight + " (leaves [" + firstIndex + ", " + endIndex + "))";
+    }
+}

@@ -1,0 +1,134 @@
+package org.balvane.auditlog.storage;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import org.balvane.auditlog.format.Block;
+import org.balvane.auditlog.format.Bytes;
+import org.balvane.auditlog.format.CertifiedHeader;
+import org.balvane.auditlog.format.Decoder;
+import org.balvane.auditlog.format.FormatException;
+import org.balvane.auditlog.format.Hash;
+import org.balvane.auditlog.format.Origin;
+import org.balvane.auditlog.format.Snapshot;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads the committed blocks of one segment in order, holding one block in memory and modifying nothing. It checks
+ * checksums and completeness; the caller verifies hashes and signatures. The last block has a checkpoint, unless an
+ * exception follows it.
+ */
+public final class SegmentReader implements Closeable {
+    private final SegmentFile file;
+    private final FileChannel channel;
+    private final SegmentScan scan;
+    private final @Nullable String damage;
+    private final long lastHeight;
+    private long height;
+    private long treeSize;
+    private @Nullable Hash hash;
+
+    private SegmentReader(SegmentFile file, FileChannel channel) throws IOException {
+        this.file = file;
+        this.channel = channel;
+        scan = new SegmentScan(channel, file.syncedLength());
+        damage = scan.findDamage(file.syncedLength());
+        height = scan.getStart().getHeight();
+        treeSize = scan.getStart().getFrontier().size();
+        CertifiedHeader start = scan.getStart().getCheckpoint();
+        hash = start == null ? null : start.header().computeHash();
+        lastHeight = Math.max(
+                scan.getCheckpoints().isEmpty() ? 0 : scan.getCheckpoints().lastKey(),
+                file.range() == null ? 0 : file.range().lastHeight());
+        if (height + 1 != file.firstHeight()) {
+            throw new FormatException("the first height is " + (height + 1) + ", unlike in the file name");
+        }
+    }
+
+    public static SegmentReader open(SegmentFile file) throws IOException, DamagedSegmentException {
+        FileChannel channel = FileChannel.open(file.path());
+        try {
+            return new SegmentReader(file, channel);
+        } catch (FormatException e) {
+            channel.close();
+            long firstIndex = file.range() == null ? 0 : file.range().firstIndex();
+            throw new DamagedSegmentException(file.path(), file.firstHeight(), firstIndex, e.getMessage());
+        } catch (IOException e) {
+            channel.close();
+            throw e;
+        }
+    }
+
+    public Origin getOrigin() {
+        return scan.getStart().origin();
+    }
+
+    /** Returns the unverified state before the first block, or null for genesis. */
+    public @Nullable Snapshot getStart() {
+        return scan.getStart().snapshot();
+    }
+
+    /** Returns the next block, or null after the last checkpoint. */
+    public @Nullable StoredBlock readNext() throws IOException, DamagedSegmentException {
+        if (height >= lastHeight && damage == null) {
+            checkUncommittedBlocks();
+            return null;
+        }
+        SegmentScan.BlockLocation location = findNextBlock();
+        if (location == null) {
+            throw createException(0, damage != null ? damage : "the block is missing or does not link to its parent");
+        }
+        Bytes body = location.frame().readBodyPrefix(channel, Integer.MAX_VALUE);
+        Block block;
+        try {
+            block = Decoder.decode(location.frame().checkBody(body), BlockRecord::decode);
+        } catch (FormatException e) {
+            throw createException(BlockRecord.findFirstAlteredEntry(body).orElse(0), e.getMessage());
+        }
+        CertifiedHeader certified = scan.readCheckpoint(height + 1);
+        if (certified != null && !certified.header().equals(block.header())) {
+            throw createException(0, "the header differs from its checkpoint");
+        }
+        if (certified == null && height + 1 == lastHeight) {
+            throw createException(0, damage != null ? damage : "the last checkpoint is missing");
+        }
+        StoredBlock stored = new StoredBlock(block, certified, treeSize, body);
+        height++;
+        treeSize = block.header().treeSize();
+        hash = location.hash();
+        return stored;
+    }
+
+    @Override
+    public void close() throws IOException {
+        channel.close();
+    }
+
+    /** Where damage hides the path from a checkpoint, follows the links forwards in order to reach the damage. */
+    private SegmentScan.@Nullable BlockLocation findNextBlock() {
+        SegmentScan.BlockLocation committed = scan.findCommittedBlock(height + 1);
+        return committed != null
+                ? committed
+                : scan.getBlocks().reversed().stream()
+                        .filter(block -> block.height() == height + 1
+                                && (hash == null || block.parentHash().equals(hash)))
+                        .findFirst()
+                        .orElse(null);
+    }
+
+    private void checkUncommittedBlocks() throws IOException, DamagedSegmentException {
+        for (SegmentScan.BlockLocation block : scan.getBlocks()) {
+            if (!block.equals(scan.findCommittedBlock(block.height()))) {
+                try {
+                    block.frame().readBody(channel);
+                } catch (FormatException e) {
+                    throw createException(0, e.getMessage() + "; that block is not committed");
+                }
+            }
+        }
+    }
+
+    private DamagedSegmentException createException(int entryPosition, @Nullable String problem) {
+        return new DamagedSegmentException(file.path(), height + 1, treeSize + entryPosition, problem);
+    }
+}
