@@ -150,6 +150,6 @@ final class IndexFile {
     }
 
     private static int computeChecksum(ByteBuffer page) {
-        return DiskRecord.computeChecksum(List.of(Bytes.wrap(page.array(), 0, Disk.PAGE_BYTES - 4)));
+        return DiskRecord.computeChecksum(List.of(Bytes.wrap(page.array(), page.arrayOffset(), Disk.PAGE_BYTES - 4)));
     }
 }
