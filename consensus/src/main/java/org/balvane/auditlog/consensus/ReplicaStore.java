@@ -36,8 +36,9 @@ public interface ReplicaStore {
     void readBlock(long height, Consumer<@Nullable Block> callback);
 
     /**
-     * Reads committed headers from {@code firstHeight} to a stored checkpoint, a few hundred if there are that many and
-     * never past the end of an epoch. Yields null if they are missing or damaged.
+     * Reads committed headers from {@code firstHeight} to the first stored checkpoint that covers 4 MiB of payload or
+     * 256 blocks, or else to the newest one, and never past the end of an epoch. The requester holds the whole range's
+     * blocks in memory. Yields null if the headers are missing or damaged.
      */
     void readHeaders(long firstHeight, Consumer<@Nullable CertifiedRange> callback);
 }
