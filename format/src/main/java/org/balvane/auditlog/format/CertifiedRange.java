@@ -18,6 +18,12 @@ public record CertifiedRange(List<BlockHeader> ancestors, CertifiedHeader last) 
     }
 
     public void verify(Committee committee) throws VerificationException {
+        verifyLinks();
+        last.verify(committee);
+    }
+
+    /** Verifies the hash chain alone, for a caller that verifies {@link #last} itself. */
+    public void verifyLinks() throws VerificationException {
         Hash expectedHash = last.header().parentHash();
         for (BlockHeader header : ancestors.reversed()) {
             if (!header.computeHash().equals(expectedHash)) {
@@ -26,7 +32,6 @@ public record CertifiedRange(List<BlockHeader> ancestors, CertifiedHeader last) 
             }
             expectedHash = header.parentHash();
         }
-        last.verify(committee);
     }
 
     @Override

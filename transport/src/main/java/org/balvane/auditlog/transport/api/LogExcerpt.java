@@ -46,6 +46,10 @@ public record LogExcerpt(List<Run> runs, RangeProof proof, CertifiedRange header
                 CertifiedRange.readFrom(decoder));
     }
 
+    public int getEntryCount() {
+        return runs.stream().mapToInt(run -> run.entries().size()).sum();
+    }
+
     int estimateLength() {
         int length = MAX_PROOF_AND_SIGNATURE_BYTES + (headers.ancestors().size() + 1) * MAX_HEADER_BYTES;
         for (Run run : runs) {

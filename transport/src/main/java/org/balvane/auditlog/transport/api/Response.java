@@ -47,7 +47,10 @@ public sealed interface Response extends Encodable
                     7,
                     Page.class,
                     decoder -> new Page(Head.readFrom(decoder), decoder.readNullable(LogExcerpt::readFrom)))
-            .register(8, Inclusion.class, decoder -> new Inclusion(Head.readFrom(decoder), readProof(decoder)))
+            .register(
+                    8,
+                    Inclusion.class,
+                    decoder -> new Inclusion(Head.readFrom(decoder), decoder.readHash(), readProof(decoder)))
             .register(
                     9,
                     EvidenceList.class,
@@ -139,10 +142,10 @@ public sealed interface Response extends Encodable
     }
 
     /** The inclusion proof of one index in the tree of {@code head}. */
-    record Inclusion(Head head, List<Hash> proof) implements Response {
+    record Inclusion(Head head, Hash leafHash, List<Hash> proof) implements Response {
         @Override
         public void writeTo(Encoder encoder) {
-            encoder.write(head).writeList(proof);
+            encoder.write(head).write(leafHash).writeList(proof);
         }
     }
 

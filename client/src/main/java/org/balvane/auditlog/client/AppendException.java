@@ -1,0 +1,39 @@
+package org.balvane.auditlog.client;
+
+import java.io.IOException;
+
+/** An append that produced no receipt. */
+public final class AppendException extends IOException {
+    private static final long serialVersionUID = 1;
+
+    public enum Reason {
+        /** The client's buffer for the shard is full. */
+        OVERLOADED,
+        /** No receipt arrived within {@link ClientOptions#timeout}. */
+        TIMEOUT,
+        /** More than f nodes rejected the client's certificate or bundle, so a retry would fail too. */
+        REJECTED,
+        /** The log provably holds another entry at this entry's sequence number or an earlier one. */
+        CONFLICT,
+        /** The client or producer was closed. */
+        CLOSED
+    }
+
+    private final Reason reason;
+    private final boolean mayBeSaved;
+
+    AppendException(Reason reason, boolean mayBeSaved, String detail) {
+        super(detail + (mayBeSaved ? "; the entry may still be saved" : "; the entry is not saved"));
+        this.reason = reason;
+        this.mayBeSaved = mayBeSaved;
+    }
+
+    public Reason getReason() {
+        return reason;
+    }
+
+    /** Returns false if the entry can never enter the log, so that appending it again cannot duplicate it. */
+    public boolean mayBeSaved() {
+        return mayBeSaved;
+    }
+}

@@ -1,0 +1,171 @@
+package org.balvane.auditlog.client;
+
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import org.balvane.auditlog.transport.api.NodeStatus;
+import org.balvane.auditlog.transport.api.Request;
+import org.balvane.auditlog.transport.api.Response;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Keeps one producer connected: to the home node while it works, otherwise to another. Confined to the shard's event loop. */
+final class AppendLink {
+    private static final Logger LOG = LoggerFactory.getLogger(AppendLink.class);
+    private static final long MAX_RECONNECT_DELAY_MILLIS = 250;
+
+    private final ShardContext shard;
+    private final NodeSelector selector;
+    private final Runnable onConnected;
+    private final BiConsumer<Long, Response> onMessage;
+    private @Nullable NodeConnection connection;
+    private long connectedMillis;
+    private boolean connecting;
+    private boolean probingHome;
+    private boolean closed;
+    private int consecutiveFailureCount;
+    private volatile @Nullable Throwable lastProblem;
+
+    /** The callback {@code onConnected} runs after each change of node, which knows none of the bundles sent so far */
+    AppendLink(ShardContext shard, Runnable onConnected, BiConsumer<Long, Response> onMessage) {
+        this.shard = shard;
+        this.selector = shard.getSelector();
+        this.onConnected = onConnected;
+        this.onMessage = onMessage;
+    }
+
+    @Nullable
+    NodeConnection getConnection() {
+        return connection;
+    }
+
+    long getConnectedMillis() {
+        return connectedMillis;
+    }
+
+    int getConsecutiveFailureCount() {
+        return consecutiveFailureCount;
+    }
+
+    /** Returns the latest failure as a suffix for an error message. Any thread may call it. */
+    String describeLastProblem() {
+        Throwable problem = lastProblem;
+        return problem == null ? "" : " (" + problem.getMessage() + ")";
+    }
+
+    /** Remembers {@code problem}, unless it would hide a node's more informative refusal. */
+    void recordProblem(Throwable problem) {
+        if (problem instanceof RefusedException || !(lastProblem instanceof RefusedException)) {
+            lastProblem = problem;
+        }
+    }
+
+    void recordProgress() {
+        consecutiveFailureCount = 0;
+        lastProblem = null;
+        if (connection != null) {
+            selector.recordSuccess(connection.getMember());
+        }
+    }
+
+    /** Starts to connect, unless there is a connection or an attempt already. */
+    void connect() {
+        if (connection != null || connecting || closed) {
+            return;
+        }
+        connecting = true;
+        long delayMillis = Math.clamp((consecutiveFailureCount - 1) * 50L, 0, MAX_RECONNECT_DELAY_MILLIS);
+        shard.schedule(
+                delayMillis,
+                () -> shard.handle(
+                        selector.connect(),
+                        opened -> {
+                            connecting = false;
+                            adopt(opened);
+                        },
+                        error -> {
+                            connecting = false;
+                            consecutiveFailureCount++;
+                            recordProblem(error);
+                        }));
+    }
+
+    /** Leaves the current node. */
+    void failOver(NodeSelector.Failure failure, Throwable problem) {
+        if (connection == null) {
+            return;
+        }
+        if (failure == NodeSelector.Failure.LIED) {
+            LOG.warn(
+                    "member {} sent a false answer in shard {}: {}",
+                    connection.getMember(),
+                    shard.getShard(),
+                    problem.getMessage());
+        }
+        selector.recordFailure(connection.getMember(), failure);
+        consecutiveFailureCount++;
+        recordProblem(problem);
+        disconnect();
+    }
+
+    /** Moves back to the home node if it is no longer avoided and says that it takes appends. */
+    void probeHome() {
+        int home = selector.getHome();
+        if (connection == null || connection.getMember() == home || probingHome || selector.isAvoided(home)) {
+            return;
+        }
+        probingHome = true;
+        Consumer<Throwable> onFailure = error -> {
+            probingHome = false;
+            selector.recordFailure(home, NodeSelector.Failure.classify(error));
+        };
+        shard.handle(
+                shard.connect(home),
+                opened -> shard.handle(
+                        opened.call(new Request.GetStatus(), NodeStatus.class),
+                        status -> {
+                            probingHome = false;
+                            if (status.available()) {
+                                adopt(opened);
+                            } else {
+                                opened.close();
+                                selector.recordFailure(home, NodeSelector.Failure.UNREACHABLE);
+                            }
+                        },
+                        error -> {
+                            opened.close();
+                            onFailure.accept(error);
+                        }),
+                onFailure);
+    }
+
+    void disconnect() {
+        NodeConnection previous = connection;
+        connection = null;
+        if (previous != null) {
+            previous.close();
+        }
+    }
+
+    void close() {
+        closed = true;
+        disconnect();
+    }
+
+    private void adopt(NodeConnection opened) {
+        if (closed || !opened.isOpen()) {
+            opened.close();
+            return;
+        }
+        disconnect();
+        connection = opened;
+        connectedMillis = Futures.getTimeMillis();
+        opened.setListener(onMessage, error -> {
+            if (opened.equals(connection)) {
+                failOver(NodeSelector.Failure.classify(error), error);
+                connect();
+            }
+        });
+        onConnected.run();
+    }
+}

@@ -1,0 +1,374 @@
+package org.balvane.auditlog.client;
+
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.balvane.auditlog.client.AppendException.Reason;
+import org.balvane.auditlog.client.SignedSequence.SignedBundle;
+import org.balvane.auditlog.format.CertifiedCheckpoint;
+import org.balvane.auditlog.format.Entry;
+import org.balvane.auditlog.format.MemberSet;
+import org.balvane.auditlog.format.ProducerId;
+import org.balvane.auditlog.format.ProducerState;
+import org.balvane.auditlog.format.VerificationException;
+import org.balvane.auditlog.format.receipt.Receipt;
+import org.balvane.auditlog.transport.api.IncludedRun;
+import org.balvane.auditlog.transport.api.RefusalReason;
+import org.balvane.auditlog.transport.api.Request;
+import org.balvane.auditlog.transport.api.Response;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Batches, signs and submits the entries of one producer in one shard until each has a verified receipt. A signed entry
+ * keeps its sequence number on every retry and every node, which makes appends exactly-once.
+ *
+ * <p>With a given start state, the caller owns the numbering: entries never time out, and a conflict fails them.
+ * Without one, the pipeline asks the shard for the state, and renumbers its entries after a proven conflict.
+ *
+ * <p>Any thread may call the methods that are not private; all other state is confined to the shard's event loop.
+ */
+final class AppendPipeline {
+    /** An entry after an idle period is sent at once; under load, entries within this interval share a bundle. */
+    private static final long MIN_BUNDLE_INTERVAL_NANOS = 4_000_000;
+
+    private static final long TICK_MILLIS = 50;
+    private static final long OVERLOAD_PAUSE_MILLIS = 25;
+    private static final long STALL_TIMEOUT_MILLIS = 2_000;
+
+    private final ShardContext shard;
+    private final ProducerId producer;
+    private final ProducerCredential credential;
+    private final boolean automatic;
+    private final Semaphore bufferBytes;
+    private final Queue<PendingEntry> inbox = new ConcurrentLinkedQueue<>();
+    private final AtomicBoolean flushScheduled = new AtomicBoolean();
+    private volatile long lastFlushNanos = System.nanoTime() - MIN_BUNDLE_INTERVAL_NANOS;
+
+    /** Set once, when the pipeline stops: the error of each entry that was never signed. */
+    private volatile @Nullable AppendException terminalError;
+
+    private final Deque<PendingEntry> unsigned = new ArrayDeque<>();
+    private final SendWindow window = new SendWindow();
+    private final AppendLink link;
+    private @Nullable SignedSequence sequence;
+    private @Nullable CompletableFuture<ProducerState> stateQuery;
+    private MemberSet rejectingMembers = MemberSet.EMPTY;
+    private long firstUnexpiredSequence;
+    private boolean paused;
+    private boolean ticking;
+
+    AppendPipeline(
+            ShardContext shard, ProducerId producer, ProducerCredential credential, @Nullable ProducerState start) {
+        this.shard = shard;
+        this.producer = producer;
+        this.credential = credential;
+        this.automatic = start == null;
+        this.bufferBytes = new Semaphore(shard.getOptions().maxBufferedBytes(), true);
+        this.link = new AppendLink(shard, this::resendAll, this::handleMessage);
+        if (start != null) {
+            startSequence(start);
+        }
+    }
+
+    /** Queues {@code entry}, after waiting up to {@code waitMillis} for room in the buffer. */
+    CompletableFuture<SavedEntry> submit(Entry entry, long waitMillis) throws AppendException, InterruptedException {
+        PendingEntry pending = new PendingEntry(entry);
+        // Receipts free the buffer on this loop, so a completion callback that appends must not wait.
+        long allowedMillis = shard.getLoop().inEventLoop() ? 0 : waitMillis;
+        if (!bufferBytes.tryAcquire(pending.getBufferedBytes(), allowedMillis, TimeUnit.MILLISECONDS)) {
+            throw new AppendException(
+                    Reason.OVERLOADED,
+                    false,
+                    "the buffer of shard " + shard.getShard() + " holds "
+                            + shard.getOptions().maxBufferedBytes() + " bytes without receipts"
+                            + link.describeLastProblem());
+        }
+        inbox.add(pending);
+        // Either stop() sees the entry in the inbox, or this thread sees the error.
+        AppendException error = terminalError;
+        if (error != null) {
+            failInbox(error);
+        } else if (!flushScheduled.get() && flushScheduled.compareAndSet(false, true)) {
+            shard.scheduleNanos(lastFlushNanos + MIN_BUNDLE_INTERVAL_NANOS - System.nanoTime(), this::flushInbox);
+        }
+        return pending.future;
+    }
+
+    /** Connects and finds the producer's state ahead of the first entry. */
+    CompletableFuture<ProducerState> prepare() {
+        return CompletableFuture.runAsync(link::connect, shard.getLoop())
+                .thenComposeAsync(_ -> queryState(), shard.getLoop());
+    }
+
+    boolean isStopped() {
+        return terminalError != null;
+    }
+
+    String describeLastProblem() {
+        return link.describeLastProblem();
+    }
+
+    /** Fails every entry without a receipt. Nothing is sent once the result completes. */
+    CompletableFuture<Void> close() {
+        return isStopped()
+                ? CompletableFuture.completedFuture(null)
+                : CompletableFuture.runAsync(
+                        () -> stop(Reason.CLOSED, "the producer was closed"), shard::runNowOrOnLoop);
+    }
+
+    private void flushInbox() {
+        lastFlushNanos = System.nanoTime();
+        flushScheduled.set(false);
+        if (isStopped()) {
+            return;
+        }
+        for (PendingEntry pending = inbox.poll(); pending != null; pending = inbox.poll()) {
+            unsigned.addLast(pending);
+        }
+        sendBundles();
+        if (!ticking) {
+            ticking = true;
+            shard.schedule(TICK_MILLIS, this::checkTimers);
+        }
+    }
+
+    private boolean isIdle() {
+        return unsigned.isEmpty() && (sequence == null || sequence.isEmpty());
+    }
+
+    private CompletableFuture<ProducerState> queryState() {
+        if (stateQuery == null) {
+            stateQuery = ProducerStateQuery.start(shard, producer, link::recordProblem);
+            shard.handle(
+                    stateQuery,
+                    state -> {
+                        startSequence(state);
+                        sendBundles();
+                    },
+                    _ -> stateQuery = null);
+        }
+        return stateQuery;
+    }
+
+    private void startSequence(ProducerState start) {
+        sequence = new SignedSequence(shard.getOrigin(), producer, credential.key(), start);
+        firstUnexpiredSequence = start.nextSequence();
+    }
+
+    private void resendAll() {
+        window.clear();
+        sendBundles();
+    }
+
+    private void sendBundles() {
+        if (isIdle() || isStopped()) {
+            return;
+        }
+        link.connect();
+        if (sequence == null) {
+            var _ = queryState();
+            return;
+        }
+        NodeConnection connection = link.getConnection();
+        if (connection == null || paused) {
+            return;
+        }
+        for (SignedBundle signed : sequence.getBundlesFrom(window.getEndSequence())) {
+            if (!window.hasRoom()) {
+                return;
+            }
+            sendBundle(connection, sequence, signed);
+        }
+        // Entries are signed as late as possible: until then, a timeout can say that they are not saved.
+        while (window.hasRoom() && !unsigned.isEmpty()) {
+            sendBundle(connection, sequence, sequence.signNext(unsigned));
+        }
+    }
+
+    private void sendBundle(NodeConnection connection, SignedSequence current, SignedBundle signed) {
+        signed.requestId = connection.send(new Request.Append(credential.certificate(), current.trimSaved(signed)));
+        window.add(signed);
+    }
+
+    private void handleMessage(long requestId, Response message) {
+        NodeConnection connection = link.getConnection();
+        if (connection == null || sequence == null) {
+            return;
+        }
+        try {
+            switch (message) {
+                case Response.Receipts receipts -> handleReceipts(sequence, receipts);
+                case Response.Conflict(Receipt proof) -> {
+                    shard.getVerified().verifyCurrent(proof.certified(), shard.getShard());
+                    sequence.verifyConflict(proof);
+                }
+                case Response.Refusal refusal -> handleRefusal(connection.getMember(), requestId, refusal);
+                default ->
+                    throw new VerificationException(message.getClass().getSimpleName() + " does not answer an append");
+            }
+        } catch (VerificationException | UnavailableException e) {
+            link.failOver(NodeSelector.Failure.classify(e), e);
+        }
+        if (sequence != null && sequence.isSuperseded()) {
+            handleConflict(sequence);
+        }
+        sendBundles();
+    }
+
+    private void handleReceipts(SignedSequence current, Response.Receipts receipts)
+            throws VerificationException, UnavailableException {
+        CertifiedCheckpoint certified = shard.getVerified().verifyCurrent(receipts.certified(), shard.getShard());
+        for (IncludedRun run : receipts.runs()) {
+            current.verifyRun(run, certified);
+            long firstUnsaved = current.getFirstUnsavedSequence();
+            current.drainSaved(
+                    pending -> {
+                        bufferBytes.release(pending.getBufferedBytes());
+                        pending.future.complete(Objects.requireNonNull(pending.saved));
+                    },
+                    window::removeSaved);
+            if (current.getFirstUnsavedSequence() > firstUnsaved) {
+                link.recordProgress();
+                rejectingMembers = MemberSet.EMPTY;
+            }
+        }
+    }
+
+    private void handleRefusal(int member, long requestId, Response.Refusal refusal) {
+        if (!window.isOutstanding(requestId)) {
+            return;
+        }
+        RefusedException problem = new RefusedException(member, refusal);
+        if (refusal.reason() == RefusalReason.OVERLOADED) {
+            link.recordProblem(problem);
+            window.rewindTo(requestId);
+            paused = true;
+            shard.schedule(OVERLOAD_PAUSE_MILLIS, () -> {
+                paused = false;
+                sendBundles();
+            });
+            return;
+        }
+        link.failOver(NodeSelector.Failure.UNREACHABLE, problem);
+        if (!refusal.reason().isRetryable()) {
+            rejectingMembers = rejectingMembers.with(member);
+            if (rejectingMembers.size() > shard.getFaultLimit()) {
+                stop(Reason.REJECTED, String.valueOf(problem.getMessage()));
+            }
+        }
+    }
+
+    private void handleConflict(SignedSequence superseded) {
+        for (PendingEntry pending : superseded.listUnsaved().reversed()) {
+            if (pending.future.isCompletedExceptionally() && automatic) {
+                bufferBytes.release(pending.getBufferedBytes());
+            } else {
+                unsigned.addFirst(pending);
+            }
+        }
+        sequence = null;
+        stateQuery = null;
+        window.clear();
+        // A new connection cannot deliver answers about the superseded bundles.
+        link.disconnect();
+        if (!automatic) {
+            stop(
+                    Reason.CONFLICT,
+                    "the log holds another entry of producer " + producer + " at or before sequence "
+                            + superseded.getFirstUnsavedSequence());
+        }
+    }
+
+    private void checkTimers() {
+        if (isIdle() || isStopped()) {
+            ticking = false;
+            return;
+        }
+        shard.schedule(TICK_MILLIS, this::checkTimers);
+        long now = Futures.getTimeMillis();
+        if (automatic) {
+            expireEntries(now - shard.getTimeoutMillis());
+        }
+        NodeConnection connection = link.getConnection();
+        if (connection != null && sequence != null && !sequence.isEmpty()) {
+            long signedMillis = sequence.getBundlesFrom(0).iterator().next().signedMillis;
+            long waitedMillis = now - Math.max(signedMillis, link.getConnectedMillis());
+            if (waitedMillis > STALL_TIMEOUT_MILLIS * (link.getConsecutiveFailureCount() < 3 ? 1 : 2)) {
+                link.failOver(
+                        NodeSelector.Failure.STALLED,
+                        new IOException(
+                                "member " + connection.getMember() + " sent no receipt for " + waitedMillis + " ms"));
+            }
+        }
+        link.probeHome();
+        sendBundles();
+    }
+
+    /** Fails old entries. A signed one stays in the sequence and is retried, because later entries are chained to it. */
+    private void expireEntries(long createdBeforeMillis) {
+        if (sequence != null) {
+            for (SignedBundle signed : sequence.getBundlesFrom(firstUnexpiredSequence)) {
+                int offset = (int) Math.max(0, firstUnexpiredSequence - signed.bundle.getFirstSequence());
+                for (; offset < signed.entries.size(); offset++) {
+                    PendingEntry pending = signed.entries.get(offset);
+                    if (pending.createdMillis > createdBeforeMillis) {
+                        return;
+                    }
+                    pending.future.completeExceptionally(createTimeout(true));
+                    firstUnexpiredSequence = signed.bundle.getFirstSequence() + offset + 1;
+                }
+            }
+        }
+        while (!unsigned.isEmpty() && unsigned.getFirst().createdMillis <= createdBeforeMillis) {
+            fail(unsigned.removeFirst(), createTimeout(false));
+        }
+    }
+
+    private AppendException createTimeout(boolean mayBeSaved) {
+        return new AppendException(
+                Reason.TIMEOUT,
+                mayBeSaved,
+                "shard " + shard.getShard() + " gave no receipt within " + shard.getTimeoutMillis() + " ms"
+                        + link.describeLastProblem());
+    }
+
+    private void stop(Reason reason, String detail) {
+        if (isStopped()) {
+            return;
+        }
+        // A caller with its own numbering may have submitted any entry before, in an earlier process.
+        AppendException unsignedError = new AppendException(reason, !automatic && reason != Reason.CONFLICT, detail);
+        terminalError = unsignedError;
+        link.close();
+        if (stateQuery != null) {
+            stateQuery.completeExceptionally(new UnavailableException(detail));
+        }
+        if (sequence != null) {
+            AppendException signedError = new AppendException(reason, true, detail);
+            sequence.listUnsaved().forEach(pending -> fail(pending, signedError));
+            sequence = null;
+        }
+        while (!unsigned.isEmpty()) {
+            fail(unsigned.removeFirst(), unsignedError);
+        }
+        failInbox(unsignedError);
+    }
+
+    private void failInbox(AppendException error) {
+        for (PendingEntry pending = inbox.poll(); pending != null; pending = inbox.poll()) {
+            fail(pending, error);
+        }
+    }
+
+    private void fail(PendingEntry pending, AppendException error) {
+        bufferBytes.release(pending.getBufferedBytes());
+        pending.future.completeExceptionally(error);
+    }
+}

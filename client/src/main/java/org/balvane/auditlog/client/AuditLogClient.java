@@ -1,0 +1,310 @@
+package org.balvane.auditlog.client;
+
+import io.netty.channel.EventLoop;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.balvane.auditlog.format.Bytes;
+import org.balvane.auditlog.format.CertifiedCheckpoint;
+import org.balvane.auditlog.format.ConfigurationChain;
+import org.balvane.auditlog.format.Entry;
+import org.balvane.auditlog.format.Evidence;
+import org.balvane.auditlog.format.FormatException;
+import org.balvane.auditlog.format.Leaf;
+import org.balvane.auditlog.format.SignedConfiguration;
+import org.balvane.auditlog.format.VerificationException;
+import org.balvane.auditlog.format.merkle.MerkleProofs;
+import org.balvane.auditlog.format.receipt.Receipt;
+import org.balvane.auditlog.transport.Endpoint;
+import org.balvane.auditlog.transport.api.Freshness;
+import org.balvane.auditlog.transport.api.Request;
+import org.balvane.auditlog.transport.api.Response;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The client of one cluster. It trusts only genesis: every receipt and read is verified, and a node that fails, stalls
+ * or lies is replaced by another. Thread-safe. Futures complete on an event loop thread, so callbacks must not block.
+ */
+public final class AuditLogClient implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(AuditLogClient.class);
+    private static final int MAX_OWN_THREAD_COUNT = 4;
+
+    private final ClientConfig config;
+    private final ClientOptions options;
+    private final @Nullable ClientRuntime ownedRuntime;
+    private final VerifiedState verified;
+    private final List<ShardContext> shards = new ArrayList<>();
+    private final List<Endpoint> endpoints = new ArrayList<>();
+    private final List<ProducerStream> streams = new ArrayList<>();
+    private volatile @Nullable ProducerStream automaticStream;
+    private boolean closed;
+
+    private AuditLogClient(ClientConfig config, ClientOptions options, ClientRuntime runtime, boolean ownsRuntime)
+            throws IOException {
+        this.config = config;
+        this.options = options;
+        this.ownedRuntime = ownsRuntime ? runtime : null;
+        this.verified =
+                new VerifiedState(config.getConfigurations(), runtime.getCheckpointCache(), this::adoptConfigurations);
+        Map<EventLoop, Endpoint> endpointsByLoop = new HashMap<>();
+        for (int shard = 0; shard < config.getConfigurations().getNewest().shardCount(); shard++) {
+            EventLoop loop = runtime.selectLoop();
+            Endpoint endpoint = endpointsByLoop.get(loop);
+            if (endpoint == null) {
+                endpoint = new Endpoint(loop, config.getConfigurations(), config.getTlsCredentials(), 0);
+                endpointsByLoop.put(loop, endpoint);
+                endpoints.add(endpoint);
+            }
+            shards.add(new ShardContext(shard, config.getHomeMember(), options, verified, endpoint));
+        }
+    }
+
+    /** Opens a client from a {@code client.toml}. It connects on first use. */
+    public static AuditLogClient open(Path configFile) throws IOException {
+        return open(ClientConfig.read(configFile), ClientOptions.DEFAULT);
+    }
+
+    public static AuditLogClient open(ClientConfig config, ClientOptions options) throws IOException {
+        int threadCount = Math.min(
+                config.getConfigurations().getNewest().shardCount(),
+                Math.min(MAX_OWN_THREAD_COUNT, Runtime.getRuntime().availableProcessors()));
+        return new AuditLogClient(config, options, new ClientRuntime(threadCount), true);
+    }
+
+    /** Opens a client that shares {@code runtime} with others. The caller closes the runtime after its clients. */
+    public static AuditLogClient open(ClientConfig config, ClientOptions options, ClientRuntime runtime)
+            throws IOException {
+        return new AuditLogClient(config, options, runtime, false);
+    }
+
+    /** Returns the verified configurations, which include the epoch of every receipt that this client has returned. */
+    public ConfigurationChain getConfigurations() {
+        return verified.getConfigurations();
+    }
+
+    public int getShardCount() {
+        return shards.size();
+    }
+
+    public int computeShard(Bytes key) {
+        return shards.getFirst().computeShard(key);
+    }
+
+    /**
+     * Appends {@code entry} exactly once. The entries of one shard enter the log, and complete, in call order. The call
+     * blocks while the shard's buffer is full. The result fails with an {@link AppendException}.
+     *
+     * @throws IOException if no producer stream can be locked
+     */
+    public CompletableFuture<SavedEntry> append(Entry entry) throws IOException, InterruptedException {
+        return append(entry, options.timeout());
+    }
+
+    /** Like {@link #append(Entry)}, but fails with {@code OVERLOADED} once it has waited {@code maxWait} for the buffer. */
+    public CompletableFuture<SavedEntry> append(Entry entry, Duration maxWait)
+            throws IOException, InterruptedException {
+        try {
+            return getAutomaticStream()
+                    .getAutomaticPipeline(computeShard(entry.key()))
+                    .submit(entry, maxWait.toMillis());
+        } catch (AppendException e) {
+            return CompletableFuture.failedFuture(e);
+        }
+    }
+
+    /** Connects to every shard ahead of time, so that the first appends are as fast as later ones. */
+    public CompletableFuture<Void> prepareAppends() throws IOException {
+        ProducerStream stream = getAutomaticStream();
+        return CompletableFuture.allOf(IntStream.range(0, shards.size())
+                .mapToObj(shard -> stream.getAutomaticPipeline(shard).prepare())
+                .toArray(CompletableFuture[]::new));
+    }
+
+    /** Locks the lowest free stream, for appends with explicit sequence numbers. */
+    public ProducerStream lockFreeStream() throws IOException {
+        return lockStream(0, ProducerStream.FIRST_RESERVED_STREAM - 1);
+    }
+
+    /**
+     * Locks {@code stream}, for appends with explicit sequence numbers. A spool should use a number from {@link
+     * ProducerStream#FIRST_RESERVED_STREAM} to 65535.
+     */
+    public ProducerStream lockStream(int stream) throws IOException {
+        return lockStream(FormatException.checkRange("stream", stream, 0, 0xffff), stream);
+    }
+
+    /**
+     * Opens a reader, whose answers cover every receipt and read that this client has verified in {@code shard}.
+     *
+     * @throws VerificationException if {@link ReadOptions#checkpoint} is false
+     */
+    public LogReader read(int shard, ReadOptions readOptions) throws VerificationException {
+        return new LogReader(getShard(shard), readOptions);
+    }
+
+    /** Returns a checkpoint that covers every receipt issued so far. */
+    public CertifiedCheckpoint fetchCheckpoint(int shard)
+            throws IOException, VerificationException, InterruptedException {
+        return fetchHead(getShard(shard), verified.getNewestCheckpoint(shard)).certified();
+    }
+
+    /** Returns a current checkpoint with the verified proof that its tree extends the tree of {@code older}. */
+    public Response.Head proveConsistency(CertifiedCheckpoint older)
+            throws IOException, VerificationException, InterruptedException {
+        ShardContext shard = getShard(older.checkpoint().origin().shard());
+        return fetchHead(shard, verified.verify(older, shard.getShard()));
+    }
+
+    /**
+     * Returns a receipt for the leaf at {@code index} under a current checkpoint. It works after the entry is pruned.
+     *
+     * @throws VerificationException if the log provably holds another leaf at {@code index}
+     */
+    public Receipt proveInclusion(int shard, long index, Leaf leaf)
+            throws IOException, VerificationException, InterruptedException {
+        CertifiedCheckpoint known = verified.getNewestCheckpoint(shard);
+        Request request = new Request.ProveInclusion(new Freshness(VerifiedState.getTreeSize(known), true), index);
+        try (QuerySession session = new QuerySession(getShard(shard), null)) {
+            Receipt receipt = session.run(connection -> {
+                Response.Inclusion inclusion = session.await(connection.call(request, Response.Inclusion.class));
+                CertifiedCheckpoint head = verified.verifyHead(inclusion.head(), shard, known);
+                // The node names the leaf hash, so that its lie differs from the caller's wrong leaf.
+                MerkleProofs.verifyInclusion(
+                        inclusion.leafHash(),
+                        index,
+                        head.checkpoint().treeSize(),
+                        inclusion.proof(),
+                        head.checkpoint().treeRoot());
+                return new Receipt(index, leaf, inclusion.proof(), head);
+            });
+            receipt.verifyInclusion();
+            return receipt;
+        }
+    }
+
+    /** Learns the epochs that a node of {@code shard} knows, and returns the verified chain. */
+    public ConfigurationChain fetchConfigurations(int shard)
+            throws IOException, VerificationException, InterruptedException {
+        call(shard, null, new Request.WatchConfigurations(getConfigurations().getEpoch()));
+        return getConfigurations();
+    }
+
+    /** Asks every node of {@code shard}. The result never fails: nodes that do not answer are reported as down. */
+    public CompletableFuture<ShardStatus> fetchStatus(int shard) {
+        return StatusQuery.start(getShard(shard));
+    }
+
+    /**
+     * Asks the home member's node to end its term. It needs that member's operator credential.
+     *
+     * @throws RefusedException with the reason {@code NOT_LEADER} or {@code FORBIDDEN}
+     */
+    public void requestHandover(int shard) throws IOException, VerificationException, InterruptedException {
+        call(shard, config.getHomeMember(), new Request.HandOver());
+    }
+
+    /** Offers the next configuration to one node of {@code shard}. It is active once a checkpoint has its epoch. */
+    public void submitConfiguration(int shard, SignedConfiguration configuration)
+            throws IOException, VerificationException, InterruptedException {
+        call(shard, null, new Request.SubmitConfiguration(configuration));
+    }
+
+    /** Returns the verified proofs of equivocation that one node holds: that of {@code member}, or any if it is null. */
+    public List<Evidence> fetchEvidence(int shard, @Nullable Integer member)
+            throws IOException, VerificationException, InterruptedException {
+        try (QuerySession session = new QuerySession(getShard(shard), member)) {
+            return session.run(connection -> {
+                List<Evidence> proofs = session.await(
+                                connection.call(new Request.GetEvidence(), Response.EvidenceList.class))
+                        .evidence();
+                for (Evidence proof : proofs) {
+                    proof.verify(getConfigurations());
+                }
+                return proofs;
+            });
+        }
+    }
+
+    /** Fails the appends that have no receipt yet, and releases streams and connections. Do not call it from a callback. */
+    @Override
+    public void close() throws IOException {
+        synchronized (this) {
+            if (closed) {
+                return;
+            }
+            closed = true;
+        }
+        for (ProducerStream stream : streams) {
+            stream.close();
+        }
+        endpoints.forEach(Endpoint::close);
+        if (ownedRuntime != null) {
+            ownedRuntime.close();
+        }
+    }
+
+    private ShardContext getShard(int shard) {
+        return shards.get(FormatException.checkRange("shard", shard, 0, shards.size() - 1));
+    }
+
+    private ProducerStream getAutomaticStream() throws IOException {
+        ProducerStream stream = automaticStream;
+        if (stream != null) {
+            return stream;
+        }
+        synchronized (this) {
+            if (automaticStream == null) {
+                automaticStream = lockFreeStream();
+            }
+            return automaticStream;
+        }
+    }
+
+    private synchronized ProducerStream lockStream(int firstStream, int lastStream) throws IOException {
+        if (closed) {
+            throw new IllegalStateException("the client is closed");
+        }
+        ProducerStream stream = new ProducerStream(
+                this::getShard,
+                config.getProducerCredential(),
+                StreamLock.acquire(config.getLockDirectory(), firstStream, lastStream));
+        streams.removeIf(ProducerStream::isClosed);
+        streams.add(stream);
+        return stream;
+    }
+
+    private Response.Head fetchHead(ShardContext shard, @Nullable CertifiedCheckpoint known)
+            throws IOException, VerificationException, InterruptedException {
+        Request request = new Request.GetCheckpoint(new Freshness(VerifiedState.getTreeSize(known), true));
+        try (QuerySession session = new QuerySession(shard, null)) {
+            return session.run(connection -> {
+                Response.Head head = session.await(connection.call(request, Response.Head.class));
+                return new Response.Head(verified.verifyHead(head, shard.getShard(), known), head.consistencyProof());
+            });
+        }
+    }
+
+    private void call(int shard, @Nullable Integer member, Request request)
+            throws IOException, VerificationException, InterruptedException {
+        try (QuerySession session = new QuerySession(getShard(shard), member)) {
+            session.run(connection -> session.await(connection.call(request, Response.Accepted.class)));
+        }
+    }
+
+    private void adoptConfigurations(ConfigurationChain chain) {
+        endpoints.forEach(endpoint -> endpoint.updateConfigurations(chain));
+        try {
+            config.saveConfigurations(chain);
+        } catch (IOException e) {
+            LOG.warn("cannot save epoch {}; the next start learns it again: {}", chain.getEpoch(), e.toString());
+        }
+    }
+}

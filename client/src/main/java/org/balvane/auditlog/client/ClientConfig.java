@@ -1,0 +1,201 @@
+package org.balvane.auditlog.client;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.cert.CertificateException;
+import java.util.Map;
+import java.util.Objects;
+import org.balvane.auditlog.format.Bytes;
+import org.balvane.auditlog.format.ClientCertificate;
+import org.balvane.auditlog.format.ClientId;
+import org.balvane.auditlog.format.ConfigurationChain;
+import org.balvane.auditlog.format.Decoder;
+import org.balvane.auditlog.format.Domain;
+import org.balvane.auditlog.format.Ed25519;
+import org.balvane.auditlog.format.FormatException;
+import org.balvane.auditlog.format.Hash;
+import org.balvane.auditlog.format.Signer;
+import org.balvane.auditlog.format.VerificationException;
+import org.balvane.auditlog.format.json.AtomicFiles;
+import org.balvane.auditlog.format.json.GenesisFile;
+import org.balvane.auditlog.format.json.Json;
+import org.balvane.auditlog.format.json.Toml;
+import org.balvane.auditlog.transport.tls.Credentials;
+import org.balvane.auditlog.transport.tls.Identity;
+import org.balvane.auditlog.transport.tls.TrustStore;
+import org.jspecify.annotations.Nullable;
+
+/** A {@code client.toml} with the files that it names, loaded and checked against genesis. Immutable. */
+public final class ClientConfig {
+    private static final String KEY_FILE_SUFFIX = ".key";
+    private static final Map<String, String> DEFAULTS =
+            Map.of("producer_key", "", "producer_certificate", "", "state_directory", "client-state");
+
+    /** Paths are relative to the file. A reader or operator omits both producer settings. */
+    record Settings(
+            int version,
+            String genesis,
+            String tlsCredentials,
+            String producerKey,
+            String producerCertificate,
+            String stateDirectory) {
+        Settings {
+            Json.checkVersion(version);
+        }
+    }
+
+    private final Path file;
+    private final ConfigurationChain configurations;
+    private final Credentials tlsCredentials;
+    private final Identity identity;
+    private final @Nullable ProducerCredential producerCredential;
+    private final Path stateDirectory;
+
+    private ClientConfig(Path file) throws IOException {
+        Settings settings = Toml.read(file, Settings.class, DEFAULTS);
+        ConfigurationChain given = GenesisFile.read(file.resolveSibling(settings.genesis()));
+        this.file = file;
+        // Locks and learned epochs belong to one cluster, even if the directory outlives it.
+        this.stateDirectory = file.resolveSibling(settings.stateDirectory())
+                .resolve(given.getGenesisHash().toString().substring(0, 16));
+        Path tlsFile = file.resolveSibling(settings.tlsCredentials());
+        this.tlsCredentials = Credentials.read(tlsFile);
+        try {
+            Path learnedFile = getLearnedGenesisFile();
+            this.configurations = Files.exists(learnedFile)
+                    ? given.extendAll(GenesisFile.read(learnedFile).getSuccessors())
+                    : given;
+            this.identity = new TrustStore(configurations.getNewest()).authenticate(tlsCredentials.certificate());
+        } catch (VerificationException e) {
+            throw new FormatException(stateDirectory + ": " + e.getMessage(), e);
+        } catch (CertificateException e) {
+            throw new FormatException(tlsFile + ": the cluster does not accept this certificate: " + e.getMessage(), e);
+        }
+        if (identity instanceof Identity.Node) {
+            throw new FormatException(
+                    tlsFile + ": the certificate is a node's; expected a client's, operator's or auditor's");
+        }
+        this.producerCredential = settings.producerKey().isEmpty() ? null : readProducerCredential(settings);
+    }
+
+    /** Loads {@code file}. A malformed file, or a credential of another cluster, is a {@link FormatException}. */
+    public static ClientConfig read(Path file) throws IOException {
+        return new ClientConfig(file);
+    }
+
+    /** Generates a producer key beside {@code file}, certifies it with the member's admin key, and writes {@code file}. */
+    public static void create(
+            Path file, Path genesisFile, Hash genesisHash, ClientId client, Signer adminKey, Path tlsFile)
+            throws IOException {
+        Ed25519 key = Ed25519.generate();
+        Path keyFile =
+                file.resolveSibling(file.getFileName().toString().replaceFirst("\\.toml$", "") + KEY_FILE_SUFFIX);
+        AtomicFiles.writePrivate(keyFile, key.exportPrivateKey());
+        writeSettings(
+                file,
+                genesisFile,
+                tlsFile,
+                relativize(file, keyFile),
+                ClientCertificate.issue(genesisHash, client, key.getPublicKey(), adminKey)
+                        .encode()
+                        .toBase64());
+    }
+
+    /** Writes the {@code file} of an operator or auditor, who cannot append. */
+    public static void createReadOnly(Path file, Path genesisFile, Path tlsFile) throws IOException {
+        writeSettings(file, genesisFile, tlsFile, "", "");
+    }
+
+    /** Returns the configurations known before any node is asked. */
+    public ConfigurationChain getConfigurations() {
+        return configurations;
+    }
+
+    public Identity getIdentity() {
+        return identity;
+    }
+
+    /** Returns the member whose nodes the client prefers. An auditor has none, and gets one by its name. */
+    public int getHomeMember() {
+        return switch (identity) {
+            case Identity.Client client -> client.id().member();
+            case Identity.Operator operator -> operator.member();
+            default ->
+                Math.floorMod(identity.hashCode(), configurations.getNewest().getMemberCount());
+        };
+    }
+
+    Credentials getTlsCredentials() {
+        return tlsCredentials;
+    }
+
+    ProducerCredential getProducerCredential() {
+        if (producerCredential == null) {
+            throw new FormatException(file + ": producer_key is not set, so this client cannot append");
+        }
+        return producerCredential;
+    }
+
+    Path getLockDirectory() {
+        return stateDirectory.resolve(
+                "client-" + getProducerCredential().certificate().client().number());
+    }
+
+    /** Keeps epochs learned from nodes, so that a later start knows the current addresses and authorities. */
+    void saveConfigurations(ConfigurationChain chain) throws IOException {
+        Files.createDirectories(stateDirectory);
+        GenesisFile.write(getLearnedGenesisFile(), chain);
+    }
+
+    private Path getLearnedGenesisFile() {
+        return stateDirectory.resolve("genesis.json");
+    }
+
+    private ProducerCredential readProducerCredential(Settings settings) throws IOException {
+        String keyText = Bytes.wrap(Files.readAllBytes(file.resolveSibling(settings.producerKey())))
+                .toUtf8();
+        try {
+            Ed25519 key = Ed25519.importPrivateKey(keyText);
+            ClientCertificate certificate =
+                    Decoder.decode(Bytes.fromBase64(settings.producerCertificate()), ClientCertificate::readFrom);
+            if (!certificate.publicKey().equals(key.getPublicKey())) {
+                throw new FormatException("the certificate is for another key");
+            }
+            if (!identity.equals(new Identity.Client(certificate.client()))) {
+                throw new FormatException(
+                        "the certificate is for " + certificate.client() + ", but tls_credentials is for " + identity);
+            }
+            if (!certificate.isAuthentic(configurations.getCommittee(0))) {
+                throw new FormatException("the certificate lacks the signature of its member's admin key in epoch "
+                        + configurations.getEpoch());
+            }
+            return new ProducerCredential(certificate, key);
+        } catch (FormatException e) {
+            throw new FormatException(file + ": invalid producer_key or producer_certificate: " + e.getMessage(), e);
+        }
+    }
+
+    private static void writeSettings(
+            Path file, Path genesisFile, Path tlsFile, String producerKey, String producerCertificate)
+            throws IOException {
+        AtomicFiles.write(
+                file,
+                Toml.format(new Settings(
+                        Domain.FORMAT_VERSION,
+                        relativize(file, genesisFile),
+                        relativize(file, tlsFile),
+                        producerKey,
+                        producerCertificate,
+                        Objects.requireNonNull(DEFAULTS.get("state_directory")))));
+    }
+
+    private static String relativize(Path configFile, Path target) {
+        return configFile
+                .toAbsolutePath()
+                .resolveSibling(".")
+                .normalize()
+                .relativize(target.toAbsolutePath().normalize())
+                .toString();
+    }
+}

@@ -1,0 +1,101 @@
+package org.balvane.auditlog.client;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.balvane.auditlog.format.CertifiedCheckpoint;
+import org.balvane.auditlog.format.VerificationException;
+import org.balvane.auditlog.transport.api.Freshness;
+import org.balvane.auditlog.transport.api.Request;
+import org.balvane.auditlog.transport.api.Response;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads one shard in index order. Every page is verified against a certified checkpoint that extends the previous
+ * page's, so a reader can change nodes at any point. Blocking, and not thread-safe.
+ */
+public final class LogReader implements AutoCloseable {
+    private static final int MAX_PAGE_BYTES = 4 << 20;
+
+    private final ShardContext shard;
+    private final QuerySession session;
+    private final boolean follow;
+    private @Nullable CertifiedCheckpoint known;
+    private long nextIndex;
+    private long endIndex = Long.MAX_VALUE;
+    private boolean confirmFreshness;
+    private @Nullable Prefetch prefetch;
+
+    /** The request for the next page, sent before the current one is verified. */
+    private record Prefetch(NodeConnection connection, CompletableFuture<Response.Page> page) {}
+
+    LogReader(ShardContext shard, ReadOptions options) throws VerificationException {
+        if (options.checkpoint() != null) {
+            shard.getVerified().verify(options.checkpoint(), shard.getShard());
+        }
+        this.shard = shard;
+        this.session = new QuerySession(shard, options.member());
+        this.follow = options.follow();
+        this.known = shard.getVerified().getNewestCheckpoint(shard.getShard());
+        this.nextIndex = options.firstIndex();
+        this.confirmFreshness = options.checkpoint() == null;
+    }
+
+    /**
+     * Returns the next entries. The list is empty at the end of the log as it stood at the first call; a reader that
+     * follows waits for an entry instead.
+     *
+     * @throws UnavailableException if no node answers within the timeout; the call may be repeated
+     * @throws VerificationException if {@link ReadOptions#member} is set and that node's answer is false
+     */
+    public List<LogEntry> readNext() throws IOException, VerificationException, InterruptedException {
+        while (nextIndex < endIndex) {
+            List<LogEntry> entries = session.run(this::readPage);
+            if (!entries.isEmpty()) {
+                return entries;
+            }
+        }
+        return List.of();
+    }
+
+    /** Returns the newest checkpoint that this reader has verified, or null before the first page. */
+    public @Nullable CertifiedCheckpoint getCheckpoint() {
+        return known;
+    }
+
+    @Override
+    public void close() {
+        session.close();
+    }
+
+    private List<LogEntry> readPage(NodeConnection connection)
+            throws IOException, VerificationException, InterruptedException {
+        CompletableFuture<Response.Page> pending = prefetch != null
+                        && prefetch.connection().equals(connection)
+                ? prefetch.page()
+                : requestPage(connection, new Freshness(VerifiedState.getTreeSize(known), confirmFreshness), nextIndex);
+        prefetch = null;
+        Response.Page page = session.await(pending);
+        long treeSize = page.head().getTreeSize();
+        long pageEnd = nextIndex + (page.excerpt() == null ? 0 : page.excerpt().getEntryCount());
+        if (pageEnd < Math.min(endIndex, treeSize)) {
+            prefetch = new Prefetch(connection, requestPage(connection, new Freshness(treeSize, false), pageEnd));
+        }
+        CertifiedCheckpoint head = shard.getVerified().verifyHead(page.head(), shard.getShard(), known);
+        List<LogEntry> entries = PageVerifier.verify(shard, head, nextIndex, page.excerpt());
+        if (!follow) {
+            endIndex = Math.min(endIndex, treeSize);
+            entries = entries.subList(0, Math.clamp(endIndex - nextIndex, 0, entries.size()));
+        }
+        known = head;
+        nextIndex += entries.size();
+        // A node without new entries may be cut off; it then fails the confirmation and the reader moves on.
+        confirmFreshness = entries.isEmpty();
+        return entries;
+    }
+
+    private CompletableFuture<Response.Page> requestPage(
+            NodeConnection connection, Freshness freshness, long firstIndex) {
+        return connection.call(new Request.Read(freshness, firstIndex, MAX_PAGE_BYTES, follow), Response.Page.class);
+    }
+}

@@ -1,0 +1,123 @@
+package org.balvane.auditlog.client;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.IntStream;
+import org.balvane.auditlog.format.VerificationException;
+
+/** Chooses the node of one shard to talk to: the home node, unless it failed recently. Thread-safe. */
+final class NodeSelector {
+    private static final long HOME_HEAD_START_MILLIS = 600;
+    private static final long ATTEMPT_SPACING_MILLIS = 200;
+    private static final long MAX_AVOIDANCE_MILLIS = 600_000;
+
+    /** How a node failed, with the time for which it is avoided. The time doubles for repeated stalls. */
+    enum Failure {
+        UNREACHABLE(2_000),
+        STALLED(10_000),
+        LIED(MAX_AVOIDANCE_MILLIS);
+
+        private final long avoidanceMillis;
+
+        Failure(long avoidanceMillis) {
+            this.avoidanceMillis = avoidanceMillis;
+        }
+
+        static Failure classify(Throwable error) {
+            return error instanceof VerificationException ? LIED : UNREACHABLE;
+        }
+    }
+
+    private final ShardContext shard;
+    private final int home;
+    private final long[] avoidedUntilMillis;
+    private final int[] stallCounts;
+
+    NodeSelector(ShardContext shard, int home, int memberCount) {
+        this.shard = shard;
+        this.home = home;
+        this.avoidedUntilMillis = new long[memberCount];
+        this.stallCounts = new int[memberCount];
+        Arrays.fill(avoidedUntilMillis, Futures.getTimeMillis());
+    }
+
+    int getHome() {
+        return home;
+    }
+
+    synchronized boolean isAvoided(int member) {
+        return avoidedUntilMillis[member] > Futures.getTimeMillis();
+    }
+
+    synchronized void recordFailure(int member, Failure failure) {
+        int doublingCount = failure == Failure.STALLED ? Math.min(stallCounts[member]++, 6) : 0;
+        long durationMillis = Math.min(failure.avoidanceMillis << doublingCount, MAX_AVOIDANCE_MILLIS);
+        avoidedUntilMillis[member] = Math.max(avoidedUntilMillis[member], Futures.getTimeMillis() + durationMillis);
+    }
+
+    synchronized void recordSuccess(int member) {
+        stallCounts[member] = 0;
+    }
+
+    /** Returns all members: the home member, the others in random order, and then the avoided ones by expiry. */
+    synchronized List<Integer> listCandidates() {
+        List<Integer> members =
+                new ArrayList<>(IntStream.range(0, stallCounts.length).boxed().toList());
+        Collections.shuffle(members, ThreadLocalRandom.current());
+        Collections.swap(members, 0, members.indexOf(home));
+        long now = Futures.getTimeMillis();
+        members.sort(Comparator.comparingLong(member -> Math.max(now, avoidedUntilMillis[member])));
+        return members;
+    }
+
+    /** Connects to the best candidate. Attempts overlap, so an unreachable node costs a fraction of its timeout. */
+    CompletableFuture<NodeConnection> connect() {
+        Race race = new Race(listCandidates());
+        shard.getLoop().execute(race::startAttempt);
+        return race.winner;
+    }
+
+    /** Confined to the shard's event loop. */
+    private final class Race {
+        private final CompletableFuture<NodeConnection> winner = new CompletableFuture<>();
+        private final List<Integer> candidates;
+        private int startedCount;
+        private int failedCount;
+
+        Race(List<Integer> candidates) {
+            this.candidates = candidates;
+        }
+
+        void startAttempt() {
+            if (winner.isDone() || startedCount == candidates.size()) {
+                return;
+            }
+            int member = candidates.get(startedCount++);
+            int attemptNumber = startedCount;
+            shard.schedule(member == home ? HOME_HEAD_START_MILLIS : ATTEMPT_SPACING_MILLIS, () -> {
+                if (startedCount == attemptNumber) {
+                    startAttempt();
+                }
+            });
+            shard.handle(
+                    shard.connect(member),
+                    connection -> {
+                        if (!winner.complete(connection)) {
+                            connection.close();
+                        }
+                    },
+                    error -> {
+                        recordFailure(member, Failure.UNREACHABLE);
+                        if (++failedCount == candidates.size()) {
+                            winner.completeExceptionally(error);
+                        }
+                        startAttempt();
+                    });
+        }
+    }
+}

@@ -1,0 +1,92 @@
+package org.balvane.auditlog.client;
+
+import java.io.IOException;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.IntFunction;
+import org.balvane.auditlog.format.ClientId;
+import org.balvane.auditlog.format.ProducerId;
+import org.balvane.auditlog.format.ProducerState;
+import org.jspecify.annotations.Nullable;
+
+/** One producer identity, locked for this process. It has an independent sequence in each shard. Thread-safe. */
+public final class ProducerStream implements AutoCloseable {
+    /** Streams from this number on are never assigned automatically, so a spool can keep one across restarts. */
+    public static final int FIRST_RESERVED_STREAM = 1024;
+
+    private final IntFunction<ShardContext> shards;
+    private final ProducerCredential credential;
+    private final StreamLock lock;
+    private final ProducerId id;
+    private final Map<Integer, AppendPipeline> pipelines = new ConcurrentHashMap<>();
+    private volatile boolean closed;
+
+    ProducerStream(IntFunction<ShardContext> shards, ProducerCredential credential, StreamLock lock) {
+        this.shards = shards;
+        this.credential = credential;
+        this.lock = lock;
+        ClientId client = credential.certificate().client();
+        this.id = new ProducerId(client.member(), client.number(), lock.getStream());
+    }
+
+    public ProducerId getId() {
+        return id;
+    }
+
+    /** Asks f+1 nodes for the end of this producer's sequence in {@code shard}; fails with {@link UnavailableException}. */
+    public CompletableFuture<ProducerState> fetchState(int shard) {
+        return ProducerStateQuery.start(shards.apply(shard), id, _ -> {});
+    }
+
+    /**
+     * Opens the shard's only producer.
+     *
+     * @param start a result of {@link #fetchState} or of {@link SavedEntry#getProducerState}
+     */
+    public synchronized Producer openProducer(int shard, ProducerState start) {
+        AppendPipeline previous = pipelines.get(shard);
+        if (previous != null && !previous.isStopped()) {
+            throw new IllegalStateException("producer " + id + " is already open in shard " + shard);
+        }
+        return new Producer(shards.apply(shard), createPipeline(shard, start), start.nextSequence());
+    }
+
+    /** Returns the pipeline that numbers the shard's entries by itself, and replaces one that nodes have rejected. */
+    AppendPipeline getAutomaticPipeline(int shard) {
+        AppendPipeline pipeline = pipelines.get(shard);
+        if (pipeline != null && !pipeline.isStopped()) {
+            return pipeline;
+        }
+        synchronized (this) {
+            pipeline = pipelines.get(shard);
+            return pipeline != null && !pipeline.isStopped() ? pipeline : createPipeline(shard, null);
+        }
+    }
+
+    boolean isClosed() {
+        return closed;
+    }
+
+    /** Closes the stream's producers and releases its lock. */
+    @Override
+    public void close() throws IOException {
+        synchronized (this) {
+            if (closed) {
+                return;
+            }
+            closed = true;
+        }
+        pipelines.values().forEach(pipeline -> pipeline.close().join());
+        lock.close();
+    }
+
+    private AppendPipeline createPipeline(int shard, @Nullable ProducerState start) {
+        if (closed) {
+            throw new IllegalStateException("producer " + id + " is closed");
+        }
+        AppendPipeline pipeline = new AppendPipeline(shards.apply(shard), id, credential, start);
+        pipelines.put(shard, pipeline);
+        return pipeline;
+    }
+}

@@ -1,0 +1,111 @@
+package org.balvane.auditlog.client;
+
+import java.io.IOException;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import org.balvane.auditlog.format.FormatException;
+import org.balvane.auditlog.format.MemberSet;
+import org.balvane.auditlog.format.VerificationException;
+import org.balvane.auditlog.transport.api.RefusalReason;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Blocking requests to one shard, repeated on other nodes until an answer verifies. Not thread-safe. */
+final class QuerySession implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(QuerySession.class);
+    private static final long MAX_RETRY_DELAY_MILLIS = 250;
+
+    /** One try on one node. */
+    interface Attempt<T> {
+        T run(NodeConnection connection) throws IOException, VerificationException, InterruptedException;
+    }
+
+    private final ShardContext shard;
+    private final @Nullable Integer onlyMember;
+    private @Nullable NodeConnection connection;
+    private long deadlineMillis;
+
+    QuerySession(ShardContext shard, @Nullable Integer onlyMember) {
+        if (onlyMember != null) {
+            FormatException.checkRange("member", onlyMember, 0, shard.getMemberCount() - 1);
+        }
+        this.shard = shard;
+        this.onlyMember = onlyMember;
+    }
+
+    /** Returns the first result. A false answer is thrown only if the session is limited to one member. */
+    <T> T run(Attempt<T> attempt) throws IOException, VerificationException, InterruptedException {
+        deadlineMillis = Futures.getTimeMillis() + shard.getTimeoutMillis();
+        Exception problem = null;
+        MemberSet rejectingMembers = MemberSet.EMPTY;
+        for (int failureCount = 0; failureCount == 0 || getRemainingMillis() > 0; failureCount++) {
+            try {
+                return attempt.run(connect());
+            } catch (IOException | VerificationException e) {
+                if (connection != null) {
+                    int member = connection.getMember();
+                    shard.getSelector().recordFailure(member, NodeSelector.Failure.classify(e));
+                    close();
+                    if (e instanceof VerificationException) {
+                        String message = "member " + member + " sent a false answer in shard " + shard.getShard() + ": "
+                                + e.getMessage();
+                        if (onlyMember != null) {
+                            throw new VerificationException(message, e);
+                        }
+                        LOG.warn(message);
+                    } else if (e instanceof RefusedException refusal && isFinal(refusal.getReason())) {
+                        rejectingMembers = rejectingMembers.with(member);
+                        if (onlyMember != null || rejectingMembers.size() > shard.getFaultLimit()) {
+                            throw refusal;
+                        }
+                    }
+                }
+                if (e instanceof RefusedException || !(problem instanceof RefusedException)) {
+                    problem = e;
+                }
+            }
+            Thread.sleep(Math.min(getRemainingMillis(), Math.min(failureCount * 50L, MAX_RETRY_DELAY_MILLIS)));
+        }
+        throw new UnavailableException(
+                "shard " + shard.getShard() + " gave no verified answer within " + shard.getTimeoutMillis() + " ms ("
+                        + Objects.requireNonNull(problem).getMessage() + ")");
+    }
+
+    /** Waits for {@code future} within the timeout of the current {@link #run}. */
+    <T> T await(CompletableFuture<T> future) throws IOException, VerificationException, InterruptedException {
+        return Futures.await(future, getRemainingMillis());
+    }
+
+    @Override
+    public void close() {
+        if (connection != null) {
+            connection.close();
+            connection = null;
+        }
+    }
+
+    private static boolean isFinal(RefusalReason reason) {
+        return !reason.isRetryable() || reason == RefusalReason.NOT_LEADER;
+    }
+
+    private long getRemainingMillis() {
+        return Math.max(0, deadlineMillis - Futures.getTimeMillis());
+    }
+
+    private NodeConnection connect() throws IOException, VerificationException, InterruptedException {
+        if (connection == null || !connection.isOpen()) {
+            connection = null;
+            CompletableFuture<NodeConnection> opening =
+                    onlyMember == null ? shard.getSelector().connect() : shard.connect(onlyMember);
+            try {
+                connection = await(opening);
+            } finally {
+                if (connection == null) {
+                    shard.handle(opening, NodeConnection::close, _ -> {});
+                }
+            }
+        }
+        return connection;
+    }
+}

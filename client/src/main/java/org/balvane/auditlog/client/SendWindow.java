@@ -1,0 +1,60 @@
+package org.balvane.auditlog.client;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+import org.balvane.auditlog.client.SignedSequence.SignedBundle;
+
+/**
+ * The bundles that the current node holds. The window grows with receipts and shrinks when the node is overloaded, so
+ * that a large append does not resend most of what it sends.
+ */
+final class SendWindow {
+    private static final long INITIAL_LIMIT_BYTES = 4 << 20;
+    private static final long MIN_LIMIT_BYTES = 256 << 10;
+
+    private final Deque<SignedBundle> sent = new ArrayDeque<>();
+    private long sentBytes;
+    private long limitBytes = INITIAL_LIMIT_BYTES;
+
+    boolean hasRoom() {
+        return sentBytes < limitBytes;
+    }
+
+    /** Returns the sequence number after the last bundle that was sent, or 0 if none is outstanding. */
+    long getEndSequence() {
+        return sent.isEmpty() ? 0 : sent.getLast().bundle.getEndSequence();
+    }
+
+    void add(SignedBundle signed) {
+        sent.addLast(signed);
+        sentBytes += signed.bundle.getEncodedLength();
+    }
+
+    void removeSaved(SignedBundle signed) {
+        if (signed.equals(sent.peekFirst())) {
+            int length = sent.removeFirst().bundle.getEncodedLength();
+            if (2 * sentBytes > limitBytes) {
+                limitBytes += length / 8;
+            }
+            sentBytes -= length;
+        }
+    }
+
+    /** Returns whether {@code requestId} is the latest transmission of an outstanding bundle. */
+    boolean isOutstanding(long requestId) {
+        return sent.stream().anyMatch(signed -> signed.requestId == requestId);
+    }
+
+    /** Takes back the refused transmission and all later ones, and limits the window to what the node accepted. */
+    void rewindTo(long requestId) {
+        while (!sent.isEmpty() && sent.getLast().requestId >= requestId) {
+            sentBytes -= sent.removeLast().bundle.getEncodedLength();
+        }
+        limitBytes = Math.max(MIN_LIMIT_BYTES, sentBytes * 3 / 4);
+    }
+
+    void clear() {
+        sent.clear();
+        sentBytes = 0;
+    }
+}

@@ -1,0 +1,139 @@
+package org.balvane.auditlog.client;
+
+import io.netty.channel.EventLoop;
+import java.io.IOException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.balvane.auditlog.format.Bytes;
+import org.balvane.auditlog.format.Configuration;
+import org.balvane.auditlog.format.Entry;
+import org.balvane.auditlog.format.Origin;
+import org.balvane.auditlog.transport.Endpoint;
+import org.balvane.auditlog.transport.api.Request;
+import org.balvane.auditlog.transport.api.Response;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** What one client's producers and readers of one shard share: an event loop, connections to nodes, and trust. */
+@SuppressWarnings("FutureReturnValueIgnored") // Tasks and callbacks report their own failures.
+final class ShardContext {
+    private static final Logger LOG = LoggerFactory.getLogger(ShardContext.class);
+
+    private final int shard;
+    private final ClientOptions options;
+    private final VerifiedState verified;
+    private final Endpoint endpoint;
+    private final NodeSelector selector;
+
+    /** Supplies the member and shard counts, which never change. */
+    private final Configuration genesis;
+
+    ShardContext(int shard, int homeMember, ClientOptions options, VerifiedState verified, Endpoint endpoint) {
+        this.shard = shard;
+        this.options = options;
+        this.verified = verified;
+        this.endpoint = endpoint;
+        this.genesis = verified.getConfigurations().getConfiguration(0);
+        this.selector = new NodeSelector(this, homeMember, genesis.getMemberCount());
+    }
+
+    int getShard() {
+        return shard;
+    }
+
+    Origin getOrigin() {
+        return verified.getConfigurations().getOrigin(shard);
+    }
+
+    int getMemberCount() {
+        return genesis.getMemberCount();
+    }
+
+    int getFaultLimit() {
+        return genesis.getFaultLimit();
+    }
+
+    int computeShard(Bytes key) {
+        return genesis.shardCount() == 1 ? 0 : Entry.computeShard(key, genesis.shardCount());
+    }
+
+    ClientOptions getOptions() {
+        return options;
+    }
+
+    long getTimeoutMillis() {
+        return options.timeout().toMillis();
+    }
+
+    VerifiedState getVerified() {
+        return verified;
+    }
+
+    NodeSelector getSelector() {
+        return selector;
+    }
+
+    EventLoop getLoop() {
+        return endpoint.getEventLoop();
+    }
+
+    /** Makes one attempt to connect to {@code member}. */
+    CompletableFuture<NodeConnection> connect(int member) {
+        if (endpoint.isClosed()) {
+            return CompletableFuture.failedFuture(new IOException("the client is closed"));
+        }
+        NodeConnection connection = new NodeConnection(this, member);
+        return endpoint.connect(member, shard, connection).thenApplyAsync(connection::open, this::runNowOrOnLoop);
+    }
+
+    /** Sends one request on a connection of its own. */
+    <T extends Response> CompletableFuture<T> callOnce(int member, Request request, Class<T> responseType) {
+        return connect(member)
+                .thenCompose(connection ->
+                        connection.call(request, responseType).whenComplete((_, _) -> connection.close()));
+    }
+
+    void schedule(long delayMillis, Runnable task) {
+        scheduleNanos(TimeUnit.MILLISECONDS.toNanos(delayMillis), task);
+    }
+
+    void scheduleNanos(long delayNanos, Runnable task) {
+        if (endpoint.isClosed()) {
+            return;
+        }
+        if (delayNanos <= 0) {
+            getLoop().execute(task);
+        } else {
+            getLoop().schedule(() -> runLogged(task), delayNanos, TimeUnit.NANOSECONDS);
+        }
+    }
+
+    /** Runs one of the callbacks in a later turn of the event loop. */
+    <T> void handle(CompletableFuture<T> future, Consumer<T> onSuccess, Consumer<Throwable> onFailure) {
+        future.whenComplete((value, error) -> schedule(0, () -> {
+            if (error == null) {
+                onSuccess.accept(value);
+            } else {
+                onFailure.accept(Futures.unwrap(error));
+            }
+        }));
+    }
+
+    /** Runs {@code task} at once if the caller is on the event loop, and queues it otherwise. */
+    void runNowOrOnLoop(Runnable task) {
+        if (getLoop().inEventLoop()) {
+            task.run();
+        } else if (!getLoop().isShuttingDown()) {
+            getLoop().execute(task);
+        }
+    }
+
+    private void runLogged(Runnable task) {
+        try {
+            task.run();
+        } catch (RuntimeException e) {
+            LOG.error("A timer of shard {} failed", shard, e);
+        }
+    }
+}

@@ -1,0 +1,58 @@
+package org.balvane.auditlog.client;
+
+import java.util.List;
+import org.balvane.auditlog.transport.api.NodeStatus;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One shard as its nodes describe it. The size, epoch, eligibility and bans come from a verified header; every other
+ * value is the one that most answering nodes report.
+ *
+ * @param leader null while there is none
+ * @param available whether a quorum of nodes takes appends
+ * @param toleratedFailures how many more nodes can fail before the shard stops; negative if it lacks that many
+ * @param endedTerms recent terms, oldest first
+ */
+public record ShardStatus(
+        int shard,
+        int epoch,
+        long term,
+        @Nullable Integer leader,
+        long size,
+        boolean available,
+        int quorum,
+        int toleratedFailures,
+        List<Node> nodes,
+        List<NodeStatus.TermEnd> endedTerms) {
+
+    public enum State {
+        LEADER,
+        FOLLOWER,
+        /** Catching up after a start. */
+        RECOVERING,
+        /** Running, but it does not take appends: it lacks a quorum or a working disk. */
+        UNAVAILABLE,
+        /** It gave no valid answer. */
+        DOWN
+    }
+
+    /**
+     * One member's node.
+     *
+     * @param reason why the member is or is not eligible to lead
+     * @param lagBlocks how far the node's checkpoint is below the newest; null if it has none or is down
+     * @param error why the node is {@link State#DOWN}, or null
+     */
+    public record Node(
+            int member,
+            String name,
+            State state,
+            int score,
+            boolean eligible,
+            boolean banned,
+            int strikes,
+            String reason,
+            @Nullable Long lagBlocks,
+            @Nullable Long lagEntries,
+            @Nullable String error) {}
+}

@@ -1,0 +1,192 @@
+package org.balvane.auditlog.client;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.balvane.auditlog.format.BlockHeader;
+import org.balvane.auditlog.format.CertifiedHeader;
+import org.balvane.auditlog.format.Configuration;
+import org.balvane.auditlog.format.MemberSet;
+import org.balvane.auditlog.format.VerificationException;
+import org.balvane.auditlog.transport.api.NodeStatus;
+import org.balvane.auditlog.transport.api.Request;
+import org.jspecify.annotations.Nullable;
+
+/** Asks every node of a shard for its status and merges the answers. Confined to the shard's event loop. */
+final class StatusQuery {
+    private static final NodeStatus.Standing UNKNOWN_STANDING =
+            new NodeStatus.Standing(0, false, false, 0, "unknown: no node answered");
+
+    /** Once a quorum has answered, a paused or cut-off node delays the result by no more than this. */
+    private static final long STRAGGLER_TIMEOUT_MILLIS = 1_500;
+
+    private final ShardContext shard;
+    private final Configuration configuration;
+    private final CompletableFuture<ShardStatus> result = new CompletableFuture<>();
+    private final Map<Integer, NodeStatus> answers = new TreeMap<>();
+    private final Map<Integer, String> errors = new HashMap<>();
+
+    private StatusQuery(ShardContext shard) {
+        this.shard = shard;
+        this.configuration = shard.getVerified().getConfigurations().getNewest();
+    }
+
+    static CompletableFuture<ShardStatus> start(ShardContext shard) {
+        StatusQuery query = new StatusQuery(shard);
+        shard.getLoop().execute(query::askNodes);
+        return query.result;
+    }
+
+    private void askNodes() {
+        shard.schedule(shard.getTimeoutMillis(), this::finish);
+        for (int member : MemberSet.ofAll(shard.getMemberCount())) {
+            shard.handle(
+                    shard.callOnce(member, new Request.GetStatus(), NodeStatus.class),
+                    status -> recordAnswer(member, status),
+                    error -> recordError(member, error));
+        }
+    }
+
+    private void recordAnswer(int member, NodeStatus status) {
+        if (status.standings().size() != shard.getMemberCount() || status.leader() >= shard.getMemberCount()) {
+            recordError(member, new VerificationException("the status does not describe this cluster's members"));
+            return;
+        }
+        answers.put(member, status);
+        if (answers.size() == configuration.getQuorum()) {
+            shard.schedule(STRAGGLER_TIMEOUT_MILLIS, this::finish);
+        }
+        finishIfComplete();
+    }
+
+    private void recordError(int member, Throwable error) {
+        errors.put(member, String.valueOf(error.getMessage()));
+        finishIfComplete();
+    }
+
+    private void finishIfComplete() {
+        if (answers.size() + errors.size() == shard.getMemberCount()) {
+            finish();
+        }
+    }
+
+    private void finish() {
+        if (result.isDone()) {
+            return;
+        }
+        BlockHeader newest = findNewestVerifiedHeader();
+        long term =
+                findMostCommon(answers.values().stream().map(NodeStatus::term)).orElse(0L);
+        Integer leader = findMostCommon(answers.values().stream()
+                        .filter(status -> status.term() == term)
+                        .map(NodeStatus::leader))
+                .filter(member -> member >= 0)
+                .orElse(null);
+        int availableCount =
+                (int) answers.values().stream().filter(NodeStatus::available).count();
+        result.complete(new ShardStatus(
+                shard.getShard(),
+                newest == null ? configuration.epoch() : newest.epoch(),
+                term,
+                leader,
+                newest == null ? 0 : newest.treeSize(),
+                availableCount >= configuration.getQuorum(),
+                configuration.getQuorum(),
+                (int) answers.values().stream().filter(NodeStatus::recovered).count() - configuration.getQuorum(),
+                IntStream.range(0, shard.getMemberCount())
+                        .mapToObj(member -> describeNode(member, leader, newest))
+                        .toList(),
+                mergeTermEnds(term)));
+    }
+
+    /** Verifies headers from the highest down, and discards the answer of each node whose header is false. */
+    private @Nullable BlockHeader findNewestVerifiedHeader() {
+        Map<Integer, CertifiedHeader> claims = new HashMap<>();
+        answers.forEach((member, status) -> {
+            if (status.checkpoint() != null) {
+                claims.put(member, status.checkpoint());
+            }
+        });
+        List<Map.Entry<Integer, CertifiedHeader>> ascending = new ArrayList<>(claims.entrySet());
+        ascending.sort(
+                Comparator.comparingLong(claim -> claim.getValue().header().height()));
+        for (Map.Entry<Integer, CertifiedHeader> claim : ascending.reversed()) {
+            try {
+                shard.getVerified().verify(claim.getValue().toCertifiedCheckpoint(), shard.getShard());
+                return claim.getValue().header();
+            } catch (VerificationException e) {
+                answers.remove(claim.getKey());
+                errors.put(claim.getKey(), "its checkpoint is false: " + e.getMessage());
+            }
+        }
+        return null;
+    }
+
+    private ShardStatus.Node describeNode(int member, @Nullable Integer leader, @Nullable BlockHeader newest) {
+        NodeStatus own = answers.get(member);
+        NodeStatus.Standing standing = findMostCommon(answers.values().stream()
+                        .map(status -> status.standings().get(member)))
+                .orElse(UNKNOWN_STANDING);
+        BlockHeader header = own == null || own.checkpoint() == null
+                ? null
+                : own.checkpoint().header();
+        return new ShardStatus.Node(
+                member,
+                configuration.members().get(member).name(),
+                getState(own, Objects.equals(leader, member)),
+                standing.score(),
+                newest == null
+                        ? standing.eligible()
+                        : newest.summary().eligible().contains(member),
+                newest == null ? standing.banned() : newest.summary().banned().contains(member),
+                standing.strikes(),
+                standing.reason(),
+                header == null || newest == null ? null : newest.height() - header.height(),
+                header == null || newest == null ? null : newest.treeSize() - header.treeSize(),
+                own != null ? null : errors.getOrDefault(member, "no answer in time"));
+    }
+
+    private static ShardStatus.State getState(@Nullable NodeStatus status, boolean isLeader) {
+        if (status == null) {
+            return ShardStatus.State.DOWN;
+        }
+        if (!status.recovered()) {
+            return ShardStatus.State.RECOVERING;
+        }
+        if (!status.available()) {
+            return ShardStatus.State.UNAVAILABLE;
+        }
+        return isLeader ? ShardStatus.State.LEADER : ShardStatus.State.FOLLOWER;
+    }
+
+    private List<NodeStatus.TermEnd> mergeTermEnds(long currentTerm) {
+        Map<Long, List<NodeStatus.TermEnd>> reportsByTerm = answers.values().stream()
+                .flatMap(status -> status.termEnds().stream().distinct())
+                .filter(end -> end.term() < currentTerm)
+                .collect(Collectors.groupingBy(NodeStatus.TermEnd::term, TreeMap::new, Collectors.toList()));
+        return reportsByTerm.values().stream()
+                .skip(Math.max(0, reportsByTerm.size() - NodeStatus.MAX_TERM_END_COUNT))
+                .map(reports -> findMostCommon(reports.stream()).orElseThrow())
+                .toList();
+    }
+
+    private static <T> Optional<T> findMostCommon(Stream<T> values) {
+        return values
+                .collect(Collectors.groupingBy(Function.identity(), LinkedHashMap::new, Collectors.counting()))
+                .entrySet()
+                .stream()
+                .max(Map.Entry.comparingByValue())
+                .map(Map.Entry::getKey);
+    }
+}
