@@ -1,5 +1,7 @@
 package org.balvane.auditlog.cli;
 
+import org.balvane.auditlog.cli.verify.AuditCommand;
+import org.balvane.auditlog.cli.verify.VerifyCommand;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ScopeType;
@@ -14,6 +16,8 @@ import picocli.CommandLine.ScopeType;
         showDefaultValues = true,
         usageHelpAutoWidth = true,
         subcommands = {
+            VerifyCommand.class,
+            AuditCommand.class,
             CommandLine.HelpCommand.class,
         })
 public final class Main {

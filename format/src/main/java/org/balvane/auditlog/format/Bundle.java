@@ -189,7 +189,7 @@ public final class Bundle implements Encodable {
         return entryIndex == 0 ? start.lastLeafHash() : getLeafHash(entryIndex - 1);
     }
 
-    private static Bytes getSignedMessage(Origin origin, Hash lastLeafHash) {
+    public static Bytes getSignedMessage(Origin origin, Hash lastLeafHash) {
         return Domain.BUNDLE.createEncoder(origin).write(lastLeafHash).toBytes();
     }
 

@@ -44,6 +44,11 @@ public final class SegmentFiles {
         return files;
     }
 
+    public static boolean isDataDirectory(Path directory) throws IOException {
+        DataLayout layout = new DataLayout(directory);
+        return Files.exists(layout.getVoteFile()) || !layout.listOpenSegments().isEmpty();
+    }
+
     /** Lists the ranges that were pruned from a data directory, by first height. */
     public static List<SegmentRange> listPruned(Path dataDirectory) throws IOException {
         return findFiles(dataDirectory, ".pruned").stream()
@@ -53,7 +58,13 @@ public final class SegmentFiles {
     }
 
     private static List<Path> findFiles(Path root, String suffix) throws IOException {
-        try (Stream<Path> paths = Files.walk(root, FileVisitOption.FOLLOW_LINKS)) {
+        // The rest of a data directory holds temporary files, and damaged ones that were replaced.
+        Path searched =
+                Files.isDirectory(root) && isDataDirectory(root) ? new DataLayout(root).getSegmentDirectory() : root;
+        if (!searched.equals(root) && Files.notExists(searched)) {
+            return List.of();
+        }
+        try (Stream<Path> paths = Files.walk(searched, FileVisitOption.FOLLOW_LINKS)) {
             return paths.filter(path -> path.toString().endsWith(suffix))
                     .sorted()
                     .toList();

@@ -1,0 +1,203 @@
+package org.balvane.auditlog.audit;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.LongConsumer;
+import java.util.stream.Stream;
+import org.balvane.auditlog.format.BlockHeader;
+import org.balvane.auditlog.format.ConfigurationChain;
+import org.balvane.auditlog.format.Decoder;
+import org.balvane.auditlog.format.Encoder;
+import org.balvane.auditlog.format.Evidence;
+import org.balvane.auditlog.format.VerificationException;
+import org.balvane.auditlog.storage.SegmentFile;
+
+/** Verifies segments in parallel, each by itself, and then against each other, the anchors and the receipts. */
+public final class Audit implements Closeable {
+    private static final int ANCHOR_ROW_LENGTH = 136;
+    private static final int ANCHOR_BATCH_ROW_COUNT = 4096;
+
+    private final AuditOptions options;
+    private final SortedMap<Integer, ShardAudit> shards = new TreeMap<>();
+    private final ScratchFile anchorRows = new ScratchFile(ANCHOR_ROW_LENGTH);
+    private final List<Finding> findings = new ArrayList<>();
+    private final List<String> warnings = new ArrayList<>();
+    private ConfigurationChain chain;
+    private long anchorCount;
+    private long receiptCount;
+
+    private Audit(ConfigurationChain genesis, AuditOptions options) throws IOException {
+        this.chain = genesis;
+        this.options = options;
+    }
+
+    /**
+     * Runs an audit on all cores.
+     *
+     * @param onProgress receives the length of each verified file, on any thread
+     * @throws VerificationException if a receipt is invalid by itself
+     */
+    public static AuditReport run(
+            ConfigurationChain genesis, SegmentInventory inventory, AuditOptions options, LongConsumer onProgress)
+            throws IOException, VerificationException {
+        try (Audit audit = new Audit(genesis, options)) {
+            audit.addSegments(genesis, inventory.getFiles(), onProgress);
+            audit.checkAnchors();
+            for (Path file : options.receiptFiles()) {
+                audit.checkReceipts(file);
+            }
+            return audit.createReport(inventory.getPrunedHeight());
+        }
+    }
+
+    @Override
+    public void close() throws IOException {
+        try (anchorRows) {
+            for (ShardAudit shard : shards.values()) {
+                shard.close();
+            }
+        }
+    }
+
+    private void addSegments(ConfigurationChain genesis, List<SegmentFile> files, LongConsumer onProgress)
+            throws IOException {
+        try (Stream<SegmentResult> results = Parallel.mapInOrder(files.stream(), file -> {
+            SegmentResult result = SegmentVerifier.verify(genesis, file, options.allSignatures());
+            onProgress.accept(file.syncedLength());
+            return result;
+        })) {
+            Iterator<SegmentResult> iterator = results.iterator();
+            for (SegmentFile file : files) {
+                switch (iterator.next()) {
+                    case SegmentResult.Valid valid -> addValid(file, valid);
+                    case SegmentResult.Vanished _ -> {}
+                    case SegmentResult.Invalid(Finding finding) -> {
+                        if (finding.shard() == null) {
+                            findings.add(finding);
+                        } else {
+                            getShard(finding.shard()).addInvalid(finding);
+                        }
+                    }
+                }
+            }
+        }
+    }
+
+    private void addValid(SegmentFile file, SegmentResult.Valid segment) throws IOException {
+        BlockHeader start = segment.start();
+        int shard = start.origin().shard();
+        try {
+            chain = chain.extendAll(segment.end().getConfigurations().getSuccessors());
+        } catch (VerificationException e) {
+            getShard(shard)
+                    .addInvalid(new Finding(
+                            Finding.Kind.CONFLICTING_CONFIGURATIONS,
+                            shard,
+                            start.height() + 1,
+                            start.treeSize(),
+                            file.path() + ": " + e.getMessage()));
+            return;
+        }
+        if (getShard(shard).addValid(file, segment) && options.wholeCluster()) {
+            Encoder rows = new Encoder();
+            segment.anchors().forEach(rows::write);
+            anchorRows.writeRows(anchorCount, rows.toBytes());
+            anchorCount += segment.anchors().size();
+        }
+    }
+
+    private ShardAudit getShard(int shard) throws IOException {
+        ShardAudit audit = shards.get(shard);
+        if (audit == null) {
+            audit = new ShardAudit(chain, shard);
+            shards.put(shard, audit);
+        }
+        return audit;
+    }
+
+    private void checkAnchors() throws IOException {
+        for (long firstRow = 0; firstRow < anchorCount; firstRow += ANCHOR_BATCH_ROW_COUNT) {
+            Decoder rows =
+                    anchorRows.readRows(firstRow, (int) Math.min(ANCHOR_BATCH_ROW_COUNT, anchorCount - firstRow));
+            while (rows.getRemainingLength() > 0) {
+                AnchorRow row = AnchorRow.readFrom(rows);
+                ShardAudit target = shards.get(row.checkpoint().origin().shard());
+                if (target != null) {
+                    boolean required =
+                            !Instant.ofEpochMilli(row.sourceTimeMillis()).isAfter(options.until());
+                    target.checkAnchor(new Claim.OfAnchor(row, getShard(row.sourceShard())), required);
+                }
+            }
+        }
+    }
+
+    private void checkReceipts(Path file) throws IOException, VerificationException {
+        Set<Integer> absentShards = new TreeSet<>();
+        receiptCount += new ReceiptVerifier(chain).verifyFile(file, (certified, lineNumber) -> {
+            int shard = certified.checkpoint().origin().shard();
+            ShardAudit target = shards.get(shard);
+            if (target == null) {
+                absentShards.add(shard);
+            } else {
+                target.checkClaim(new Claim.OfReceipt(certified, file, lineNumber), true);
+            }
+        });
+        if (!absentShards.isEmpty() && !options.wholeCluster()) {
+            warnings.add("the receipts of shards " + absentShards + " in " + file + " were not compared with a log");
+        }
+    }
+
+    private AuditReport createReport(long prunedHeight) throws IOException, VerificationException {
+        List<ShardReport> reports = new ArrayList<>();
+        List<Evidence> evidence = new ArrayList<>();
+        for (int shard = 0; shard < chain.getNewest().shardCount(); shard++) {
+            ShardAudit audit = shards.get(shard);
+            if (audit != null) {
+                List<Finding> shardFindings = audit.collectFindings(chain, prunedHeight);
+                shardFindings.forEach(this::addFinding);
+                reports.add(audit.createReport(shardFindings.isEmpty()));
+                evidence.addAll(audit.getEvidence());
+                addWarnings(reports.getLast(), audit.getUncheckedCount());
+            } else if (options.wholeCluster()) {
+                findings.add(
+                        new Finding(Finding.Kind.MISSING_SHARD, shard, 1, 0, "no segment of this shard was found"));
+            }
+        }
+        findings.sort(Finding.ORDER);
+        return new AuditReport(
+                findings,
+                warnings,
+                reports,
+                receiptCount,
+                chain,
+                evidence.stream().distinct().toList());
+    }
+
+    private void addFinding(Finding finding) {
+        if (finding.kind() == Finding.Kind.PRUNED && options.allowPruned()) {
+            warnings.add(finding.toString());
+        } else {
+            findings.add(finding);
+        }
+    }
+
+    private void addWarnings(ShardReport report, long uncheckedCount) {
+        if (uncheckedCount > 0) {
+            warnings.add("shard " + report.shard() + ": " + uncheckedCount
+                    + " checkpoints of receipts or anchors lie in missing segments");
+        }
+        if (report.epoch() < chain.getEpoch()) {
+            warnings.add("shard " + report.shard() + " ends in epoch " + report.epoch() + ", but epoch "
+                    + chain.getEpoch() + " exists: its last entries rest on keys that may be retired");
+        }
+    }
+}

@@ -1,0 +1,21 @@
+package org.balvane.auditlog.audit;
+
+import java.util.List;
+import org.balvane.auditlog.format.ConfigurationChain;
+import org.balvane.auditlog.format.Evidence;
+
+/**
+ * The result of an {@link Audit}. The log verifies if and only if {@code findings} is empty.
+ *
+ * @param findings by shard, then by position
+ * @param warnings the limits of what was proved
+ * @param chain genesis and every configuration found
+ * @param evidence the proofs of equivocation in the log
+ */
+public record AuditReport(
+        List<Finding> findings,
+        List<String> warnings,
+        List<ShardReport> shards,
+        long receiptCount,
+        ConfigurationChain chain,
+        List<Evidence> evidence) {}

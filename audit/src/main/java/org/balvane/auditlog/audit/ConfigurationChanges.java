@@ -1,0 +1,63 @@
+package org.balvane.auditlog.audit;
+
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.balvane.auditlog.format.ClientId;
+import org.balvane.auditlog.format.Configuration;
+import org.balvane.auditlog.format.Hash;
+import org.balvane.auditlog.format.Member;
+
+/** Describes every difference between two configurations, for those who sign or audit a successor. */
+public final class ConfigurationChanges {
+    private ConfigurationChanges() {}
+
+    /** Returns one line per change. Both configurations have the same member count and shard count. */
+    public static List<String> describe(Configuration previous, Configuration next) {
+        List<String> changes = new ArrayList<>();
+        for (int member = 0; member < next.getMemberCount(); member++) {
+            Member before = previous.members().get(member);
+            Member after = next.members().get(member);
+            String prefix = "member " + member + " (" + before.name() + "): ";
+            if (!before.name().equals(after.name())) {
+                changes.add(prefix + "replaced by " + after.name() + ", who starts without a ban or strikes");
+            }
+            if (!before.adminKey().equals(after.adminKey())) {
+                changes.add(prefix + "new admin key " + after.adminKey().bytes().toBase64());
+            }
+            if (!before.signingKey().equals(after.signingKey())) {
+                changes.add(
+                        prefix + "new signing key " + after.signingKey().bytes().toBase64());
+            }
+            if (!before.tlsAuthority().equals(after.tlsAuthority())) {
+                changes.add(prefix + "new TLS authority with SHA-256 " + Hash.compute(after.tlsAuthority()));
+            }
+            for (int shard = 0; shard < next.shardCount(); shard++) {
+                if (!before.addresses().get(shard).equals(after.addresses().get(shard))) {
+                    changes.add(prefix + "shard " + shard + " moves to "
+                            + after.addresses().get(shard));
+                }
+            }
+        }
+        subtract(previous.auditors(), next.auditors())
+                .forEach(auditor -> changes.add("auditor " + auditor.name() + ": removed"));
+        subtract(next.auditors(), previous.auditors())
+                .forEach(auditor -> changes.add("auditor " + auditor.name() + ": added, TLS authority with SHA-256 "
+                        + Hash.compute(auditor.tlsAuthority())));
+        subtract(next.revokedClients(), previous.revokedClients())
+                .forEach(client -> changes.add(describeClient(client) + ": revoked"));
+        subtract(previous.revokedClients(), next.revokedClients())
+                .forEach(client -> changes.add(describeClient(client) + ": no longer revoked"));
+        return changes;
+    }
+
+    private static String describeClient(ClientId client) {
+        return "client " + client.number() + " of member " + client.member();
+    }
+
+    private static <T> Stream<T> subtract(List<T> values, List<T> removed) {
+        return values.stream().filter(Predicate.not(new HashSet<>(removed)::contains));
+    }
+}

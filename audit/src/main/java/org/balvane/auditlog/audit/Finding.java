@@ -1,0 +1,48 @@
+package org.balvane.auditlog.audit;
+
+import java.util.Comparator;
+import java.util.List;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One reason why a log does not verify.
+ *
+ * @param shard null if the file is too damaged to tell
+ * @param height the first block that is not proved
+ * @param index the first entry that is not proved
+ * @param doubleSigners for a conflict, the members that signed both checkpoints
+ */
+public record Finding(
+        Kind kind, @Nullable Integer shard, long height, long index, String message, List<String> doubleSigners) {
+    static final Comparator<Finding> ORDER = Comparator.comparing(
+                    Finding::shard, Comparator.nullsFirst(Comparator.<Integer>naturalOrder()))
+            .thenComparingLong(Finding::index)
+            .thenComparingLong(Finding::height);
+
+    public enum Kind {
+        /** A checksum, hash, signature or ledger rule fails inside one segment. */
+        INVALID_SEGMENT,
+        MISSING_SEGMENT,
+        /** The first segments are missing, and a data directory marks them as pruned. */
+        PRUNED,
+        /** A receipt or an anchor certifies entries after the last one found. */
+        CUT_TAIL,
+        MISSING_SHARD,
+        /** Two certified checkpoints cannot lie on one chain. */
+        CONFLICTING_CHECKPOINTS,
+        /** Two different configurations of one epoch each have a quorum. */
+        CONFLICTING_CONFIGURATIONS
+    }
+
+    Finding(Kind kind, @Nullable Integer shard, long height, long index, String message) {
+        this(kind, shard, height, index, message, List.of());
+    }
+
+    @Override
+    public String toString() {
+        return (shard == null ? "" : "shard " + shard + ", ") + "index " + index + ", height " + height + ": "
+                + kind.name().toLowerCase(Locale.ROOT).replace('_', ' ') + ": " + message
+                + (doubleSigners.isEmpty() ? "" : "; signed both: " + String.join(", ", doubleSigners));
+    }
+}

@@ -1,0 +1,15 @@
+package org.balvane.auditlog.audit;
+
+import java.util.function.Function;
+import java.util.stream.Gatherers;
+import java.util.stream.Stream;
+
+/** Ordered parallel mapping with bounded look-ahead. */
+final class Parallel {
+    private Parallel() {}
+
+    /** Twice as many tasks as cores are open, so that one long task does not idle the others. */
+    static <T, R> Stream<R> mapInOrder(Stream<T> inputs, Function<T, R> function) {
+        return inputs.gather(Gatherers.mapConcurrent(2 * Runtime.getRuntime().availableProcessors(), function));
+    }
+}

@@ -1,0 +1,139 @@
+package org.balvane.auditlog.audit;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
+import org.balvane.auditlog.format.Bytes;
+import org.balvane.auditlog.format.CertifiedCheckpoint;
+import org.balvane.auditlog.format.ConfigurationChain;
+import org.balvane.auditlog.format.FormatException;
+import org.balvane.auditlog.format.VerificationException;
+import org.balvane.auditlog.format.receipt.Receipt;
+import org.balvane.auditlog.format.receipt.ReceiptJson;
+import org.balvane.auditlog.format.receipt.TlogProof;
+import org.jspecify.annotations.Nullable;
+
+/** Verifies receipt files on all cores in bounded memory. Recently verified checkpoints are not verified again. */
+public final class ReceiptVerifier {
+    private static final int MAX_CACHED_CHECKPOINT_COUNT = 4096;
+
+    private final ConfigurationChain chain;
+    /** The error of each checkpoint, or empty if it is valid. */
+    private final Map<CertifiedCheckpoint, Optional<String>> verdicts = new ConcurrentHashMap<>();
+
+    private final EpochRanges epochRanges = new EpochRanges();
+
+    /** Receives each verified checkpoint at least once, in file order. */
+    public interface CheckpointListener {
+        void onCheckpoint(CertifiedCheckpoint certified, long lineNumber) throws IOException;
+    }
+
+    /** Lines are counted from the start of the chunk; {@code error} describes line {@code lineCount}. */
+    private record ChunkResult(
+            int lineCount,
+            int receiptCount,
+            Map<CertifiedCheckpoint, Integer> firstLines,
+            @Nullable String error) {}
+
+    public ReceiptVerifier(ConfigurationChain chain) {
+        this.chain = chain;
+    }
+
+    /**
+     * Verifies a JSON Lines file or a {@code .tlog-proof} file, and returns its number of receipts.
+     *
+     * @throws VerificationException naming the first line that is malformed or invalid
+     */
+    public long verifyFile(Path file, CheckpointListener listener) throws IOException, VerificationException {
+        boolean isTlogProof = file.toString().endsWith(TlogProof.FILE_EXTENSION);
+        long lineCount = 0;
+        long receiptCount = 0;
+        try (InputStream input = Files.newInputStream(file);
+                Stream<ChunkResult> results = Parallel.mapInOrder(
+                        LineChunks.stream(input), isTlogProof ? this::verifyTlogProof : this::verifyLines)) {
+            for (Iterator<ChunkResult> iterator = results.iterator(); iterator.hasNext(); ) {
+                ChunkResult result = iterator.next();
+                if (result.error() != null) {
+                    throw new VerificationException(
+                            file + ":" + (lineCount + result.lineCount()) + ": " + result.error());
+                }
+                for (Map.Entry<CertifiedCheckpoint, Integer> entry :
+                        result.firstLines().entrySet()) {
+                    epochRanges.add(entry.getKey().checkpoint(), file + ":" + (lineCount + entry.getValue()));
+                    listener.onCheckpoint(entry.getKey(), lineCount + entry.getValue());
+                }
+                lineCount += result.lineCount();
+                receiptCount += result.receiptCount();
+            }
+        }
+        return receiptCount;
+    }
+
+    private ChunkResult verifyTlogProof(Bytes content) {
+        try {
+            Receipt receipt = TlogProof.parse(content.toUtf8(), chain);
+            receipt.verify(chain);
+            return new ChunkResult(1, 1, Map.of(receipt.certified(), 1), null);
+        } catch (VerificationException | FormatException e) {
+            return new ChunkResult(1, 0, Map.of(), e.getMessage());
+        }
+    }
+
+    private ChunkResult verifyLines(Bytes chunk) {
+        ReceiptJson json = new ReceiptJson();
+        Map<CertifiedCheckpoint, Integer> firstLines = new LinkedHashMap<>();
+        // One byte is one character in this charset, and String.indexOf is vectorized.
+        String text = new String(chunk.array(), chunk.offset(), chunk.length(), StandardCharsets.ISO_8859_1);
+        int lineCount = 0;
+        int receiptCount = 0;
+        try {
+            for (int start = 0; start < text.length(); ) {
+                int newline = text.indexOf('\n', start);
+                int end = newline < 0 ? text.length() : newline;
+                lineCount++;
+                if (end - start > 1 || !text.substring(start, end).isBlank()) {
+                    Receipt receipt = json.parse(chunk.slice(start, end - start), chain);
+                    receipt.verifyInclusion();
+                    firstLines.putIfAbsent(receipt.certified(), lineCount);
+                    receiptCount++;
+                }
+                start = end + 1;
+            }
+        } catch (VerificationException | FormatException e) {
+            return verifyCheckpoints(
+                    new ChunkResult(lineCount, receiptCount, firstLines, String.valueOf(e.getMessage())));
+        }
+        return verifyCheckpoints(new ChunkResult(lineCount, receiptCount, firstLines, null));
+    }
+
+    /** Returns {@code result}, or the error at the first line whose checkpoint is invalid. */
+    private ChunkResult verifyCheckpoints(ChunkResult result) {
+        if (verdicts.size() > MAX_CACHED_CHECKPOINT_COUNT) {
+            verdicts.clear();
+        }
+        for (Map.Entry<CertifiedCheckpoint, Integer> entry : result.firstLines().entrySet()) {
+            Optional<String> error = verdicts.computeIfAbsent(entry.getKey(), this::findError);
+            if (error.isPresent()) {
+                return new ChunkResult(entry.getValue(), 0, Map.of(), error.get());
+            }
+        }
+        return result;
+    }
+
+    private Optional<String> findError(CertifiedCheckpoint certified) {
+        try {
+            certified.verify(chain, certified.checkpoint().origin().shard());
+            return Optional.empty();
+        } catch (VerificationException e) {
+            return Optional.of(String.valueOf(e.getMessage()));
+        }
+    }
+}

@@ -1,0 +1,80 @@
+package org.balvane.auditlog.audit;
+
+import java.io.IOException;
+import java.nio.file.FileSystemException;
+import java.nio.file.FileVisitOption;
+import java.nio.file.FileVisitResult;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.SimpleFileVisitor;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import org.balvane.auditlog.storage.SegmentFile;
+import org.balvane.auditlog.storage.SegmentFiles;
+
+/** The segment files and prune markers below some paths: any mix of data directories, archives and single segments. */
+public final class SegmentInventory {
+    private final List<SegmentFile> files = new ArrayList<>();
+    private long prunedHeight;
+    private long byteCount;
+
+    private SegmentInventory() {}
+
+    /** Throws {@link FileSystemException} if one of {@code paths} holds no segment. */
+    public static SegmentInventory scan(List<Path> paths) throws IOException {
+        SegmentInventory inventory = new SegmentInventory();
+        for (Path path : paths) {
+            int previousCount = inventory.files.size();
+            inventory.addTree(path);
+            if (inventory.files.size() == previousCount) {
+                throw new FileSystemException(
+                        path.toString(), null, "no segment found; expected a data directory or an archive");
+            }
+        }
+        return inventory;
+    }
+
+    public List<SegmentFile> getFiles() {
+        return files;
+    }
+
+    public long getByteCount() {
+        return byteCount;
+    }
+
+    /** Returns the greatest height that a prune marker names. Markers are not signed. */
+    long getPrunedHeight() {
+        return prunedHeight;
+    }
+
+    private void addTree(Path root) throws IOException {
+        Files.walkFileTree(root, Set.of(FileVisitOption.FOLLOW_LINKS), Integer.MAX_VALUE, new SimpleFileVisitor<>() {
+            @Override
+            public FileVisitResult preVisitDirectory(Path directory, BasicFileAttributes attributes)
+                    throws IOException {
+                if (!SegmentFiles.isDataDirectory(directory)) {
+                    return FileVisitResult.CONTINUE;
+                }
+                addFiles(directory);
+                SegmentFiles.listPruned(directory)
+                        .forEach(range -> prunedHeight = Math.max(prunedHeight, range.lastHeight()));
+                return FileVisitResult.SKIP_SUBTREE;
+            }
+
+            @Override
+            public FileVisitResult visitFile(Path file, BasicFileAttributes attributes) throws IOException {
+                addFiles(file);
+                return FileVisitResult.CONTINUE;
+            }
+        });
+    }
+
+    private void addFiles(Path path) throws IOException {
+        for (SegmentFile file : SegmentFiles.list(path)) {
+            files.add(file);
+            byteCount += file.syncedLength();
+        }
+    }
+}

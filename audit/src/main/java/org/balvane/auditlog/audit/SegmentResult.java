@@ -1,0 +1,28 @@
+package org.balvane.auditlog.audit;
+
+import java.util.List;
+import org.balvane.auditlog.format.BlockHeader;
+import org.balvane.auditlog.format.Hash;
+import org.balvane.auditlog.ledger.LedgerState;
+
+/** The outcome of verifying one segment by itself. */
+sealed interface SegmentResult {
+    /** An open segment without blocks that its node deleted after it was listed. */
+    record Vanished() implements SegmentResult {}
+
+    record Invalid(Finding finding) implements SegmentResult {}
+
+    /**
+     * A segment whose blocks lead from one certified state to another.
+     *
+     * @param start the header before the first block
+     * @param checkpointDigests one {@link CheckpointTable#computeDigest} per height, from {@code start} to {@code end}
+     */
+    record Valid(
+            BlockHeader start,
+            LedgerState end,
+            List<Hash> checkpointDigests,
+            List<AnchorRow> anchors,
+            ShardHistory history)
+            implements SegmentResult {}
+}

@@ -1,0 +1,67 @@
+package org.balvane.auditlog.audit;
+
+import java.io.IOException;
+import java.util.Objects;
+import org.balvane.auditlog.format.Block;
+import org.balvane.auditlog.format.CertifiedCheckpoint;
+import org.balvane.auditlog.format.CertifiedHeader;
+import org.balvane.auditlog.format.Snapshot;
+import org.balvane.auditlog.format.VerificationException;
+import org.balvane.auditlog.storage.SegmentFile;
+import org.balvane.auditlog.storage.SegmentFiles;
+import org.balvane.auditlog.storage.SegmentReader;
+import org.balvane.auditlog.storage.StoredBlock;
+import org.jspecify.annotations.Nullable;
+
+/** Opens segments, also while a running node seals them. */
+final class SegmentSource {
+    private SegmentSource() {}
+
+    /** Lists an open segment again: it may have been sealed, or deleted (null) because it held no block. */
+    static @Nullable SegmentFile findCurrent(SegmentFile file) throws IOException {
+        if (file.range() != null) {
+            return file;
+        }
+        return SegmentFiles.list(file.path().resolveSibling(".").normalize().toAbsolutePath()).stream()
+                .filter(candidate -> candidate.firstHeight() == file.firstHeight())
+                .reduce((_, last) -> last)
+                .orElse(null);
+    }
+
+    /** Returns the block at {@code height} of a verified segment. */
+    static Block readBlock(SegmentFile file, long height) throws IOException, VerificationException {
+        try (SegmentReader reader = openCurrent(file)) {
+            for (StoredBlock stored = reader.readNext(); stored != null; stored = reader.readNext()) {
+                if (stored.getBlock().header().height() == height) {
+                    return stored.getBlock();
+                }
+            }
+        }
+        throw createChangedException(file, height);
+    }
+
+    /** Returns the first stored checkpoint at or above {@code height} of a verified segment. */
+    static CertifiedCheckpoint readCheckpoint(SegmentFile file, long height) throws IOException, VerificationException {
+        try (SegmentReader reader = openCurrent(file)) {
+            Snapshot start = reader.getStart();
+            if (start != null && start.header().height() >= height) {
+                return start.certified().toCertifiedCheckpoint();
+            }
+            for (StoredBlock stored = reader.readNext(); stored != null; stored = reader.readNext()) {
+                CertifiedHeader certified = stored.getCertified();
+                if (certified != null && certified.header().height() >= height) {
+                    return certified.toCertifiedCheckpoint();
+                }
+            }
+        }
+        throw createChangedException(file, height);
+    }
+
+    private static SegmentReader openCurrent(SegmentFile file) throws IOException, VerificationException {
+        return SegmentReader.open(Objects.requireNonNullElse(findCurrent(file), file));
+    }
+
+    private static VerificationException createChangedException(SegmentFile file, long height) {
+        return new VerificationException(file.path() + " changed during verification and lacks height " + height);
+    }
+}

@@ -1,0 +1,277 @@
+package org.balvane.auditlog.audit;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.balvane.auditlog.format.Anchor;
+import org.balvane.auditlog.format.BlockHeader;
+import org.balvane.auditlog.format.CertifiedCheckpoint;
+import org.balvane.auditlog.format.Checkpoint;
+import org.balvane.auditlog.format.ConfigurationChain;
+import org.balvane.auditlog.format.ControlRecord;
+import org.balvane.auditlog.format.Evidence;
+import org.balvane.auditlog.format.Member;
+import org.balvane.auditlog.format.VerificationException;
+import org.balvane.auditlog.ledger.LedgerState;
+import org.balvane.auditlog.ledger.Standing;
+import org.balvane.auditlog.storage.SegmentFile;
+import org.jspecify.annotations.Nullable;
+
+/** Joins the verified segments of one shard into one chain, and then compares claims with it. Not thread-safe. */
+final class ShardAudit implements Closeable {
+    private final int shard;
+    private final CheckpointTable table = new CheckpointTable();
+    private final Coverage coverage = new Coverage();
+    private final ShardHistory history = new ShardHistory();
+    private final List<Finding> invalidSegments = new ArrayList<>();
+    private LedgerState newest;
+    private long segmentCount;
+    private @Nullable Fork firstFork;
+    private @Nullable Claim firstConflict;
+    private @Nullable Claim longestExtension;
+    private long matchedCount;
+    private long matchedSize;
+    private long anchoredSize;
+    private long uncheckedCount;
+
+    /** A segment that is valid by itself and differs from {@code existing}. */
+    private record Fork(CheckpointTable.Row existing, SegmentFile file) {}
+
+    ShardAudit(ConfigurationChain genesis, int shard) throws IOException {
+        this.shard = shard;
+        newest = LedgerState.createGenesis(genesis, shard);
+    }
+
+    void addInvalid(Finding finding) {
+        segmentCount++;
+        invalidSegments.add(finding);
+    }
+
+    /** Returns false if {@code segment} contradicts an earlier one. */
+    boolean addValid(SegmentFile file, SegmentResult.Valid segment) throws IOException {
+        segmentCount++;
+        CheckpointTable.Row contradiction = table.addRows(segment.start().height(), segment.checkpointDigests(), file);
+        if (contradiction != null) {
+            if (firstFork == null
+                    || contradiction.height() < firstFork.existing().height()) {
+                firstFork = new Fork(contradiction, file);
+            }
+            return false;
+        }
+        coverage.add(segment.start(), segment.end().getHeader());
+        history.merge(segment.history());
+        if (segment.end().getHeader().height() > newest.getHeader().height()) {
+            newest = segment.end();
+        }
+        return true;
+    }
+
+    /** Compares an anchor; if it is not {@code required}, the log may end before it. */
+    void checkAnchor(Claim claim, boolean required) throws IOException {
+        if (checkClaim(claim, required)) {
+            anchoredSize = Math.max(anchoredSize, claim.getCheckpoint().treeSize());
+        }
+    }
+
+    /** Returns whether the log contains the claim's tree. Call it after the last segment was added. */
+    boolean checkClaim(Claim claim, boolean required) throws IOException {
+        Checkpoint checkpoint = claim.getCheckpoint();
+        BlockHeader tail = newest.getHeader();
+        boolean matches;
+        if (checkpoint.height() <= tail.height()) {
+            CheckpointTable.Row row = table.findRow(checkpoint.height());
+            if (row == null) {
+                uncheckedCount++;
+                return false;
+            }
+            matches = row.digest().equals(CheckpointTable.computeDigest(checkpoint));
+        } else if (checkpoint.treeSize() <= tail.treeSize()) {
+            // A node stores only some of the checkpoints that add no entries.
+            matches = checkpoint.treeSize() == tail.treeSize()
+                    && checkpoint.treeRoot().equals(tail.summary().treeRoot());
+        } else {
+            if (required
+                    && (longestExtension == null
+                            || checkpoint.treeSize()
+                                    > longestExtension.getCheckpoint().treeSize())) {
+                longestExtension = claim;
+            }
+            return false;
+        }
+        if (matches) {
+            matchedCount++;
+            matchedSize = Math.max(matchedSize, checkpoint.treeSize());
+        } else if (firstConflict == null
+                || checkpoint.height() < firstConflict.getCheckpoint().height()) {
+            firstConflict = claim;
+        }
+        return matches;
+    }
+
+    /** Returns the anchor that the verified block of {@code row} holds. */
+    CertifiedCheckpoint readAnchor(AnchorRow row) throws IOException, VerificationException {
+        SegmentFile source =
+                Objects.requireNonNull(table.findRow(row.sourceHeight())).source();
+        for (ControlRecord record :
+                SegmentSource.readBlock(source, row.sourceHeight()).payload().records()) {
+            if (record instanceof Anchor anchor
+                    && anchor.certified().checkpoint().equals(row.checkpoint())) {
+                return anchor.certified();
+            }
+        }
+        throw new VerificationException("shard " + shard + " has two different blocks at height " + row.sourceHeight());
+    }
+
+    long getUncheckedCount() {
+        return uncheckedCount;
+    }
+
+    Set<Evidence> getEvidence() {
+        return history.getEvidence();
+    }
+
+    /** Returns the findings; a missing start up to {@code prunedHeight} is reported as pruned. */
+    List<Finding> collectFindings(ConfigurationChain chain, long prunedHeight)
+            throws IOException, VerificationException {
+        List<Finding> findings = new ArrayList<>(invalidSegments);
+        for (Coverage.Span gap : coverage.findGaps()) {
+            if (!hasInvalidSegmentAt(gap.start().height() + 1, gap.end().height())) {
+                boolean pruned = gap.start().height() == 0 && gap.end().height() <= prunedHeight;
+                findings.add(new Finding(
+                        pruned ? Finding.Kind.PRUNED : Finding.Kind.MISSING_SEGMENT,
+                        shard,
+                        gap.start().height() + 1,
+                        gap.start().size(),
+                        "no segment holds the "
+                                + (gap.end().size() - gap.start().size()) + " entries before index "
+                                + gap.end().size() + " (heights " + (gap.start().height() + 1) + " to "
+                                + gap.end().height() + ")"));
+            }
+        }
+        if (firstFork != null) {
+            findings.add(describeFork(firstFork, chain));
+        }
+        BlockHeader tail = newest.getHeader();
+        if (firstConflict != null) {
+            findings.add(describeConflict(firstConflict, chain));
+        } else if (longestExtension != null && !hasInvalidSegmentAt(tail.height() + 1, Long.MAX_VALUE)) {
+            longestExtension.readCertified().verify(chain, shard);
+            findings.add(new Finding(
+                    Finding.Kind.CUT_TAIL,
+                    shard,
+                    tail.height() + 1,
+                    tail.treeSize(),
+                    "the log ends at size " + tail.treeSize() + ", but " + longestExtension.describe()
+                            + " certifies size "
+                            + longestExtension.getCheckpoint().treeSize()));
+        }
+        return findings;
+    }
+
+    ShardReport createReport(boolean complete) {
+        BlockHeader header = newest.getHeader();
+        List<Member> members = newest.getConfigurations().getNewest().members();
+        return new ShardReport(
+                shard,
+                header.treeSize(),
+                header.summary().treeRoot().toBytes().toBase64(),
+                header.height(),
+                header.epoch(),
+                header.summary().timeMillis(),
+                complete,
+                segmentCount,
+                anchoredSize,
+                matchedCount,
+                history.getActivations(),
+                history.getTerms(),
+                history.getEligibilityChanges(),
+                IntStream.range(0, members.size())
+                        .mapToObj(member -> {
+                            Standing standing = newest.getStanding(member);
+                            return new ShardReport.MemberStanding(
+                                    member,
+                                    members.get(member).name(),
+                                    standing.score(),
+                                    standing.eligible(),
+                                    standing.banned(),
+                                    standing.strikes(),
+                                    standing.reason());
+                        })
+                        .toList(),
+                history.getProducers());
+    }
+
+    @Override
+    public void close() throws IOException {
+        table.close();
+    }
+
+    private boolean hasInvalidSegmentAt(long firstHeight, long lastHeight) {
+        return invalidSegments.stream()
+                .anyMatch(finding -> finding.height() >= firstHeight && finding.height() <= lastHeight);
+    }
+
+    private Finding describeFork(Fork fork, ConfigurationChain chain) throws IOException, VerificationException {
+        long height = fork.existing().height();
+        SegmentFile existingFile = fork.existing().source();
+        SegmentFile blockSource = height >= fork.file().firstHeight() ? fork.file() : existingFile;
+        return new Finding(
+                Finding.Kind.CONFLICTING_CHECKPOINTS,
+                shard,
+                height,
+                height >= blockSource.firstHeight()
+                        ? SegmentSource.readBlock(blockSource, height).getFirstIndex()
+                        : 0,
+                existingFile.path() + " and " + fork.file().path() + " certify different blocks at this height",
+                findDoubleSigners(
+                        SegmentSource.readCheckpoint(existingFile, height),
+                        SegmentSource.readCheckpoint(fork.file(), height),
+                        chain));
+    }
+
+    private Finding describeConflict(Claim claim, ConfigurationChain chain) throws IOException, VerificationException {
+        Checkpoint claimed = claim.getCheckpoint();
+        long height = Math.min(claimed.height(), newest.getHeader().height());
+        CertifiedCheckpoint logged = SegmentSource.readCheckpoint(
+                Objects.requireNonNull(table.findRow(height)).source(), height);
+        return new Finding(
+                Finding.Kind.CONFLICTING_CHECKPOINTS,
+                shard,
+                height,
+                Math.min(matchedSize, claimed.treeSize()),
+                claim.describe() + " certifies size " + claimed.treeSize() + " at height " + claimed.height()
+                        + " in epoch " + claimed.epoch()
+                        + ", which contradicts the log's checkpoint of size "
+                        + logged.checkpoint().treeSize() + " at height "
+                        + logged.checkpoint().height() + " in epoch "
+                        + logged.checkpoint().epoch(),
+                findDoubleSigners(claim.readCertified(), logged, chain));
+    }
+
+    /** Names nobody if a checkpoint's signatures do not verify in {@code chain}, as under a forked configuration. */
+    private List<String> findDoubleSigners(
+            CertifiedCheckpoint first, CertifiedCheckpoint second, ConfigurationChain chain) {
+        try {
+            List<String> names = new ArrayList<>(verifySigners(first, chain));
+            names.retainAll(verifySigners(second, chain));
+            return names;
+        } catch (VerificationException _) {
+            return List.of();
+        }
+    }
+
+    private List<String> verifySigners(CertifiedCheckpoint certified, ConfigurationChain chain)
+            throws VerificationException {
+        certified.verify(chain, shard);
+        List<Member> members =
+                chain.getConfiguration(certified.checkpoint().epoch()).members();
+        return Arrays.stream(certified.signatures().signers().toArray())
+                .mapToObj(member -> members.get(member).name())
+                .toList();
+    }
+}

@@ -1,0 +1,51 @@
+package org.balvane.auditlog.audit;
+
+import java.util.List;
+
+/**
+ * One shard as of its newest verified checkpoint.
+ *
+ * @param root the tree root in base64, as in a checkpoint
+ * @param complete whether every block from genesis verified and nothing contradicts them; then each producer's
+ *     sequence numbers from 0 to its {@code entryCount} are present once and in order
+ * @param anchoredSize the entries that an anchor in another shard confirms
+ * @param matchedCheckpointCount the checkpoints of receipts and anchors that equal this log's
+ * @param members the standings that the replay recomputed
+ */
+public record ShardReport(
+        int shard,
+        long size,
+        String root,
+        long height,
+        int epoch,
+        long timeMillis,
+        boolean complete,
+        long segmentCount,
+        long anchoredSize,
+        long matchedCheckpointCount,
+        List<Activation> activations,
+        List<Term> terms,
+        List<EligibilityChange> eligibilityChanges,
+        List<MemberStanding> members,
+        List<Producer> producers) {
+    /** The first position at which the keys of {@code epoch} count. */
+    public record Activation(int epoch, long firstHeight, long firstIndex, long timeMillis) {}
+
+    /** A committed term; {@code cause} is GENESIS, SUSPICION or the handover flag that ended the term before. */
+    public record Term(
+            long term,
+            int epoch,
+            int leader,
+            String leaderName,
+            long firstHeight,
+            long firstIndex,
+            long timeMillis,
+            String cause) {}
+
+    public record EligibilityChange(long height, long timeMillis, List<Integer> ineligible, List<Integer> banned) {}
+
+    public record MemberStanding(
+            int member, String name, int score, boolean eligible, boolean banned, int strikes, String reason) {}
+
+    public record Producer(String producer, long entryCount) {}
+}

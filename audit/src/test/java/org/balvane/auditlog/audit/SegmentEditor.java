@@ -1,0 +1,80 @@
+package org.balvane.auditlog.audit;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
+import java.util.zip.CRC32C;
+import org.balvane.auditlog.format.BlockHeader;
+import org.balvane.auditlog.format.Bundle;
+import org.balvane.auditlog.format.Bytes;
+import org.balvane.auditlog.format.Decoder;
+import org.balvane.auditlog.format.Encoder;
+import org.balvane.auditlog.format.Entry;
+import org.balvane.auditlog.format.Payload;
+import org.balvane.auditlog.format.SignedHeader;
+
+/** Edits the records of a segment file and repairs their checksums, so that only hashes and signatures can object. */
+final class SegmentEditor {
+    private static final int FRAME_BYTES = 14;
+    private static final int BLOCK_TYPE = 1;
+
+    private SegmentEditor() {}
+
+    /** Changes the entries of the only bundle of the block at {@code height}. */
+    static void editEntries(Path file, long height, Consumer<List<Entry>> edit) throws IOException {
+        editBlock(file, height, body -> {
+            Decoder decoder = new Decoder(body);
+            Encoder result = new Encoder()
+                    .write(SignedHeader.readFrom(decoder))
+                    .write(decoder.readBytes("prefixes", Integer.MAX_VALUE));
+            Payload payload = Payload.readFrom(decoder);
+            Bundle bundle = payload.bundles().getFirst();
+            List<Entry> entries = new ArrayList<>(bundle.getEntries());
+            edit.accept(entries);
+            Bytes encoded = new Encoder()
+                    .write(bundle.getProducer())
+                    .write(bundle.getStart())
+                    .writeList(entries)
+                    .write(bundle.getSignature())
+                    .toBytes();
+            return result.write(new Payload(payload.records(), List.of(Decoder.decode(encoded, Bundle::readFrom))))
+                    .toBytes();
+        });
+    }
+
+    /** Replaces the record body of the block at {@code height}; an empty result removes the record. */
+    static void editBlock(Path file, long height, UnaryOperator<Bytes> edit) throws IOException {
+        Bytes content = Bytes.wrap(Files.readAllBytes(file));
+        Encoder output = new Encoder();
+        for (int offset = 0; offset < content.length(); ) {
+            int type = content.array()[offset + 1];
+            Bytes body =
+                    content.slice(offset + FRAME_BYTES, content.asByteBuffer().getInt(offset + 2));
+            offset += FRAME_BYTES + body.length();
+            if (type == BLOCK_TYPE && BlockHeader.readFrom(new Decoder(body)).height() == height) {
+                body = edit.apply(body);
+            }
+            if (body.length() > 0) {
+                ByteBuffer frame = ByteBuffer.allocate(FRAME_BYTES)
+                        .put((byte) 1)
+                        .put((byte) type)
+                        .putInt(body.length())
+                        .putInt(computeChecksum(body));
+                frame.putInt(computeChecksum(Bytes.wrap(frame.array(), 0, frame.position())));
+                output.writeRaw(Bytes.wrap(frame.array())).writeRaw(body);
+            }
+        }
+        Files.write(file, output.toBytes().toByteArray());
+    }
+
+    private static int computeChecksum(Bytes bytes) {
+        CRC32C checksum = new CRC32C();
+        checksum.update(bytes.asByteBuffer());
+        return (int) checksum.getValue();
+    }
+}

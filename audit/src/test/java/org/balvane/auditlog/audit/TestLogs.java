@@ -1,0 +1,123 @@
+package org.balvane.auditlog.audit;
+
+import java.io.BufferedOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.balvane.auditlog.format.Block;
+import org.balvane.auditlog.format.CertifiedCheckpoint;
+import org.balvane.auditlog.format.ConfigurationChain;
+import org.balvane.auditlog.format.Ed25519;
+import org.balvane.auditlog.format.Leaf;
+import org.balvane.auditlog.format.Member;
+import org.balvane.auditlog.format.Origin;
+import org.balvane.auditlog.format.Snapshot;
+import org.balvane.auditlog.format.TestCluster;
+import org.balvane.auditlog.format.merkle.MemoryTree;
+import org.balvane.auditlog.format.merkle.MerkleProofs;
+import org.balvane.auditlog.format.receipt.Receipt;
+import org.balvane.auditlog.format.receipt.ReceiptJson;
+import org.balvane.auditlog.ledger.TestChain;
+import org.balvane.auditlog.storage.LogStore;
+import org.balvane.auditlog.storage.StoreListener;
+
+/** Stores test chains with the production writer, and issues their receipts. */
+final class TestLogs {
+    private TestLogs() {}
+
+    static LogStore openStore(Path directory, Origin origin, long segmentBytes) throws IOException {
+        LogStore.initialize(directory, origin, 0);
+        return LogStore.open(directory, origin, 0, segmentBytes, new StoreListener() {
+            @Override
+            public void onFailure(IOException failure) {
+                throw new UncheckedIOException(failure);
+            }
+
+            @Override
+            public void onDamage(String description) {
+                throw new AssertionError(description);
+            }
+        });
+    }
+
+    /** Writes and commits one block, and waits until the block is on disk. */
+    static void storeBlock(LogStore store, Block block, Snapshot snapshot) {
+        CompletableFuture<Boolean> durable = new CompletableFuture<>();
+        store.writeBlock(block, () -> durable.complete(true));
+        durable.orTimeout(60, TimeUnit.SECONDS).join();
+        store.commit(snapshot.certified(), () -> snapshot);
+    }
+
+    /** Writes the blocks up to {@code lastHeight} into a new data directory with the smallest segments. */
+    static Path writeLog(Path directory, TestChain chain, long lastHeight) throws IOException {
+        try (LogStore store = openStore(directory, chain.getOrigin(), LogStore.MIN_SEGMENT_BYTES)) {
+            for (long height = 1; height <= lastHeight; height++) {
+                storeBlock(store, chain.getBlock(height), chain.createSnapshot(height));
+            }
+        }
+        return directory;
+    }
+
+    static Path writeLog(Path directory, TestChain chain) throws IOException {
+        return writeLog(directory, chain, chain.getHeight());
+    }
+
+    /** Returns a receipt for each entry, under the checkpoint of the entry's block. */
+    static List<Receipt> createReceipts(TestChain chain) {
+        List<Leaf> leaves = chain.getBlocks().stream()
+                .flatMap(block -> block.payload().bundles().stream())
+                .flatMap(
+                        bundle -> IntStream.range(0, bundle.getEntries().size()).mapToObj(bundle::getLeaf))
+                .toList();
+        MemoryTree tree = new MemoryTree(leaves.stream().map(Leaf::computeHash).toList());
+        List<Receipt> receipts = new ArrayList<>();
+        for (Block block : chain.getBlocks()) {
+            long size = block.header().treeSize();
+            CertifiedCheckpoint certified =
+                    chain.certify(block.header().height()).toCertifiedCheckpoint();
+            for (int index = receipts.size(); index < size; index++) {
+                receipts.add(new Receipt(
+                        index, leaves.get(index), MerkleProofs.buildInclusionProof(tree, index, size), certified));
+            }
+        }
+        return receipts;
+    }
+
+    static Path writeReceipts(Path file, List<Receipt> receipts, ConfigurationChain chain) throws IOException {
+        ReceiptJson json = new ReceiptJson();
+        try (OutputStream output = new BufferedOutputStream(Files.newOutputStream(file))) {
+            for (Receipt receipt : receipts) {
+                json.write(receipt, chain, output);
+            }
+        }
+        return file;
+    }
+
+    /** Rotates every signing key in {@code chains}, which are the shards of {@code cluster}. */
+    static void rotateSigningKeys(TestCluster cluster, List<TestChain> chains) {
+        List<Ed25519> keys = Stream.generate(Ed25519::generate)
+                .limit(cluster.signingKeys.size())
+                .toList();
+        List<Member> members = new ArrayList<>();
+        for (Member member :
+                chains.getFirst().getState().getConfigurations().getNewest().members()) {
+            members.add(new Member(
+                    member.name(),
+                    member.adminKey(),
+                    keys.get(members.size()).getPublicKey(),
+                    member.tlsAuthority(),
+                    member.addresses()));
+        }
+        chains.forEach(chain -> chain.activateConfiguration(members, List.of()));
+        Collections.copy(cluster.signingKeys, keys);
+    }
+}

@@ -1,0 +1,65 @@
+package org.balvane.auditlog.cli.verify;
+
+import java.io.IOException;
+import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.Objects;
+import java.util.concurrent.Callable;
+import org.balvane.auditlog.audit.AuditReport;
+import org.balvane.auditlog.cli.ExitCode;
+import org.balvane.auditlog.format.Evidence;
+import org.balvane.auditlog.format.VerificationException;
+import org.balvane.auditlog.format.json.EvidenceFile;
+import org.balvane.auditlog.format.json.GenesisFile;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+@Command(
+        name = "audit",
+        description =
+                "Check a whole cluster's archives offline, and report its configurations, anchors, producers, scores and leaders.")
+public final class AuditCommand implements Callable<Integer> {
+    @Spec
+    private CommandSpec spec;
+
+    @Mixin
+    private LogArguments arguments;
+
+    @Option(
+            names = "--until",
+            paramLabel = "TIME",
+            description =
+                    "For the archives of a running cluster: a shard may end before the anchors logged after this ISO 8601 time.")
+    private @Nullable Instant until;
+
+    @Option(
+            names = "--export",
+            paramLabel = "DIRECTORY",
+            description = "Write genesis.json, configurations.json and the evidence found in the log.")
+    private @Nullable Path exportDirectory;
+
+    @Override
+    public Integer call() throws IOException, VerificationException {
+        if (exportDirectory != null
+                && Files.exists(Files.createDirectories(exportDirectory).resolve("genesis.json"))) {
+            throw new FileAlreadyExistsException(
+                    exportDirectory.resolve("genesis.json").toString());
+        }
+        AuditReport report = arguments.runAudit(true, Objects.requireNonNullElse(until, Instant.MAX));
+        if (exportDirectory != null) {
+            GenesisFile.write(exportDirectory.resolve("genesis.json"), report.chain());
+            for (Evidence evidence : report.evidence()) {
+                EvidenceFile.write(exportDirectory, evidence, report.chain());
+            }
+        }
+        arguments.printReport(
+                report, ReportText::formatDetails, spec.commandLine().getOut());
+        return ExitCode.SUCCESS;
+    }
+}

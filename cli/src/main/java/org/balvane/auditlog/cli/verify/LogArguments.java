@@ -1,0 +1,127 @@
+package org.balvane.auditlog.cli.verify;
+
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.List;
+import java.util.function.Function;
+import me.tongfei.progressbar.ConsoleProgressBarConsumer;
+import me.tongfei.progressbar.ProgressBar;
+import me.tongfei.progressbar.ProgressBarBuilder;
+import me.tongfei.progressbar.ProgressBarStyle;
+import org.balvane.auditlog.audit.Audit;
+import org.balvane.auditlog.audit.AuditOptions;
+import org.balvane.auditlog.audit.AuditReport;
+import org.balvane.auditlog.audit.ConfigurationChanges;
+import org.balvane.auditlog.audit.Finding;
+import org.balvane.auditlog.audit.SegmentInventory;
+import org.balvane.auditlog.audit.ShardReport;
+import org.balvane.auditlog.format.ConfigurationChain;
+import org.balvane.auditlog.format.Domain;
+import org.balvane.auditlog.format.SignedConfiguration;
+import org.balvane.auditlog.format.VerificationException;
+import org.balvane.auditlog.format.json.Json;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** The arguments and the run that {@code verify log} and {@code audit} share. */
+final class LogArguments {
+    private static final long MIN_PROGRESS_BAR_BYTES = 256L * 1024 * 1024;
+
+    @Mixin
+    private GenesisOption genesis;
+
+    @Option(
+            names = "--receipts",
+            paramLabel = "FILE",
+            description = "Receipts that the log must contain; they reveal a cut tail. Repeatable.")
+    private List<Path> receiptFiles = List.of();
+
+    @Option(
+            names = "--all-signatures",
+            description = "Also verify the signatures that a later one in the same hash chain makes redundant. Slower.")
+    private boolean allSignatures;
+
+    @Option(
+            names = "--allow-pruned",
+            description = "Accept a data directory whose oldest segments were pruned, without their archive.")
+    private boolean allowPruned;
+
+    @Option(names = "--json", description = "Print the full report as JSON.")
+    private boolean json;
+
+    @Parameters(
+            arity = "1..*",
+            paramLabel = "PATH",
+            description = "Data directories, archives, or directories that hold them. All copies are compared.")
+    private List<Path> paths;
+
+    record JsonReport(
+            int version,
+            boolean verified,
+            String genesisHash,
+            List<Finding> findings,
+            List<String> warnings,
+            long receiptCount,
+            List<JsonEpoch> configurations,
+            List<ShardReport> shards) {}
+
+    record JsonEpoch(int epoch, String hash, List<String> changes) {}
+
+    AuditReport runAudit(boolean wholeCluster, Instant until) throws IOException, VerificationException {
+        ConfigurationChain chain = genesis.readChain();
+        for (Path file : receiptFiles) {
+            // Fails now instead of after hours of verification.
+            Files.size(file);
+        }
+        SegmentInventory inventory = SegmentInventory.scan(paths);
+        AuditOptions options = new AuditOptions(receiptFiles, wholeCluster, until, allSignatures, allowPruned);
+        if (inventory.getByteCount() < MIN_PROGRESS_BAR_BYTES) {
+            return Audit.run(chain, inventory, options, _ -> {});
+        }
+        try (ProgressBar bar = new ProgressBarBuilder()
+                .setTaskName("Verifying")
+                .setInitialMax(inventory.getByteCount())
+                .setUnit(" MB", 1_000_000)
+                .setStyle(ProgressBarStyle.ASCII)
+                .setConsumer(new ConsoleProgressBarConsumer(System.err, 100))
+                .showSpeed()
+                .build()) {
+            return Audit.run(chain, inventory, options, bar::stepBy);
+        }
+    }
+
+    /** Prints {@code report} as JSON or through {@code formatText}, and throws if it has a finding. */
+    void printReport(AuditReport report, Function<AuditReport, String> formatText, PrintWriter output)
+            throws VerificationException {
+        output.print(json ? Json.format(toJson(report)) : formatText.apply(report));
+        output.flush();
+        if (!report.findings().isEmpty()) {
+            Finding first = report.findings().getFirst();
+            throw new VerificationException(
+                    first + (first.kind() == Finding.Kind.PRUNED ? "; add the archive's path, or --allow-pruned" : ""));
+        }
+    }
+
+    private static JsonReport toJson(AuditReport report) {
+        ConfigurationChain chain = report.chain();
+        return new JsonReport(
+                Domain.FORMAT_VERSION,
+                report.findings().isEmpty(),
+                chain.getGenesisHash().toString(),
+                report.findings(),
+                report.warnings(),
+                report.receiptCount(),
+                chain.getSuccessors().stream()
+                        .map(SignedConfiguration::configuration)
+                        .map(next -> new JsonEpoch(
+                                next.epoch(),
+                                next.computeHash().toString(),
+                                ConfigurationChanges.describe(chain.getConfiguration(next.epoch() - 1), next)))
+                        .toList(),
+                report.shards());
+    }
+}

@@ -1,0 +1,62 @@
+package org.balvane.auditlog.cli.verify;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.List;
+import org.balvane.auditlog.audit.ReceiptVerifier;
+import org.balvane.auditlog.format.BlockHeader;
+import org.balvane.auditlog.format.FormatException;
+import org.balvane.auditlog.format.VerificationException;
+import org.balvane.auditlog.format.json.EvidenceFile;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+@Command(name = "verify", description = "Check receipts, a log or evidence offline, from genesis alone.")
+public final class VerifyCommand {
+    @Spec
+    private CommandSpec spec;
+
+    @Command(name = "receipts", description = "Check receipts, and name the first invalid line.")
+    void verifyReceipts(
+            @Mixin GenesisOption genesis,
+            @Parameters(arity = "1..*", paramLabel = "FILE", description = "JSON Lines, or a .tlog-proof file.")
+                    List<Path> files)
+            throws IOException, VerificationException {
+        ReceiptVerifier verifier = new ReceiptVerifier(genesis.readChain());
+        long receiptCount = 0;
+        for (Path file : files) {
+            receiptCount += verifier.verifyFile(file, (_, _) -> {});
+        }
+        if (receiptCount == 0) {
+            throw new FormatException("found no receipt in " + files);
+        }
+        spec.commandLine().getOut().println("OK: " + receiptCount + " receipts verify");
+    }
+
+    @Command(name = "log", description = "Check a data directory or an archive, and name the first bad position.")
+    void verifyLog(@Mixin LogArguments arguments) throws IOException, VerificationException {
+        arguments.printReport(
+                arguments.runAudit(false, Instant.MAX),
+                ReportText::formatSummary,
+                spec.commandLine().getOut());
+    }
+
+    @Command(name = "evidence", description = "Check a proof of equivocation, and name the member.")
+    void verifyEvidence(@Mixin GenesisOption genesis, @Parameters(paramLabel = "FILE") Path file)
+            throws IOException, VerificationException {
+        EvidenceFile.Conviction conviction = EvidenceFile.verify(file, genesis.readChain());
+        BlockHeader first = conviction.evidence().first().header();
+        spec.commandLine()
+                .getOut()
+                .println("OK: member " + first.leader() + " ("
+                        + conviction.member().name()
+                        + ") signed conflicting headers at heights " + first.height() + " and "
+                        + conviction.evidence().second().header().height()
+                        + " in term " + first.term() + ", epoch " + first.epoch() + ", shard "
+                        + first.origin().shard());
+    }
+}
