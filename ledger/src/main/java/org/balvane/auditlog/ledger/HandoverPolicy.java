@@ -22,9 +22,9 @@ record HandoverPolicy(Score turnaround, long graceEndWindow, long verdictWindow,
         return new HandoverPolicy(Score.readFrom(decoder), decoder.readU64(), decoder.readU64(), decoder.readU16());
     }
 
-    boolean isHandoverDue(long window, boolean leaderEligible) {
+    boolean isHandoverDue(long window, boolean leaderExcluded) {
         return window >= verdictWindow + spacingWindowCount
-                && (!turnaround.passing() || (!leaderEligible && window >= graceEndWindow));
+                && (!turnaround.passing() || (leaderExcluded && window >= graceEndWindow));
     }
 
     HandoverPolicy withTurnaround(Score newTurnaround) {

@@ -148,15 +148,13 @@ final class Transition {
         Reputation reputation = contents.reputation();
         StateContents next = contents;
         Handover requiredHandover = Handover.NONE;
+        // If all members are banned, no successor would do better.
+        boolean leaderExcluded = !gate.eligible().isEmpty() && !gate.eligible().contains(leadership.leader());
         if (closesEpoch()) {
             requiredHandover = Handover.CONFIGURATION;
-        } else if (gate.banned().contains(leadership.leader())
-                && !gate.eligible().isEmpty()) {
+        } else if (leaderExcluded && gate.banned().contains(leadership.leader())) {
             requiredHandover = Handover.VERDICT;
-        } else if (reputation
-                .policy()
-                .isHandoverDue(
-                        reputation.windows().openWindow(), gate.eligible().contains(leadership.leader()))) {
+        } else if (reputation.policy().isHandoverDue(reputation.windows().openWindow(), leaderExcluded)) {
             requiredHandover = Handover.VERDICT;
             next = contents.withReputation(reputation.withVerdictHandover());
         }

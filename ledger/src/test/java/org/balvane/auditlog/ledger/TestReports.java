@@ -36,6 +36,13 @@ public final class TestReports {
                 .toList();
     }
 
+    /** Appends one block per window, in which all members agree on who lags. */
+    public void appendWindows(int windowCount, MemberSet lagging) {
+        for (int i = 0; i < windowCount; i++) {
+            chain.appendRecords(signWindow(_ -> lagging));
+        }
+    }
+
     public Report sign(int observer, MemberSet lagging, boolean leaderSlow, long clockMillis) {
         LedgerState state = chain.getState();
         return sign(
