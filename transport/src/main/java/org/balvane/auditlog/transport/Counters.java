@@ -13,7 +13,15 @@ public final class Counters {
         MALFORMED_MESSAGES("Received frames and messages that could not be decoded"),
         REJECTED_CONNECTIONS("Incoming connections that failed authentication or exceeded a limit"),
         REPLACED_CONNECTIONS("Connections to peers that were replaced while still open"),
-        THROTTLED_READS("Times that reading was paused because a peer exceeded its frame rate");
+        THROTTLED_READS("Times that reading was paused because a peer exceeded its frame rate"),
+        DATAGRAM_SENT_BYTES("UDP payload bytes sent, parity included"),
+        DATAGRAM_RECEIVED_BYTES("UDP payload bytes received"),
+        PARITY_SENT_BYTES("UDP payload bytes sent as parity"),
+        REPAIRED_BATCHES("Received batches of messages that were rebuilt from parity"),
+        LOST_BATCHES("Sent batches of messages that the peer did not receive"),
+        REJECTED_DATAGRAMS("Received datagrams that were malformed, unauthenticated or over the peer's rate limit"),
+        FALLBACK_MESSAGES("Messages for the datagram path that were sent over TCP"),
+        BREAKER_TRIPS("Times that the datagram path to a peer was closed as silent or congested");
 
         private final String description;
 

@@ -21,7 +21,6 @@ import org.balvane.auditlog.transport.tls.Credentials;
 import org.balvane.auditlog.transport.tls.Identity;
 import org.balvane.auditlog.transport.tls.TlsContext;
 import org.balvane.auditlog.transport.tls.TrustStore;
-import org.jspecify.annotations.Nullable;
 
 /**
  * One process's TLS identity and connections, on one event loop. Any thread may call its methods. Callbacks run on the
@@ -38,10 +37,11 @@ public final class Endpoint implements AutoCloseable {
     private final Counters counters = new Counters();
     private final Set<Connection> connections = new HashSet<>();
     private final List<Runnable> tickListeners = new CopyOnWriteArrayList<>();
+    private final List<Runnable> closeListeners = new CopyOnWriteArrayList<>();
     private final ReassemblyBudget nodeBudget = new ReassemblyBudget(2L * Connection.MAX_MESSAGE_BYTES + (24 << 20));
     private final Future<?> ticker;
     private volatile ConfigurationChain configurations;
-    private volatile @Nullable Server server;
+
     private volatile boolean isClosed;
 
     /**
@@ -103,19 +103,24 @@ public final class Endpoint implements AutoCloseable {
     /** Accepts connections as node {@code self}. Blocks until the socket is bound, so it must not run on the event loop. */
     public void listen(Identity.Node self, InetSocketAddress address, Acceptor nodeAcceptor, Acceptor clientAcceptor)
             throws IOException {
-        Server newServer = new Server(this, self, nodeAcceptor, clientAcceptor);
-        ChannelFuture binding = newServer.bind(address).awaitUninterruptibly();
+        Server server = new Server(this, self, nodeAcceptor, clientAcceptor);
+        ChannelFuture binding = server.bind(address).awaitUninterruptibly();
         if (!binding.isSuccess()) {
             throw new IOException(
                     "cannot listen on TCP " + address + ": " + binding.cause().getMessage(), binding.cause());
         }
-        server = newServer;
-        addTickListener(newServer::advanceTick);
+        addCloseListener(server::close);
+        addTickListener(server::advanceTick);
     }
 
     /** Runs {@code listener} on the event loop every {@link #TICK_MILLIS} until the endpoint closes. */
     public void addTickListener(Runnable listener) {
         tickListeners.add(listener);
+    }
+
+    /** Runs {@code listener} on the event loop when the endpoint closes. */
+    public void addCloseListener(Runnable listener) {
+        closeListeners.add(listener);
     }
 
     /** Adopts the authorities, revocations and addresses of a later epoch, and closes the connections that it invalidates. */
@@ -185,10 +190,7 @@ public final class Endpoint implements AutoCloseable {
     }
 
     private void closeSockets() {
-        Server listeningServer = server;
-        if (listeningServer != null) {
-            listeningServer.close();
-        }
+        closeListeners.forEach(Runnable::run);
         forEachConnection(connection -> connection.close("the endpoint is closed"));
     }
 

@@ -71,7 +71,7 @@ public final class Sockets {
     }
 
     /** Resolves {@code host:port} without blocking the caller. */
-    static CompletableFuture<InetSocketAddress> resolveAddressAsync(String address) {
+    public static CompletableFuture<InetSocketAddress> resolveAddressAsync(String address) {
         CompletableFuture<InetSocketAddress> result = new CompletableFuture<>();
         Runnable task = () -> {
             try {

@@ -15,7 +15,11 @@ import org.balvane.auditlog.transport.Endpoint;
 import org.balvane.auditlog.transport.Purpose;
 import org.balvane.auditlog.transport.RejectedConnectionException;
 import org.balvane.auditlog.transport.Sockets;
+import org.balvane.auditlog.transport.datagram.DatagramMessage;
+import org.balvane.auditlog.transport.datagram.DatagramTransport;
+import org.balvane.auditlog.transport.datagram.Protection;
 import org.balvane.auditlog.transport.tls.Identity;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -31,14 +35,21 @@ public final class Mesh {
     private static final Logger LOGGER = LoggerFactory.getLogger(Mesh.class);
     private static final long SIBLING_QUEUE_BYTES = 256 * 1024;
 
+    /** With fewer live nodes than this above the quorum, a few lost votes or chunks delay a block. */
+    private static final int MIN_SPARE_NODE_COUNT = 6;
+
     private final Endpoint endpoint;
     private final Identity.Node self;
     private final MeshSettings settings;
     private final MeshListener listener;
+    private final @Nullable DatagramTransport datagrams;
+    private final int quorum;
 
     // Indexed by member and by shard. The node's own elements never connect.
     private final Peer[] peers;
     private final Link[] siblings;
+
+    private boolean isQuorumTight;
 
     /** Creates the mesh of the node that the endpoint's certificate names; nothing happens until {@link #start}. */
     public Mesh(Endpoint endpoint, MeshSettings settings, MeshListener listener) throws CertificateException {
@@ -51,9 +62,15 @@ public final class Mesh {
         this.settings = settings;
         this.listener = new GuardedListener(listener, endpoint.getCounters());
         Configuration configuration = endpoint.getConfigurations().getNewest();
+        this.quorum = configuration.getQuorum();
+        this.datagrams = settings.useDatagrams()
+                ? new DatagramTransport(
+                        endpoint, node.member(), Peer.getMaxMessageRate(configuration.getMemberCount() - 1))
+                : null;
         this.peers = new Peer[configuration.getMemberCount()];
         this.siblings = new Link[configuration.shardCount()];
-        Arrays.setAll(peers, member -> new Peer(endpoint, new Identity.Node(member, node.shard()), this.listener));
+        Arrays.setAll(
+                peers, member -> new Peer(endpoint, new Identity.Node(member, node.shard()), this.listener, datagrams));
         Arrays.setAll(
                 siblings,
                 shard -> new Link(
@@ -71,6 +88,9 @@ public final class Mesh {
     public void start(Acceptor clientAcceptor) throws IOException {
         InetSocketAddress address =
                 Sockets.resolveAddress(Objects.requireNonNullElse(settings.listenAddress(), endpoint.getAddress(self)));
+        if (datagrams != null) {
+            datagrams.bind(address);
+        }
         endpoint.listen(self, address, this::acceptNode, clientAcceptor);
         endpoint.addTickListener(this::maintainLinks);
         endpoint.getEventLoop().execute(this::maintainLinks);
@@ -83,9 +103,13 @@ public final class Mesh {
     /** Sends {@code message}, which must not change afterwards, to each of {@code recipients} but this node. */
     public void send(MemberSet recipients, TrafficClass trafficClass, int channel, Bytes message) {
         Objects.checkIndex(channel, CHANNEL_COUNT);
-        for (int member : recipients.toArray()) {
-            if (member != self.member()) {
+        Protection protection = selectProtection(trafficClass);
+        DatagramMessage datagramMessage = protection == null ? null : new DatagramMessage(channel, message, protection);
+        for (int member : recipients.without(self.member()).toArray()) {
+            if (datagramMessage == null) {
                 peers[member].send(trafficClass, channel, message);
+            } else {
+                peers[member].send(trafficClass, datagramMessage);
             }
         }
     }
@@ -108,6 +132,11 @@ public final class Mesh {
         return MemberSet.select(peers.length, member -> peers[member].isLive());
     }
 
+    /** Returns the peers that votes, chunks and forwarded bundles currently reach as datagrams. */
+    public MemberSet getDatagramPeers() {
+        return MemberSet.select(peers.length, member -> peers[member].hasDatagramPath());
+    }
+
     /** Returns whether the bulk queue to {@code member} is short, so that a background transfer should continue. */
     public boolean isWritable(int member) {
         Connection connection = peers[member].getLink(Purpose.BULK).getConnection();
@@ -118,7 +147,18 @@ public final class Mesh {
         LOGGER.debug("The {} connection with {} closed: {}", connection.getPurpose(), connection.getPeer(), reason);
     }
 
+    /** Returns null for the classes that always use TCP. */
+    private @Nullable Protection selectProtection(TrafficClass trafficClass) {
+        return switch (trafficClass) {
+            case CONTROL, BULK -> null;
+            case VOTE -> isQuorumTight ? Protection.STRONG : Protection.NONE;
+            case CHUNK -> isQuorumTight ? Protection.STRONG : Protection.LIGHT;
+            case FORWARD -> Protection.RELIABLE;
+        };
+    }
+
     private void maintainLinks() {
+        isQuorumTight = getConnectedPeers().size() + 1 - quorum < MIN_SPARE_NODE_COUNT;
         for (int member = self.member() + 1; member < peers.length; member++) {
             peers[member].maintainLinks();
         }

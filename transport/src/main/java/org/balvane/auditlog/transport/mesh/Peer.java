@@ -2,16 +2,22 @@ package org.balvane.auditlog.transport.mesh;
 
 import java.util.List;
 import org.balvane.auditlog.format.Bytes;
+import org.balvane.auditlog.format.Decoder;
 import org.balvane.auditlog.transport.Connection;
 import org.balvane.auditlog.transport.ConnectionHandler;
 import org.balvane.auditlog.transport.Endpoint;
 import org.balvane.auditlog.transport.Purpose;
 import org.balvane.auditlog.transport.RejectedConnectionException;
+import org.balvane.auditlog.transport.datagram.DatagramMessage;
+import org.balvane.auditlog.transport.datagram.DatagramTransport;
+import org.balvane.auditlog.transport.datagram.Protection;
+import org.balvane.auditlog.transport.datagram.SessionKey;
+import org.balvane.auditlog.transport.datagram.SessionListener;
 import org.balvane.auditlog.transport.tls.Identity;
 import org.jspecify.annotations.Nullable;
 
-/** Another member's node in this shard: its control and bulk connections, which always lead to one process. */
-final class Peer implements ConnectionHandler {
+/** Another member's node in this shard: its control and bulk connections and datagram session, which lead to one process. */
+final class Peer implements ConnectionHandler, SessionListener {
     /** Shared by the queues of all peers. One peer's share must still hold the chunks of a few blocks. */
     private static final long TOTAL_CHUNK_QUEUE_BYTES = 96L << 20;
 
@@ -28,19 +34,26 @@ final class Peer implements ConnectionHandler {
     private final int peerCount;
     private final Link control;
     private final Link bulk;
+    private final @Nullable DatagramLink datagrams;
 
     /** A boot id that was rejected, and is reported once the live process proves to be still running. */
     private @Nullable Long rejectedBootId;
 
     private @Nullable Long reportedBootId;
 
-    Peer(Endpoint endpoint, Identity.Node node, MeshListener listener) {
+    Peer(Endpoint endpoint, Identity.Node node, MeshListener listener, @Nullable DatagramTransport transport) {
         this.endpoint = endpoint;
         this.listener = listener;
         this.member = node.member();
         this.peerCount = endpoint.getConfigurations().getNewest().getMemberCount() - 1;
         this.control = new Link(endpoint, node, Purpose.CONTROL, this::admitConnection);
         this.bulk = new Link(endpoint, node, Purpose.BULK, this::admitConnection);
+        this.datagrams = transport == null ? null : new DatagramLink(endpoint, transport, node, this);
+    }
+
+    /** Returns how many messages per second a node accepts from one peer on one path. */
+    static int getMaxMessageRate(int peerCount) {
+        return TOTAL_FRAMES_PER_SECOND / peerCount;
     }
 
     Link getLink(Purpose purpose) {
@@ -49,6 +62,18 @@ final class Peer implements ConnectionHandler {
 
     boolean isLive() {
         return control.isLive() && bulk.isLive();
+    }
+
+    boolean hasDatagramPath() {
+        return datagrams != null && datagrams.isOpen();
+    }
+
+    /** Sends {@code message} as datagrams if possible, and otherwise over the connection of its class. */
+    void send(TrafficClass trafficClass, DatagramMessage message) {
+        Connection connection = control.getConnection();
+        if (datagrams == null || connection == null || !datagrams.trySend(connection, message)) {
+            send(trafficClass, message.channel(), message.body());
+        }
     }
 
     void send(TrafficClass trafficClass, int channel, Bytes message) {
@@ -73,12 +98,36 @@ final class Peer implements ConnectionHandler {
     @Override
     public void onMessage(Connection connection, int channel, Bytes message) {
         reportDuplicate(connection.getPeerBootId());
-        listener.onMessage(member, channel, message);
+        if (channel != DatagramLink.KEY_CHANNEL) {
+            listener.onMessage(member, channel, message);
+        } else if (datagrams != null && connection.getPurpose() == Purpose.CONTROL) {
+            datagrams.readKey(connection, Decoder.decode(message, SessionKey::readFrom));
+        }
+    }
+
+    @Override
+    public void onDatagramMessage(int channel, Bytes body) {
+        Connection connection = control.getConnection();
+        if (connection != null) {
+            reportDuplicate(connection.getPeerBootId());
+            listener.onMessage(member, channel, body);
+        }
+    }
+
+    @Override
+    public void retransmitMessage(DatagramMessage message) {
+        send(
+                message.protection() == Protection.RELIABLE ? TrafficClass.FORWARD : TrafficClass.CHUNK,
+                message.channel(),
+                message.body());
     }
 
     @Override
     public void onClosed(Connection connection, String reason) {
         Mesh.logClosure(connection, reason);
+        if (datagrams != null && control.getConnection() == null) {
+            datagrams.closeSession();
+        }
     }
 
     private ConnectionHandler admitConnection(Connection candidate) throws RejectedConnectionException {
@@ -94,7 +143,10 @@ final class Peer implements ConnectionHandler {
                 current.close("member " + member + " has restarted with boot id " + bootId);
             }
         }
-        candidate.limitFrameRate(TOTAL_FRAMES_PER_SECOND / peerCount);
+        candidate.limitFrameRate(getMaxMessageRate(peerCount));
+        if (datagrams != null && candidate.getPurpose() == Purpose.CONTROL) {
+            datagrams.startExchange(candidate);
+        }
         endpoint.getEventLoop().execute(() -> announceConnection(candidate));
         return this;
     }

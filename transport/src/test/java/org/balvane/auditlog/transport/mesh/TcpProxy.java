@@ -10,6 +10,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.FutureTask;
 import org.balvane.auditlog.transport.Sockets;
 
 /** Relays TCP connections, and can stall the existing ones as TCP's retransmission backoff does after a partition. */
@@ -67,7 +68,7 @@ final class TcpProxy implements AutoCloseable {
     }
 
     /** The task ends with an exception when its socket closes. */
-    private static void startThread(Callable<Void> task) {
-        Thread.startVirtualThread(new java.util.concurrent.FutureTask<>(task));
+    static void startThread(Callable<Void> task) {
+        Thread.startVirtualThread(new FutureTask<>(task));
     }
 }

@@ -1,0 +1,250 @@
+package org.balvane.auditlog.transport.datagram;
+
+import io.netty.buffer.ByteBuf;
+import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import org.balvane.auditlog.format.Bytes;
+import org.balvane.auditlog.format.FormatException;
+import org.balvane.auditlog.transport.Counters;
+import org.balvane.auditlog.transport.Counters.Counter;
+
+/**
+ * Datagrams to and from one peer under one pair of keys. The messages of one event loop turn form a batch, which is
+ * encrypted once and then split into data and parity fragments. A batch's plaintext is a {@link Feedback} and messages.
+ */
+public final class DatagramSession {
+    /** A message on this channel is padding, and asks for feedback at once. */
+    private static final int PROBE_CHANNEL = 255;
+
+    private static final int BATCH_OVERHEAD = Feedback.LENGTH + BatchCipher.TAG_LENGTH;
+    private static final int MAX_CONTENT_LENGTH = FragmentHeader.MAX_BATCH_LENGTH - BATCH_OVERHEAD;
+    private static final int MAX_MESSAGE_COUNT = 128;
+
+    // Feedback travels with other traffic, and alone once this much is unacknowledged.
+    private static final int FEEDBACK_BATCH_COUNT = 16;
+    private static final int FEEDBACK_BYTES = 128 * 1024;
+
+    // Within the limit of RFC 8446, section 5.5, on the use of one AES-GCM key.
+    private static final long MAX_KEY_BYTES = 1L << 38;
+    private static final int MAX_KEY_BATCH_COUNT = 1 << 24;
+
+    private final DatagramTransport transport;
+    private final PeerLimits limits;
+    private final Counters counters;
+    private final SessionListener listener;
+    private final InetSocketAddress address;
+    private final List<Integer> probeLengths;
+    private final long localToken;
+    private final long remoteToken;
+    private final BatchCipher sendCipher;
+    private final BatchCipher receiveCipher;
+    private final PathMonitor path;
+    private final Reassembler reassembler;
+
+    private final List<DatagramMessage> pendingMessages = new ArrayList<>();
+    private int pendingLength;
+    private int sentBatchCount;
+    private int sentFragmentCount;
+    private long sentBytes;
+
+    private Feedback received = Feedback.NONE;
+    private int receivedFragmentCount;
+    private int unreportedBatchCount;
+    private int unreportedBytes;
+    private boolean isFeedbackDue;
+    private int tickMessageCount;
+    private long tickBytes;
+
+    DatagramSession(
+            DatagramTransport transport,
+            InetSocketAddress address,
+            List<Integer> probeLengths,
+            SessionKey localKey,
+            SessionKey remoteKey,
+            SessionListener listener) {
+        this.transport = transport;
+        this.limits = transport.getLimits();
+        this.counters = transport.getCounters();
+        this.listener = listener;
+        this.address = address;
+        this.probeLengths = probeLengths;
+        this.localToken = localKey.token();
+        this.remoteToken = remoteKey.token();
+        this.sendCipher = new BatchCipher(localKey);
+        this.receiveCipher = new BatchCipher(remoteKey);
+        this.path = new PathMonitor(this::retransmitMessage, counters);
+        this.reassembler = new Reassembler(counters);
+    }
+
+    /** Returns whether probes have confirmed the path and its circuit breaker has not tripped. */
+    public boolean isOpen() {
+        return path.isOpen();
+    }
+
+    /** Returns whether the session must be replaced by one with new keys. */
+    public boolean isKeyExhausted() {
+        return sentBytes >= MAX_KEY_BYTES || sentBatchCount >= MAX_KEY_BATCH_COUNT;
+    }
+
+    /** Queues {@code message}, or returns false if it is too long, the path is closed, or too much is in flight. */
+    public boolean trySend(DatagramMessage message) {
+        int length = message.getEncodedLength();
+        long windowBytes =
+                message.protection() == Protection.RELIABLE ? limits.reliableWindowBytes() : limits.windowBytes();
+        if (length > MAX_CONTENT_LENGTH
+                || !path.hasCapacity((long) pendingLength + length, windowBytes)
+                || !transport.isWritable()) {
+            counters.add(Counter.FALLBACK_MESSAGES, 1);
+            return false;
+        }
+        if (pendingLength + length > MAX_CONTENT_LENGTH || pendingMessages.size() == MAX_MESSAGE_COUNT) {
+            flushMessages();
+        }
+        pendingMessages.add(message);
+        pendingLength += length;
+        transport.scheduleFlush();
+        return true;
+    }
+
+    void flushMessages() {
+        if (pendingMessages.isEmpty() && !isFeedbackDue) {
+            return;
+        }
+        if (!path.isOpen()) {
+            returnPendingMessages();
+        }
+        Protection protection = Protection.NONE;
+        for (DatagramMessage message : pendingMessages) {
+            protection = message.protection().compareTo(protection) > 0 ? message.protection() : protection;
+        }
+        int batchLength = BATCH_OVERHEAD + pendingLength;
+        int dataCount = pendingMessages.isEmpty()
+                ? 1
+                : Math.ceilDiv(batchLength, path.getDatagramLength() - FragmentHeader.LENGTH);
+        sendBatch(pendingMessages, dataCount, protection.computeParityCount(dataCount, path.getLossRate()));
+        if (!pendingMessages.isEmpty()) {
+            List<DatagramMessage> reliableMessages = protection == Protection.RELIABLE
+                    ? pendingMessages.stream()
+                            .filter(message -> message.protection() == Protection.RELIABLE)
+                            .toList()
+                    : List.of();
+            path.recordBatch(
+                    new PathMonitor.SentBatch(sentBatchCount, batchLength, sentFragmentCount, 0, reliableMessages));
+        }
+        pendingMessages.clear();
+        pendingLength = 0;
+    }
+
+    void advanceTick() {
+        tickMessageCount = 0;
+        tickBytes = 0;
+        if (path.advanceTick()) {
+            (path.isOpen() ? List.of(path.getDatagramLength()) : probeLengths).forEach(this::sendProbe);
+        }
+        if (unreportedBatchCount > 0) {
+            scheduleFeedback();
+        }
+    }
+
+    void close() {
+        path.closePath();
+        returnPendingMessages();
+    }
+
+    boolean hasToken(long token) {
+        return token == remoteToken;
+    }
+
+    void readFragment(FragmentHeader header, ByteBuf fragment) {
+        receivedFragmentCount++;
+        if (!received.isFresh(header.batchNumber())) {
+            return;
+        }
+        if (reassembler.isFirstFragment(header)) {
+            if (tickMessageCount >= limits.tickMessageCount() || tickBytes >= limits.tickBytes()) {
+                // Uncounted, the fragment looks lost to the sender, whose circuit breaker then moves it to TCP.
+                receivedFragmentCount--;
+                counters.add(Counter.REJECTED_DATAGRAMS, 1);
+                return;
+            }
+            tickMessageCount++;
+            tickBytes += header.batchLength();
+        }
+        Bytes ciphertext = reassembler.addFragment(header, fragment, transport.getScratch());
+        if (ciphertext != null) {
+            readBatch(header.batchNumber(), receiveCipher.decrypt(header.batchNumber(), ciphertext));
+        }
+    }
+
+    private void readBatch(int batchNumber, Bytes batch) {
+        FormatException.checkRange("batch length", batch.length(), Feedback.LENGTH, FragmentHeader.MAX_BATCH_LENGTH);
+        received = received.withBatch(batchNumber, receivedFragmentCount);
+        ByteBuffer input = batch.asByteBuffer();
+        path.readFeedback(Feedback.readFrom(input));
+        if (input.hasRemaining()) {
+            unreportedBytes += batch.length();
+            if (++unreportedBatchCount >= FEEDBACK_BATCH_COUNT || unreportedBytes >= FEEDBACK_BYTES) {
+                scheduleFeedback();
+            }
+        }
+        for (int count = 0; input.remaining() >= DatagramMessage.HEADER_LENGTH; count++) {
+            FormatException.checkRange("message count", count + 1L, 1, MAX_MESSAGE_COUNT);
+            tickMessageCount += Math.min(count, 1);
+            int header = input.getInt();
+            int length = FormatException.checkRange("message length", header & 0xffffff, 0, input.remaining());
+            Bytes body = batch.slice(input.position(), length);
+            input.position(input.position() + length);
+            if (header >>> 24 == PROBE_CHANNEL) {
+                scheduleFeedback();
+            } else {
+                // A small message is copied, so that a listener that keeps it does not retain the whole batch.
+                listener.onDatagramMessage(header >>> 24, length < batch.length() / 2 ? body.copy() : body);
+            }
+        }
+    }
+
+    /** Sends two copies of a datagram of {@code datagramLength} bytes, which also tests segmentation offload. */
+    private void sendProbe(int datagramLength) {
+        int paddingLength = datagramLength - FragmentHeader.LENGTH - BATCH_OVERHEAD - DatagramMessage.HEADER_LENGTH;
+        sendBatch(
+                List.of(new DatagramMessage(PROBE_CHANNEL, Bytes.wrap(new byte[paddingLength]), Protection.NONE)),
+                1,
+                1);
+        path.recordBatch(new PathMonitor.SentBatch(sentBatchCount, 0, sentFragmentCount, datagramLength, List.of()));
+        transport.scheduleFlush();
+    }
+
+    private void sendBatch(List<DatagramMessage> messages, int dataCount, int parityCount) {
+        ByteBuffer output = ByteBuffer.wrap(transport.getScratch());
+        received.writeTo(output);
+        unreportedBatchCount = 0;
+        unreportedBytes = 0;
+        isFeedbackDue = false;
+        for (DatagramMessage message : messages) {
+            Bytes body = message.body();
+            output.putInt(message.channel() << 24 | body.length()).put(body.array(), body.offset(), body.length());
+        }
+        Bytes ciphertext = sendCipher.encrypt(++sentBatchCount, output.array(), output.position());
+        sentBytes += ciphertext.length();
+        sentFragmentCount += dataCount + parityCount;
+        transport.sendFragments(address, localToken, sentBatchCount, ciphertext, dataCount, parityCount);
+    }
+
+    private void scheduleFeedback() {
+        isFeedbackDue = true;
+        transport.scheduleFlush();
+    }
+
+    private void returnPendingMessages() {
+        pendingMessages.forEach(this::retransmitMessage);
+        pendingMessages.clear();
+        pendingLength = 0;
+    }
+
+    private void retransmitMessage(DatagramMessage message) {
+        counters.add(Counter.FALLBACK_MESSAGES, 1);
+        listener.retransmitMessage(message);
+    }
+}

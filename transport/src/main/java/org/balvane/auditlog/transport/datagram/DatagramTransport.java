@@ -1,0 +1,165 @@
+package org.balvane.auditlog.transport.datagram;
+
+import io.netty.buffer.ByteBuf;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.util.Arrays;
+import java.util.List;
+import org.balvane.auditlog.format.Bytes;
+import org.balvane.auditlog.format.FormatException;
+import org.balvane.auditlog.format.coding.ReedSolomon;
+import org.balvane.auditlog.transport.Counters;
+import org.balvane.auditlog.transport.Counters.Counter;
+import org.balvane.auditlog.transport.Endpoint;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A node's UDP socket and its sessions. Except for {@link #bind}, call every method on the endpoint's event loop. */
+public final class DatagramTransport {
+    private static final Logger LOGGER = LoggerFactory.getLogger(DatagramTransport.class);
+
+    private final Endpoint endpoint;
+    private final int ownMember;
+    private final PeerLimits limits;
+    private final UdpSocket socket;
+    private final @Nullable DatagramSession[] sessions;
+    private final Runnable flushTask = this::flushSessions;
+
+    /** Holds the batch that is being encrypted or decrypted, and the zeros that pad its last fragment. */
+    private final byte[] scratch = new byte[FragmentHeader.MAX_BATCH_LENGTH + ReedSolomon.MAX_CHUNK_COUNT];
+
+    private boolean isFlushScheduled;
+
+    /** Creates a transport that accepts at most {@code messagesPerSecond} from each peer. */
+    public DatagramTransport(Endpoint endpoint, int ownMember, int messagesPerSecond) {
+        int memberCount = endpoint.getConfigurations().getNewest().getMemberCount();
+        this.endpoint = endpoint;
+        this.ownMember = ownMember;
+        this.limits = PeerLimits.compute(memberCount - 1, messagesPerSecond);
+        this.sessions = new DatagramSession[memberCount];
+        this.socket = new UdpSocket(endpoint.getEventLoop(), this::readDatagram);
+    }
+
+    /** Blocks until the socket is bound. It closes with the endpoint. */
+    public void bind(InetSocketAddress address) throws IOException {
+        socket.bind(address);
+        endpoint.addCloseListener(socket::close);
+        endpoint.addTickListener(this::advanceTick);
+    }
+
+    /**
+     * Starts a session with {@code member}, in place of any other.
+     *
+     * @param localAddress the address of the interface that leads to {@code address}
+     */
+    public DatagramSession openSession(
+            int member,
+            InetSocketAddress address,
+            InetAddress localAddress,
+            SessionKey localKey,
+            SessionKey remoteKey,
+            SessionListener listener) {
+        closeSession(member);
+        DatagramSession session = new DatagramSession(
+                this, address, socket.getDatagramLengths(localAddress), localKey, remoteKey, listener);
+        sessions[member] = session;
+        return session;
+    }
+
+    public void closeSession(int member) {
+        DatagramSession session = sessions[member];
+        sessions[member] = null;
+        if (session != null) {
+            session.close();
+        }
+    }
+
+    Counters getCounters() {
+        return endpoint.getCounters();
+    }
+
+    PeerLimits getLimits() {
+        return limits;
+    }
+
+    byte[] getScratch() {
+        return scratch;
+    }
+
+    boolean isWritable() {
+        return socket.isWritable();
+    }
+
+    /** Makes all sessions send at the end of this turn of the event loop, in one system call. */
+    void scheduleFlush() {
+        if (!isFlushScheduled) {
+            isFlushScheduled = true;
+            endpoint.getEventLoop().execute(flushTask);
+        }
+    }
+
+    /** Queues the fragments of {@code batch}, which starts at index 0 of the scratch array. */
+    void sendFragments(
+            InetSocketAddress address, long token, int batchNumber, Bytes batch, int dataCount, int parityCount) {
+        FragmentHeader header = new FragmentHeader(ownMember, token, batchNumber, batch.length(), dataCount, 0);
+        int fragmentLength = header.getFragmentLength();
+        int fragmentCount = dataCount + parityCount;
+        Arrays.fill(scratch, batch.length(), dataCount * fragmentLength, (byte) 0);
+        Bytes data = Bytes.wrap(scratch, 0, dataCount * fragmentLength);
+        List<Bytes> coded =
+                dataCount > 1 && parityCount > 0 ? ReedSolomon.encode(data, dataCount, fragmentCount) : null;
+        int datagramLength = FragmentHeader.LENGTH + fragmentLength;
+        int maxSegmentCount = UdpSocket.getMaxSegmentCount(datagramLength);
+        for (int start = 0; start < fragmentCount; start += maxSegmentCount) {
+            int end = Math.min(fragmentCount, start + maxSegmentCount);
+            ByteBuf packet = socket.allocateBuffer((end - start) * datagramLength);
+            for (int index = start; index < end; index++) {
+                Bytes fragment = coded != null
+                        ? coded.get(index)
+                        : data.slice(index % dataCount * fragmentLength, fragmentLength);
+                header.writeTo(packet, index);
+                packet.writeBytes(fragment.array(), fragment.offset(), fragmentLength);
+            }
+            socket.write(packet, datagramLength, address);
+        }
+        getCounters().add(Counter.DATAGRAM_SENT_BYTES, (long) fragmentCount * datagramLength);
+        getCounters().add(Counter.PARITY_SENT_BYTES, (long) parityCount * datagramLength);
+    }
+
+    private void flushSessions() {
+        isFlushScheduled = false;
+        for (DatagramSession session : sessions) {
+            if (session != null) {
+                session.flushMessages();
+            }
+        }
+        socket.flush();
+    }
+
+    private void advanceTick() {
+        for (DatagramSession session : sessions) {
+            if (session != null) {
+                session.advanceTick();
+            }
+        }
+    }
+
+    private void readDatagram(ByteBuf datagram) {
+        getCounters().add(Counter.DATAGRAM_RECEIVED_BYTES, datagram.readableBytes());
+        try {
+            FragmentHeader header = FragmentHeader.readFrom(datagram);
+            DatagramSession session = header.sender() < sessions.length ? sessions[header.sender()] : null;
+            if (session == null || !session.hasToken(header.token())) {
+                getCounters().add(Counter.REJECTED_DATAGRAMS, 1);
+            } else {
+                session.readFragment(header, datagram);
+            }
+        } catch (FormatException e) {
+            getCounters().add(Counter.REJECTED_DATAGRAMS, 1);
+        } catch (RuntimeException e) {
+            LOGGER.error("The handler of a datagram failed", e);
+        }
+    }
+}

@@ -1,0 +1,141 @@
+package org.balvane.auditlog.transport.datagram;
+
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Queue;
+import java.util.function.Consumer;
+import org.balvane.auditlog.transport.Counters;
+import org.balvane.auditlog.transport.Endpoint;
+
+/**
+ * The sender's view of a path: what is unacknowledged, how lossy the path is, and whether it may be used. This is a
+ * circuit breaker in the sense of RFC 8084: a path that is silent or congested closes, its traffic moves to TCP, and
+ * only an acknowledged probe reopens it.
+ */
+final class PathMonitor {
+    private static final int SILENT_TICKS = 1000 / Endpoint.TICK_MILLIS;
+    private static final int PROBE_TICKS = 500 / Endpoint.TICK_MILLIS;
+    private static final int MAX_PROBE_TICKS = 4000 / Endpoint.TICK_MILLIS;
+    private static final int MIN_HOLD_TICKS = 1000 / Endpoint.TICK_MILLIS;
+    private static final int MAX_HOLD_TICKS = 64_000 / Endpoint.TICK_MILLIS;
+    private static final int MAX_UNACKNOWLEDGED_COUNT = 2048;
+    private static final int MAX_PROBE_COUNT = 16;
+
+    /**
+     * A batch that the peer must acknowledge.
+     *
+     * @param fragmentCount the fragments sent up to and including this batch, modulo 2^32
+     * @param probeLength the datagram length that this batch tests, or 0
+     */
+    record SentBatch(
+            int number, int length, int fragmentCount, int probeLength, List<DatagramMessage> reliableMessages) {}
+
+    private final Queue<SentBatch> unacknowledged = new ArrayDeque<>();
+    private final LossEstimator lossEstimator = new LossEstimator();
+    private final Consumer<DatagramMessage> retransmitter;
+    private final Counters counters;
+    private long unacknowledgedBytes;
+
+    /** The longest datagram that a probe has confirmed; 0 while the path is closed. */
+    private int datagramLength;
+
+    private int ticksWithoutProgress;
+    private int ticksInState;
+    private int nextProbeTick;
+    private int holdTicks = MIN_HOLD_TICKS;
+
+    PathMonitor(Consumer<DatagramMessage> retransmitter, Counters counters) {
+        this.retransmitter = retransmitter;
+        this.counters = counters;
+    }
+
+    boolean isOpen() {
+        return datagramLength > 0;
+    }
+
+    boolean hasCapacity(long byteCount, long windowBytes) {
+        return isOpen()
+                && unacknowledgedBytes + byteCount <= windowBytes
+                && unacknowledged.size() < MAX_UNACKNOWLEDGED_COUNT;
+    }
+
+    int getDatagramLength() {
+        return datagramLength;
+    }
+
+    double getLossRate() {
+        return lossEstimator.getLossRate();
+    }
+
+    void recordBatch(SentBatch batch) {
+        unacknowledged.add(batch);
+        unacknowledgedBytes += batch.length();
+    }
+
+    void readFeedback(Feedback feedback) {
+        SentBatch newest = null;
+        while (!unacknowledged.isEmpty() && unacknowledged.element().number() <= feedback.newestBatch()) {
+            newest = unacknowledged.remove();
+            unacknowledgedBytes -= newest.length();
+            if (!feedback.contains(newest.number())) {
+                counters.add(Counters.Counter.LOST_BATCHES, newest.probeLength() == 0 ? 1 : 0);
+                newest.reliableMessages().forEach(retransmitter);
+            } else if (newest.probeLength() > datagramLength) {
+                datagramLength = newest.probeLength();
+                ticksInState = 0;
+            }
+        }
+        if (newest == null) {
+            return;
+        }
+        ticksWithoutProgress = 0;
+        if (newest.probeLength() > 0) {
+            lossEstimator.discardSample();
+        } else if (!lossEstimator.recordCounts(newest.fragmentCount(), feedback.fragmentCount())) {
+            tripBreaker(holdTicks);
+            holdTicks = Math.min(2 * holdTicks, MAX_HOLD_TICKS);
+        }
+    }
+
+    /** Advances by one tick, and returns whether to send a probe now. */
+    boolean advanceTick() {
+        ticksInState++;
+        if (!isOpen()) {
+            if (ticksInState < nextProbeTick) {
+                return false;
+            }
+            // Probes stay acknowledgeable for a few rounds, in case the round trip is longer than their interval.
+            while (unacknowledged.size() > MAX_PROBE_COUNT) {
+                unacknowledged.remove();
+            }
+            nextProbeTick = ticksInState + Math.clamp(ticksInState / 16, PROBE_TICKS, MAX_PROBE_TICKS);
+            return true;
+        }
+        if (ticksInState >= MAX_HOLD_TICKS) {
+            holdTicks = MIN_HOLD_TICKS;
+        }
+        ticksWithoutProgress = unacknowledged.isEmpty() ? 0 : ticksWithoutProgress + 1;
+        if (ticksWithoutProgress > SILENT_TICKS) {
+            tripBreaker(0);
+        }
+        // The last batch before a pause in the traffic may be lost, and only a later batch reveals that.
+        return ticksWithoutProgress > 1;
+    }
+
+    /** Closes the path and retransmits its unacknowledged reliable messages. */
+    void closePath() {
+        datagramLength = 0;
+        unacknowledgedBytes = 0;
+        ticksWithoutProgress = 0;
+        for (SentBatch batch = unacknowledged.poll(); batch != null; batch = unacknowledged.poll()) {
+            batch.reliableMessages().forEach(retransmitter);
+        }
+    }
+
+    private void tripBreaker(int probeDelayTicks) {
+        counters.add(Counters.Counter.BREAKER_TRIPS, 1);
+        closePath();
+        ticksInState = 0;
+        nextProbeTick = probeDelayTicks;
+    }
+}

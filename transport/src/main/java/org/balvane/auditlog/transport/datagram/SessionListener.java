@@ -1,0 +1,12 @@
+package org.balvane.auditlog.transport.datagram;
+
+import org.balvane.auditlog.format.Bytes;
+
+/** The events of a {@link DatagramSession}. */
+public interface SessionListener {
+    /** Receives an authenticated message, at most once. */
+    void onDatagramMessage(int channel, Bytes body);
+
+    /** Takes back an accepted message that must now travel by another path. The peer may have received it already. */
+    void retransmitMessage(DatagramMessage message);
+}
