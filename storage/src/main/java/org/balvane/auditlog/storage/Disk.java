@@ -70,7 +70,7 @@ class Disk {
     }
 
     /** Opens or creates a file whose writes bypass the page cache; see journal/disk-writes.md. */
-    final FileChannel openDirect(Path path) throws IOException {
+    FileChannel openDirect(Path path) throws IOException {
         return open(path, StandardOpenOption.CREATE, StandardOpenOption.WRITE, DIRECT);
     }
 

@@ -66,10 +66,13 @@ public final class HistoryMaintenance {
             }
             if (segment.range().firstHeight() > height) {
                 try {
+                    if (segment.openIndex() == null) {
+                        replaceDamagedIndex(segment.range());
+                    }
                     gaps.add(new Gap(
                             height,
                             Objects.requireNonNull(catalog.getIndex(segment).start())));
-                } catch (IndexFile.DamagedIndexException e) {
+                } catch (IOException | FormatException | IndexFile.DamagedIndexException e) {
                     reportDamage(segment.range(), e.toString());
                 }
             }
@@ -116,6 +119,9 @@ public final class HistoryMaintenance {
                 noteGap();
             }
         } catch (IOException | FormatException e) {
+            if (Thread.interrupted()) {
+                throw new InterruptedException("interrupted while scrubbing " + range);
+            }
             if (!range.equals(catalog.findSealedCeiling(range.lastHeight()))) {
                 return true;
             }
@@ -153,7 +159,10 @@ public final class HistoryMaintenance {
      */
     public SegmentImport startImport(Bounds bounds) throws IOException, VerificationException {
         SegmentStart start = new SegmentStart(catalog.getOrigin(), bounds.start());
-        return new SegmentImport(catalog, start, bounds.last(), () -> suspects.remove(start.getHeight() + 1));
+        return new SegmentImport(catalog, start, bounds.last(), () -> {
+            suspects.remove(start.getHeight() + 1);
+            noteGap();
+        });
     }
 
     void noteGap() {

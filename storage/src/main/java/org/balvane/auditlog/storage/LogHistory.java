@@ -26,7 +26,8 @@ import org.jspecify.annotations.Nullable;
  * and throw {@link HistoryUnavailableException}.
  */
 public final class LogHistory implements SubtreeSource {
-    private static final int TARGET_HEADER_COUNT = 256;
+    private static final int TARGET_RANGE_BLOCK_COUNT = 256;
+    private static final int TARGET_RANGE_BYTES = 4 * 1024 * 1024;
 
     private final SegmentAccess segments;
     private final RecentBlocks recentBlocks;
@@ -79,9 +80,9 @@ public final class LogHistory implements SubtreeSource {
         }));
     }
 
-    /** Reads the headers from {@code firstHeight} to a stored checkpoint of the same epoch, a few hundred if possible. */
+    /** Reads the headers from {@code firstHeight} to a stored checkpoint of the same epoch, the first one after 256 blocks or 4 MiB, or the last one of the segment. */
     public CertifiedRange readHeaders(long firstHeight) {
-        CertifiedRange range = readHeaders(firstHeight, TARGET_HEADER_COUNT);
+        CertifiedRange range = readHeaders(firstHeight, TARGET_RANGE_BLOCK_COUNT);
         if (range.getHeaders().getFirst().epoch() != range.last().header().epoch()) {
             range = readHeaders(firstHeight, 1);
         }
@@ -230,7 +231,11 @@ public final class LogHistory implements SubtreeSource {
 
     private CertifiedRange readHeaders(long firstHeight, int targetCount) {
         return segments.query(firstHeight, (segment, index) -> {
-            CertifiedHeader last = readCheckpoint(segment, index, firstHeight + targetCount - 1);
+            long endOffset = index.getBlockOffset(firstHeight) + TARGET_RANGE_BYTES;
+            int blockCount = LongList.findFirstRow(
+                    (int) Math.min(targetCount, segment.range().lastHeight() - firstHeight + 1),
+                    row -> index.getBlockOffset(firstHeight + row) >= endOffset);
+            CertifiedHeader last = readCheckpoint(segment, index, firstHeight + blockCount - 1);
             long lastHeight = last.header().height();
             if (lastHeight - firstHeight > CertifiedRange.MAX_ANCESTOR_COUNT) {
                 throw new HistoryUnavailableException(Reason.GAP, "no stored checkpoint is near height " + firstHeight);

@@ -245,6 +245,7 @@ public final class LogStore implements Closeable {
     /** Starts a segment at {@code snapshot}. It takes over the pending blocks, which sealing cuts from the old one. */
     private void startSegment(Snapshot snapshot) {
         storeCheckpoint();
+        long keptLength = snapshot.header().height() == segment.getCommittedHeight() ? 0 : segment.getLength();
         SegmentStart previousStart = segment.getStart();
         SegmentIndex previousIndex = segment.getIndex();
         Map<Hash, OpenSegment.PendingBlock> pendingBlocks =
@@ -258,7 +259,8 @@ public final class LogStore implements Closeable {
                 records.getFirst().getLength());
         pendingBlocks.forEach((hash, pending) -> records.add(segment.addBlock(hash, pending.block())));
         publishIndex();
-        logWriter.startSegment(start.getHeight(), records, () -> catalog.seal(previousStart, previousIndex));
+        logWriter.startSegment(
+                start.getHeight(), records, () -> catalog.seal(previousStart, previousIndex, keptLength));
         // Nodes seal at different heights, so that a quorum never pauses for it at once.
         sealLength = segmentBytes - ThreadLocalRandom.current().nextLong(segmentBytes / 8);
         sealRequested = false;

@@ -128,7 +128,9 @@ final class Recovery {
             SegmentScan scan = new SegmentScan(channel, 0);
             CertifiedHeader end = Objects.requireNonNull(successor.getCheckpoint());
             scan.markCommitted(end.header());
+            long keptLength = 0;
             if (scan.getCommittedHeight() != end.header().height()) {
+                keptLength = scan.getValidLength();
                 end = scan.readCheckpoint(scan.getCommittedHeight());
                 if (scan.findDamage(channel.size() - Disk.PAGE_BYTES + 1) != null) {
                     listener.onDamage(path + " is invalid from offset " + scan.getValidLength());
@@ -137,7 +139,8 @@ final class Recovery {
             }
             catalog.seal(
                     scan.getStart(),
-                    end == null ? null : scan.buildIndex(end.header().height()).build(end));
+                    end == null ? null : scan.buildIndex(end.header().height()).build(end),
+                    keptLength);
         }
     }
 

@@ -164,11 +164,16 @@ final class SegmentCatalog {
     }
 
     boolean isPruned(SegmentRange range) {
-        return Files.exists(layout.getPruneMarker(range));
+        return Files.exists(layout.getPruneMarker(range)) && !Files.exists(layout.getSegment(range));
     }
 
-    /** Ends the open segment of {@code index} after its last committed block and makes it a sealed segment. */
-    void seal(SegmentStart start, @Nullable SegmentIndex index) throws IOException {
+    /**
+     * Ends an open segment with its last checkpoint and makes it a sealed segment.
+     *
+     * @param keptLength the records after the last committed block are cut, unless they lie before this offset. They
+     *     may be cut only if the next segment starts at this checkpoint, from where a torn write of it is repeated
+     */
+    void seal(SegmentStart start, @Nullable SegmentIndex index, long keptLength) throws IOException {
         Path path = layout.getOpenSegment(start.getHeight());
         Change forget = () -> openIndexes.remove(start.getHeight());
         if (index == null || index.end().header().height() == start.getHeight()) {
@@ -176,7 +181,7 @@ final class SegmentCatalog {
             disk.delete(path);
             return;
         }
-        long length = index.blocksEndOffset();
+        long length = Math.max(keptLength, index.blocksEndOffset());
         try (FileAppender output = new FileAppender(disk, path, length)) {
             output.append(DiskRecord.of(DiskRecord.Type.CHECKPOINT, index.end()));
             output.finish();

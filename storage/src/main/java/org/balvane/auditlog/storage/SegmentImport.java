@@ -18,6 +18,9 @@ public final class SegmentImport implements Closeable {
     /** A segment exceeds the limits for sealing by up to one commit. */
     private static final int LIMIT_FACTOR = 4;
 
+    /** Verifying a checkpoint costs as much as hashing 2 MB. */
+    private static final int CHECKPOINT_INTERVAL_BYTES = 3 * 1024 * 1024;
+
     private final SegmentCatalog catalog;
     private final SegmentStart start;
     private final CertifiedHeader last;
@@ -27,6 +30,7 @@ public final class SegmentImport implements Closeable {
     private final IndexBuilder indexBuilder;
     private final ChainCheck chain;
     private long checkpointHeight;
+    private long checkpointOffset;
 
     SegmentImport(SegmentCatalog catalog, SegmentStart start, CertifiedHeader last, Runnable onAdded)
             throws IOException, VerificationException {
@@ -58,6 +62,7 @@ public final class SegmentImport implements Closeable {
     public boolean needsCheckpoint(BlockHeader header) {
         return header.height() < last.header().height()
                 && (header.height() >= checkpointHeight + LogStore.CHECKPOINT_INTERVAL_BLOCKS
+                        || output.getLength() >= checkpointOffset + CHECKPOINT_INTERVAL_BYTES
                         || header.handover() == Handover.CONFIGURATION);
     }
 
@@ -80,7 +85,8 @@ public final class SegmentImport implements Closeable {
     public void appendCheckpoint(CertifiedHeader certified) throws IOException, VerificationException {
         chain.checkEnd(certified.header());
         checkpointHeight = certified.header().height();
-        indexBuilder.addCheckpoint(checkpointHeight, output.getLength());
+        checkpointOffset = output.getLength();
+        indexBuilder.addCheckpoint(checkpointHeight, checkpointOffset);
         output.append(DiskRecord.of(DiskRecord.Type.CHECKPOINT, certified));
     }
 

@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * segment grow, but rows after {@code end} are ignored.
  *
  * @param start the checkpoint before the first block, or null for genesis
- * @param blocksEndOffset the end of the last block's record; sealing removes everything after it
+ * @param blocksEndOffset the end of the last block's record; sealing may remove everything after it
  * @param sorted whether the postings are sorted
  */
 record SegmentIndex(
