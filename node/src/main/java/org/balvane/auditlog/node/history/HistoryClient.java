@@ -1,0 +1,64 @@
+package org.balvane.auditlog.node.history;
+
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
+
+/** Sends one history request at a time and waits for its response. */
+final class HistoryClient {
+    private static final Duration TIMEOUT = Duration.ofSeconds(10);
+
+    private final HistoryNetwork network;
+    private volatile @Nullable Call call;
+
+    private record Call(int member, long id, BlockingQueue<HistoryMessage> responses) {}
+
+    HistoryClient(HistoryNetwork network) {
+        this.network = network;
+    }
+
+    /** Returns the connected peers in random order. */
+    Deque<Integer> listPeers() throws InterruptedException {
+        List<Integer> peers = new ArrayList<>();
+        try {
+            network.getConnectedPeers()
+                    .get(TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
+                    .forEach(peers::add);
+        } catch (ExecutionException | TimeoutException e) {
+            return new ArrayDeque<>();
+        }
+        Collections.shuffle(peers);
+        return new ArrayDeque<>(peers);
+    }
+
+    /** Returns the response to the request that {@code createRequest} makes from an id, or null after a timeout. */
+    @Nullable
+    HistoryMessage request(int member, LongFunction<HistoryMessage.Request> createRequest) throws InterruptedException {
+        Call current = new Call(member, ThreadLocalRandom.current().nextLong(), new ArrayBlockingQueue<>(1));
+        call = current;
+        try {
+            network.send(member, HistoryMessage.CODEC.encode(createRequest.apply(current.id())));
+            return current.responses().poll(TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
+        } finally {
+            call = null;
+        }
+    }
+
+    void onResponse(int member, HistoryMessage response) {
+        Call current = call;
+        if (current != null && current.member() == member && current.id() == response.id()) {
+            current.responses().offer(response);
+        }
+    }
+}

@@ -1,0 +1,86 @@
+package org.balvane.auditlog.node.history;
+
+import java.util.List;
+import org.balvane.auditlog.format.Block;
+import org.balvane.auditlog.format.CertifiedHeader;
+import org.balvane.auditlog.format.Decoder;
+import org.balvane.auditlog.format.Encodable;
+import org.balvane.auditlog.format.Encoder;
+import org.balvane.auditlog.format.Snapshot;
+import org.balvane.auditlog.format.TaggedCodec;
+import org.jspecify.annotations.Nullable;
+
+/** The messages with which nodes fetch old history from each other. A response repeats its request's id. */
+sealed interface HistoryMessage extends Encodable {
+    TaggedCodec<HistoryMessage> CODEC = new TaggedCodec<HistoryMessage>("history message")
+            .register(0, GetStart.class, decoder -> new GetStart(decoder.readI64(), decoder.readU64()))
+            .register(1, Start.class, decoder -> new Start(decoder.readI64(), decoder.readNullable(Snapshot::readFrom)))
+            .register(
+                    2,
+                    GetBlocks.class,
+                    decoder -> new GetBlocks(decoder.readI64(), decoder.readU64(), decoder.readU64()))
+            .register(3, Blocks.class, Blocks::readFrom)
+            .register(4, Unavailable.class, decoder -> new Unavailable(decoder.readI64()));
+
+    int MAX_BLOCK_COUNT = 1024;
+
+    /** A response ends with the block that reaches this length. */
+    int TARGET_BATCH_BYTES = 1024 * 1024;
+
+    long id();
+
+    sealed interface Request extends HistoryMessage {}
+
+    /** Asks for the snapshot before the peer's segment that holds {@code height}. */
+    record GetStart(long id, long height) implements Request {
+        @Override
+        public void writeTo(Encoder encoder) {
+            encoder.writeI64(id).writeI64(height);
+        }
+    }
+
+    /** A null {@code snapshot} stands for genesis. */
+    record Start(long id, @Nullable Snapshot snapshot) implements HistoryMessage {
+        @Override
+        public void writeTo(Encoder encoder) {
+            encoder.writeI64(id).writeNullable(snapshot);
+        }
+    }
+
+    record GetBlocks(long id, long firstHeight, long lastHeight) implements Request {
+        @Override
+        public void writeTo(Encoder encoder) {
+            encoder.writeI64(id).writeI64(firstHeight).writeI64(lastHeight);
+        }
+    }
+
+    /** The first of the requested blocks, and some checkpoints of them. */
+    record Blocks(long id, List<Block> blocks, List<CertifiedHeader> checkpoints) implements HistoryMessage {
+        static Blocks readFrom(Decoder decoder) {
+            return new Blocks(
+                    decoder.readI64(),
+                    decoder.readList("block", MAX_BLOCK_COUNT, Block::readFrom),
+                    decoder.readList("checkpoint", MAX_BLOCK_COUNT, CertifiedHeader::readFrom));
+        }
+
+        boolean isFull() {
+            return blocks.size() == MAX_BLOCK_COUNT
+                    || blocks.stream()
+                                    .mapToLong(block -> block.encodedPayload().length())
+                                    .sum()
+                            >= TARGET_BATCH_BYTES;
+        }
+
+        @Override
+        public void writeTo(Encoder encoder) {
+            encoder.writeI64(id).writeList(blocks).writeList(checkpoints);
+        }
+    }
+
+    record Unavailable(long id) implements HistoryMessage {
+        @Override
+        public void writeTo(Encoder encoder) {
+            encoder.writeI64(id);
+        }
+    }
+}

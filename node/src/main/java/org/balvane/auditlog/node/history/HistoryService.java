@@ -1,0 +1,100 @@
+package org.balvane.auditlog.node.history;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Supplier;
+import org.balvane.auditlog.format.Bytes;
+import org.balvane.auditlog.format.ConfigurationChain;
+import org.balvane.auditlog.format.FormatException;
+import org.balvane.auditlog.storage.LogStore;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Keeps a store's old history complete and intact, and serves it to peers. It works beside the replica, never in it. */
+public final class HistoryService implements AutoCloseable {
+    public static final int DEFAULT_SCRUB_BYTES_PER_SECOND = 4 * 1024 * 1024;
+
+    private static final Logger LOG = LoggerFactory.getLogger(HistoryService.class);
+    private static final Duration ERROR_PAUSE = Duration.ofSeconds(5);
+
+    private final HistoryServer server;
+    private final HistoryClient client;
+    private final Repairer repairer;
+    private final List<Thread> threads;
+
+    private interface Step {
+        void run() throws IOException, InterruptedException;
+    }
+
+    /**
+     * Starts the service. Close it before the store.
+     *
+     * @param configurations supplies the newest known chain, on any thread
+     */
+    public HistoryService(
+            LogStore store,
+            int shard,
+            Supplier<ConfigurationChain> configurations,
+            HistoryNetwork network,
+            long scrubBytesPerSecond) {
+        server = new HistoryServer(store.getHistory(), network);
+        client = new HistoryClient(network);
+        repairer =
+                new Repairer(store.getMaintenance(), new SegmentFetcher(store, shard, configurations, client), client);
+        threads = List.of(
+                startLoop("history-repairer", repairer::runRound),
+                startLoop("history-scrubber", new Scrubber(store, scrubBytesPerSecond)::scrubNextSegment));
+    }
+
+    /** Does not block; throws {@link FormatException} for a malformed message. */
+    public void onMessage(int member, Bytes encoded) {
+        HistoryMessage message = HistoryMessage.CODEC.decode(encoded);
+        if (message instanceof HistoryMessage.Request request) {
+            server.onRequest(member, request);
+        } else {
+            client.onResponse(member, message);
+        }
+    }
+
+    /** Returns the number of blocks in gaps, which excludes pruned ones. */
+    public long countMissingBlocks() {
+        return repairer.countMissingBlocks();
+    }
+
+    @Override
+    public void close() {
+        server.stop();
+        threads.forEach(Thread::interrupt);
+        try {
+            for (Thread thread : threads) {
+                thread.join();
+            }
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+        }
+    }
+
+    private static Thread startLoop(String name, Step step) {
+        return Thread.ofPlatform().name(name).daemon().start(() -> {
+            try {
+                while (!Thread.interrupted()) {
+                    runStep(step);
+                }
+            } catch (InterruptedException e) {
+                LOG.debug("{} stopped", name);
+            }
+        });
+    }
+
+    private static void runStep(Step step) throws InterruptedException {
+        try {
+            step.run();
+        } catch (IOException | RuntimeException e) {
+            if (!Thread.currentThread().isInterrupted()) {
+                LOG.warn("{} failed and will continue", Thread.currentThread().getName(), e);
+            }
+            Thread.sleep(ERROR_PAUSE);
+        }
+    }
+}

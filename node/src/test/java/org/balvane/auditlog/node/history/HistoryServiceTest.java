@@ -1,0 +1,270 @@
+package org.balvane.auditlog.node.history;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.UnaryOperator;
+import org.balvane.auditlog.format.Block;
+import org.balvane.auditlog.format.Bytes;
+import org.balvane.auditlog.format.CertifiedRange;
+import org.balvane.auditlog.format.ConfigurationChain;
+import org.balvane.auditlog.format.FormatException;
+import org.balvane.auditlog.format.MemberSet;
+import org.balvane.auditlog.format.Mutations;
+import org.balvane.auditlog.format.SignedHeader;
+import org.balvane.auditlog.format.Snapshot;
+import org.balvane.auditlog.format.TestCluster;
+import org.balvane.auditlog.ledger.TestChain;
+import org.balvane.auditlog.storage.DataDirectory;
+import org.balvane.auditlog.storage.HistoryMaintenance;
+import org.balvane.auditlog.storage.LogStore;
+import org.balvane.auditlog.storage.SegmentFile;
+import org.balvane.auditlog.storage.SegmentFiles;
+import org.balvane.auditlog.storage.SegmentRange;
+import org.balvane.auditlog.storage.SegmentReader;
+import org.balvane.auditlog.storage.StoreListener;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Real stores and services, connected in memory. Member 0 lacks history and the others supply it. */
+@Timeout(120)
+class HistoryServiceTest {
+    private static final int MEMBER_COUNT = 4;
+
+    private final TestCluster cluster = new TestCluster(MEMBER_COUNT, 1);
+    private final TestChain chain = new TestChain(cluster, 0);
+    private final Map<Integer, LogStore> stores = new HashMap<>();
+    private final Map<Integer, HistoryService> services = new ConcurrentHashMap<>();
+    private final Map<Integer, UnaryOperator<HistoryMessage>> lies = new ConcurrentHashMap<>();
+    private final List<String> damageReports = new CopyOnWriteArrayList<>();
+
+    @TempDir
+    Path root;
+
+    @BeforeEach
+    void createChain() {
+        for (int i = 0; i < 120; i++) {
+            chain.appendEntries(4, 500);
+            if (i == 40) {
+                chain.activateConfiguration(cluster.chain.getNewest().members(), List.of());
+            }
+        }
+    }
+
+    @AfterEach
+    void closeNodes() throws IOException {
+        services.values().forEach(HistoryService::close);
+        for (LogStore store : stores.values()) {
+            store.close();
+        }
+    }
+
+    @Test
+    void fillsAGapAcrossEpochsWithoutStoringAnythingTwice() throws Exception {
+        LogStore store = openWithGap(17, 110);
+        startPeers(1, 2, 3);
+        startService(0);
+        waitUntil(() -> store.getMaintenance().findGaps().isEmpty());
+        assertCompleteHistory(store);
+        long nextHeight = 1;
+        for (SegmentFile file : SegmentFiles.list(getDirectory(0))) {
+            assertThat(file.firstHeight()).isEqualTo(nextHeight);
+            nextHeight = file.range() == null ? -1 : file.range().lastHeight() + 1;
+        }
+    }
+
+    @Test
+    void storesNothingThatALyingPeerAltered() throws Exception {
+        AtomicInteger lieCount = new AtomicInteger();
+        lies.put(1, message -> createLie(message, lieCount.getAndIncrement()));
+        LogStore store = openWithGap(0, 110);
+        startPeers(1);
+        startService(0);
+        waitUntil(() -> lieCount.get() >= 8);
+        assertThat(store.getMaintenance().findGaps())
+                .containsExactly(new HistoryMaintenance.Gap(1, chain.certify(110)));
+        startPeers(2);
+        waitUntil(() -> store.getMaintenance().findGaps().isEmpty());
+        assertCompleteHistory(store);
+    }
+
+    @Test
+    void scrubbingFindsDamageAndPeersRepairIt() throws Exception {
+        LogStore store = openWithGap(chain.getHeight(), chain.getHeight());
+        waitUntil(() -> store.getMaintenance().findSealed(100) != null);
+        Path segment = SegmentFiles.list(getDirectory(0)).get(2).path();
+        byte[] damaged = Files.readAllBytes(segment);
+        damaged[damaged.length / 2] ^= 1;
+        Files.write(segment, damaged);
+        startPeers(1, 2);
+        startService(0);
+        waitUntil(() -> !damageReports.isEmpty()
+                && store.getMaintenance().findSuspects().isEmpty());
+        assertThat(damageReports).singleElement().asString().contains(segment.toString());
+        assertCompleteHistory(store);
+    }
+
+    @Test
+    void fetchesWhatAPrunedShardStillHolds() throws Exception {
+        startPeers(1);
+        waitUntil(() -> stores.get(1).getMaintenance().findSealed(100) != null);
+        SegmentRange pruned = SegmentFiles.list(getDirectory(1)).getFirst().range();
+        DataDirectory.open(getDirectory(1)).prune(pruned, "archive");
+        openWithGap(0, 110);
+        startService(0);
+        waitUntil(() -> services.get(0).countMissingBlocks() == pruned.lastHeight());
+        assertThat(services.get(1).countMissingBlocks()).isZero();
+    }
+
+    @Test
+    void malformedMessagesCauseOnlyFormatExceptions() {
+        Random random = new Random(1);
+        Bytes valid = HistoryMessage.CODEC.encode(
+                new HistoryMessage.Blocks(1, List.of(chain.getBlock(1), chain.getBlock(2)), List.of(chain.certify(2))));
+        int rejectedCount = 0;
+        for (int i = 0; i < 5000; i++) {
+            Bytes mutated = Mutations.mutate(valid, random);
+            try {
+                assertThat(HistoryMessage.CODEC.encode(HistoryMessage.CODEC.decode(mutated)))
+                        .isEqualTo(mutated);
+            } catch (FormatException e) {
+                rejectedCount++;
+            }
+        }
+        assertThat(rejectedCount).isPositive();
+    }
+
+    /** Spoils the last block of a response: its signature, an entry, or its position. */
+    private HistoryMessage createLie(HistoryMessage message, int number) {
+        if (!(message instanceof HistoryMessage.Blocks batch)) {
+            return message;
+        }
+        List<Block> blocks = new ArrayList<>(batch.blocks());
+        Block block = blocks.removeLast();
+        Block earlier = chain.getBlock(5);
+        byte[] payload = block.encodedPayload().toByteArray();
+        payload[payload.length - 100] ^= 1;
+        blocks.add(
+                switch (number / 2 % 3) {
+                    case 0 ->
+                        Block.parse(
+                                new SignedHeader(
+                                        block.header(), earlier.signedHeader().signature()),
+                                block.encodedPayload());
+                    case 1 -> Block.parse(block.signedHeader(), Bytes.wrap(payload));
+                    default -> earlier;
+                });
+        return new HistoryMessage.Blocks(batch.id(), blocks, batch.checkpoints());
+    }
+
+    private void assertCompleteHistory(LogStore store) throws Exception {
+        for (SegmentFile file : SegmentFiles.list(getDirectory(0))) {
+            if (file.range() != null) {
+                try (SegmentReader reader = SegmentReader.open(file)) {
+                    for (long height = file.firstHeight();
+                            height <= file.range().lastHeight();
+                            height++) {
+                        assertThat(reader.readNext().getBlock()).isEqualTo(chain.getBlock(height));
+                    }
+                }
+            }
+        }
+        for (long height = 1; height <= chain.getHeight(); height++) {
+            assertThat(store.getHistory().readBlock(height)).isEqualTo(chain.getBlock(height));
+            CertifiedRange range = store.getHistory().readHeaders(height);
+            range.verify(chain.getState()
+                    .getConfigurations()
+                    .findCommittee(
+                            chain.getOrigin(), chain.getBlock(height).header().epoch()));
+        }
+    }
+
+    private LogStore openWithGap(long heightBeforeGap, long snapshotHeight) throws IOException {
+        LogStore store = openStore(0);
+        commitBlocks(store, 1, heightBeforeGap);
+        store.installSnapshot(chain.createSnapshot(snapshotHeight), () -> {});
+        commitBlocks(store, snapshotHeight + 1, chain.getHeight());
+        return store;
+    }
+
+    private void startPeers(int... members) throws IOException {
+        for (int member : members) {
+            commitBlocks(openStore(member), 1, chain.getHeight());
+            startService(member);
+        }
+    }
+
+    private LogStore openStore(int member) throws IOException {
+        StoreListener listener = new StoreListener() {
+            @Override
+            public void onFailure(IOException cause) {
+                damageReports.add(cause.toString());
+            }
+
+            @Override
+            public void onDamage(String description) {
+                damageReports.add(description);
+            }
+        };
+        stores.put(
+                member,
+                LogStore.open(getDirectory(member), chain.getOrigin(), member, 30_000 + 9000 * member, listener));
+        return stores.get(member);
+    }
+
+    private void commitBlocks(LogStore store, long firstHeight, long lastHeight) {
+        for (long height = firstHeight; height <= lastHeight; height++) {
+            CompletableFuture<Void> durable = new CompletableFuture<>();
+            store.writeBlock(chain.getBlock(height), () -> durable.complete(null));
+            durable.join();
+            Snapshot snapshot = chain.createSnapshot(height);
+            store.commit(snapshot.certified(), () -> snapshot);
+        }
+    }
+
+    private void startService(int member) {
+        HistoryNetwork network = new HistoryNetwork() {
+            @Override
+            public CompletableFuture<MemberSet> getConnectedPeers() {
+                return CompletableFuture.completedFuture(MemberSet.of(services.keySet().stream()
+                        .filter(peer -> peer != member)
+                        .mapToInt(peer -> peer)
+                        .toArray()));
+            }
+
+            @Override
+            public void send(int recipient, Bytes message) {
+                HistoryMessage sent =
+                        lies.getOrDefault(member, UnaryOperator.identity()).apply(HistoryMessage.CODEC.decode(message));
+                services.get(recipient).onMessage(member, HistoryMessage.CODEC.encode(sent));
+            }
+        };
+        ConfigurationChain configurations = chain.getState().getConfigurations();
+        services.put(member, new HistoryService(stores.get(member), 0, () -> configurations, network, 1 << 24));
+    }
+
+    private Path getDirectory(int member) {
+        return root.resolve("member-" + member);
+    }
+
+    private static void waitUntil(Callable<Boolean> condition) throws Exception {
+        while (!condition.call()) {
+            Thread.sleep(20);
+        }
+    }
+}
