@@ -3,9 +3,65 @@ package org.balvane.auditlog.consensus.message;
 import org.balvane.auditlog.format.Encodable;
 import org.balvane.auditlog.format.TaggedCodec;
 
-/** A message between two replicas of a shard. */
-public interface Message extends Encodable {
-    TaggedCodec<Message> CODEC = new TaggedCodec<>("message");
+/** A message between two nodes of one shard. The transport authenticates its sender and negotiates the version. */
+public sealed interface Message extends Encodable
+        permits Chunk,
+                Proposal,
+                Prepare,
+                Commit,
+                CheckpointVote,
+                Forward,
+                ForwardRequest,
+                Escalation,
+                RecordOffer,
+                Status,
+                Suspicion,
+                TermAnnouncement,
+                Ballot,
+                RecoveryRequest,
+                RecoveryReply,
+                LockRequest,
+                LockReply,
+                HeaderRequest,
+                HeaderReply,
+                RangeRequest,
+                RangeReply,
+                PayloadRequest,
+                PayloadReply,
+                ChunkReply,
+                HistoryMissing,
+                SnapshotRequest,
+                SnapshotReply {
+    TaggedCodec<Message> CODEC = new TaggedCodec<Message>("message")
+            .register(0, Chunk.class, Chunk::readFrom)
+            .register(1, Proposal.class, Proposal::readFrom)
+            .register(2, Prepare.class, Prepare::readFrom)
+            .register(3, Commit.class, Commit::readFrom)
+            .register(4, CheckpointVote.class, CheckpointVote::readFrom)
+            .register(5, Forward.class, Forward::readFrom)
+            .register(6, ForwardRequest.class, ForwardRequest::readFrom)
+            .register(7, Escalation.class, Escalation::readFrom)
+            .register(8, RecordOffer.class, RecordOffer::readFrom)
+            .register(9, Status.class, Status::readFrom)
+            .register(10, Suspicion.class, Suspicion::readFrom)
+            .register(11, TermAnnouncement.class, TermAnnouncement::readFrom)
+            .register(12, Ballot.class, Ballot::readFrom)
+            .register(13, RecoveryRequest.class, RecoveryRequest::readFrom)
+            .register(14, RecoveryReply.class, RecoveryReply::readFrom)
+            .register(15, LockRequest.class, LockRequest::readFrom)
+            .register(16, LockReply.class, LockReply::readFrom)
+            .register(17, HeaderRequest.class, HeaderRequest::readFrom)
+            .register(18, HeaderReply.class, HeaderReply::readFrom)
+            .register(19, RangeRequest.class, RangeRequest::readFrom)
+            .register(20, RangeReply.class, RangeReply::readFrom)
+            .register(21, PayloadRequest.class, PayloadRequest::readFrom)
+            .register(22, PayloadReply.class, PayloadReply::readFrom)
+            .register(23, ChunkReply.class, ChunkReply::readFrom)
+            .register(24, HistoryMissing.class, HistoryMissing::readFrom)
+            .register(25, SnapshotRequest.class, SnapshotRequest::readFrom)
+            .register(26, SnapshotReply.class, SnapshotReply::readFrom);
 
-    Delivery getDelivery();
+    default Delivery getDelivery() {
+        return Delivery.CONTROL;
+    }
 }

@@ -1,0 +1,106 @@
+package org.balvane.auditlog.consensus;
+
+import org.balvane.auditlog.consensus.message.HeaderRequest;
+import org.balvane.auditlog.consensus.message.PayloadRequest;
+import org.balvane.auditlog.format.MemberSet;
+
+/** Pulls the headers and payloads that dissemination did not deliver, lowest first and from several peers at once. */
+final class BlockFetcher {
+    private static final long HEADER_DELAY_MILLIS = 60;
+    private static final long ENDORSED_DELAY_MILLIS = 40;
+    private static final long UNENDORSED_DELAY_MILLIS = 300;
+    private static final long REQUEST_TIMEOUT_MILLIS = 250;
+    private static final long MIN_BYTES_PER_MILLISECOND = 2000;
+    private static final int MAX_OUTSTANDING_COUNT = 64;
+
+    /** Payloads are fetched this far above the root, and always as far as the next checkpoint. */
+    static final long LOOKAHEAD_BYTES = 24 * 1024 * 1024;
+
+    private final Context context;
+    private final BlockTree tree;
+    private final VoteJournal votes;
+    private final PipelineMetrics metrics;
+    private final Alarm alarm;
+
+    BlockFetcher(Context context, BlockTree tree, VoteJournal votes, PipelineMetrics metrics) {
+        this.context = context;
+        this.tree = tree;
+        this.votes = votes;
+        this.metrics = metrics;
+        this.alarm = new Alarm(context);
+    }
+
+    void advance() {
+        long now = context.getTimeMillis();
+        long precedingBytes = 0;
+        boolean passedCheckpoint = false;
+        int outstandingCount = 0;
+        for (PendingBlock block : tree.getBlocks()) {
+            precedingBytes += block.getPayloadLength();
+            boolean isInReach = block.header == null
+                    ? block.getHeight() <= tree.getRootHeight() + BlockTree.MAX_PROPOSAL_DEPTH
+                    : block.proposed || !passedCheckpoint || precedingBytes <= LOOKAHEAD_BYTES;
+            passedCheckpoint |= block.checkpointSignatures != null;
+            if (block.block != null || block.busy || !isInReach || !isNeeded(block)) {
+                continue;
+            }
+            if (++outstandingCount > MAX_OUTSTANDING_COUNT) {
+                return;
+            }
+            long dueMillis = Math.max(block.retryMillis, getFirstDueMillis(block));
+            if (dueMillis <= now) {
+                request(block, now);
+            } else if (block.endorsed && dueMillis < now + HealthClock.TICK_MILLIS) {
+                alarm.setNoLaterThan(dueMillis);
+            }
+        }
+    }
+
+    private boolean isNeeded(PendingBlock block) {
+        return block.endorsed
+                || (block.header == null
+                        ? block.attemptCount < 8
+                        : block.isInTerm(context.getEpoch(), votes.getTerm()));
+    }
+
+    /** Chunks that are merely late are worth waiting for, the more so the more congested the shard is. */
+    private long getFirstDueMillis(PendingBlock block) {
+        long congestionMillis = metrics.getBlockMillis() / 4;
+        if (block.header == null) {
+            return block.firstSeenMillis + (block.endorsed ? 0 : HEADER_DELAY_MILLIS) + congestionMillis;
+        }
+        if (block.chunks == null && (block.endorsed || block.header.payload().dataChunkCount() == 0)) {
+            return Peers.NEVER;
+        }
+        long unendorsedDueMillis = block.firstSeenMillis + UNENDORSED_DELAY_MILLIS + 4 * congestionMillis;
+        return block.endorsed
+                ? Math.min(unendorsedDueMillis, block.endorsedMillis + ENDORSED_DELAY_MILLIS + congestionMillis)
+                : unendorsedDueMillis;
+    }
+
+    private void request(PendingBlock block, long now) {
+        if (block.source >= 0) {
+            context.peers.avoid(block.source);
+        }
+        MemberSet holders = block.holders.union(
+                context.peers.select(peer -> block.endorsed && peer.committedHeight >= block.getHeight()));
+        block.source = context.peers.chooseSource(
+                holders.isEmpty() && block.header != null ? MemberSet.of(block.header.leader()) : holders);
+        block.retryMillis = now
+                + (REQUEST_TIMEOUT_MILLIS << Math.min(block.attemptCount / 4, 3))
+                + block.getPayloadLength() / MIN_BYTES_PER_MILLISECOND;
+        if (block.source < 0) {
+            return;
+        }
+        if (block.header == null) {
+            context.send(block.source, new HeaderRequest(block.getHeight(), block.key.hash(), tree.getRootHeight()));
+        } else {
+            // Pulled chunks have no path, so after two failures only a whole block is worth asking for.
+            MemberSet indexes = block.chunks != null && block.attemptCount < 2
+                    ? block.chunks.selectMissingIndexes()
+                    : MemberSet.EMPTY;
+            context.send(block.source, new PayloadRequest(block.getHeight(), block.key.hash(), indexes));
+        }
+        block.attemptCount++;
+    }
+}

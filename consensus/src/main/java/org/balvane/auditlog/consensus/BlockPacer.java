@@ -1,0 +1,69 @@
+package org.balvane.auditlog.consensus;
+
+import java.util.function.IntUnaryOperator;
+import org.balvane.auditlog.format.Limits;
+import org.balvane.auditlog.ledger.LedgerState;
+
+/** Decides when the leader cuts a block, how large it may be, and how it is coded. */
+final class BlockPacer {
+    static final long MAX_WINDOW_BYTES = 24 * 1024 * 1024;
+    static final long IDLE_INTERVAL_MILLIS = 250;
+
+    private static final long MIN_WINDOW_BYTES = 3 * 1024 * 1024;
+    private static final int MAX_WINDOW_BLOCKS = 32;
+    private static final int TARGET_BLOCKS_IN_FLIGHT = 8;
+    private static final long MAX_INTERVAL_MILLIS = 200;
+
+    /** Sending a block whole saves a hop and all relay messages; it is done when all copies together are this small. */
+    private static final int MAX_UNCODED_FAN_OUT_BYTES = 128 * 1024;
+
+    private final Context context;
+    private final BlockTree tree;
+    private final PipelineMetrics metrics;
+
+    BlockPacer(Context context, BlockTree tree, PipelineMetrics metrics) {
+        this.context = context;
+        this.tree = tree;
+        this.metrics = metrics;
+    }
+
+    /**
+     * Signature checks and votes cost each node time in proportion to the member count, per block. When the shard is
+     * short of processor time, blocks take longer, so the interval grows and that cost falls.
+     */
+    long getIntervalMillis() {
+        int configuredMillis = context.config.tuning().blockIntervalMillis();
+        long minimumMillis =
+                configuredMillis > 0 ? configuredMillis : context.getCommittee().getMemberCount() * 5 / 9;
+        return Math.max(
+                minimumMillis, Math.min(metrics.getBlockMillis() / TARGET_BLOCKS_IN_FLIGHT, MAX_INTERVAL_MILLIS));
+    }
+
+    /**
+     * Returns the bundle bytes that the block after {@code tip} may carry, or 0 if the window is full. The window holds
+     * half a second of the present throughput, so overload queues at the home nodes and not in the network.
+     */
+    long getByteLimit(LedgerState tip, long termStartHeight) {
+        if (tip.getHeader().height() - Math.max(tree.getRootHeight(), termStartHeight) >= MAX_WINDOW_BLOCKS) {
+            return 0;
+        }
+        long windowBytes = Math.min(MAX_WINDOW_BYTES, MIN_WINDOW_BYTES + metrics.getHalfSecondBytes());
+        return Math.clamp(
+                windowBytes - tree.sumPayloadBytes(block -> block.proposed),
+                0,
+                Math.min(windowBytes / 3, Limits.MAX_PAYLOAD_BYTES * 3L / 4));
+    }
+
+    /** Returns the number of chunks that rebuild a payload, as a function of its length; 0 means uncoded. */
+    IntUnaryOperator getCodeRule() {
+        Tuning tuning = context.config.tuning();
+        int followerCount = context.others.size();
+        int liveCount = context.peers.getHeard(2 * IDLE_INTERVAL_MILLIS).size();
+        int dataChunkCount = Math.max(
+                context.getCommittee().getFaultLimit() + 1,
+                Math.max(liveCount, context.getQuorum() - 1) * tuning.dataChunkPercent() / 100);
+        return length -> tuning.sendWholeBlocks() || (long) length * followerCount <= MAX_UNCODED_FAN_OUT_BYTES
+                ? 0
+                : dataChunkCount;
+    }
+}

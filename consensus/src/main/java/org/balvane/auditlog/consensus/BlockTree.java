@@ -1,0 +1,182 @@
+package org.balvane.auditlog.consensus;
+
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import org.balvane.auditlog.format.Block;
+import org.balvane.auditlog.format.BlockHeader;
+import org.balvane.auditlog.format.CertifiedHeader;
+import org.balvane.auditlog.format.MemberSet;
+import org.balvane.auditlog.format.SignedHeader;
+import org.balvane.auditlog.ledger.LedgerState;
+import org.jspecify.annotations.Nullable;
+
+/** The checkpointed state, which is the root, and the blocks that may still extend it. */
+final class BlockTree {
+    /** Proposals further above the root than this are left to catch-up. */
+    static final int MAX_PROPOSAL_DEPTH = 256;
+
+    private final Context context;
+    private final NavigableMap<BlockKey, PendingBlock> blocks = new TreeMap<>();
+    private @Nullable List<PendingBlock> orderedBlocks;
+    private LedgerState root;
+    private @Nullable CertifiedHeader rootCheckpoint;
+
+    /** While a snapshot is being installed, nothing may be written or committed. */
+    boolean frozen;
+
+    BlockTree(Context context, LedgerState root, @Nullable CertifiedHeader rootCheckpoint) {
+        this.context = context;
+        this.root = root;
+        this.rootCheckpoint = rootCheckpoint;
+    }
+
+    LedgerState getRoot() {
+        return root;
+    }
+
+    long getRootHeight() {
+        return root.getHeader().height();
+    }
+
+    /** Returns null at genesis. */
+    @Nullable
+    CertifiedHeader getRootCheckpoint() {
+        return rootCheckpoint;
+    }
+
+    /** Returns the blocks in ascending height. Later changes to the tree do not affect the list. */
+    List<PendingBlock> getBlocks() {
+        if (orderedBlocks == null) {
+            orderedBlocks = List.copyOf(blocks.values());
+        }
+        return orderedBlocks;
+    }
+
+    @Nullable
+    PendingBlock find(BlockKey key) {
+        return blocks.get(key);
+    }
+
+    @Nullable
+    LedgerState findState(BlockKey key) {
+        PendingBlock block = blocks.get(key);
+        return block != null ? block.state : isRoot(key) ? root : null;
+    }
+
+    /** Returns the newest valid state of {@code term}, or the root if there is none. */
+    LedgerState getTipState(long term) {
+        for (PendingBlock block : getBlocks().reversed()) {
+            if (block.state != null && block.isInTerm(context.getEpoch(), term)) {
+                return block.state;
+            }
+        }
+        return root;
+    }
+
+    long sumPayloadBytes(Predicate<PendingBlock> filter) {
+        return getBlocks().stream()
+                .filter(filter)
+                .mapToLong(PendingBlock::getPayloadLength)
+                .sum();
+    }
+
+    /** Returns the block at {@code key}, adding a placeholder if needed, or null if the root has passed its height. */
+    @Nullable
+    PendingBlock track(BlockKey key) {
+        if (key.height() <= getRootHeight()) {
+            return null;
+        }
+        PendingBlock block = blocks.get(key);
+        if (block == null) {
+            block = new PendingBlock(key, context.getTimeMillis());
+            blocks.put(key, block);
+            orderedBlocks = null;
+            context.markChanged();
+        }
+        return block;
+    }
+
+    /** Tracks a block that an honest node has validated, and which {@code holders} may be able to supply. */
+    @Nullable
+    PendingBlock trackEndorsed(BlockKey key, MemberSet holders) {
+        PendingBlock block = track(key);
+        if (block != null) {
+            block.holders = block.holders.union(holders);
+            endorse(block);
+        }
+        return block;
+    }
+
+    /** Requires that {@code header} hashes to the block's key. */
+    void setHeader(PendingBlock block, BlockHeader header) {
+        if (block.header != null) {
+            return;
+        }
+        block.header = header;
+        block.resetFetch();
+        block.parent = track(BlockKey.ofParent(header));
+        if (block.parent != null) {
+            block.parent.holders = block.parent.holders.union(block.holders).with(header.leader());
+            if (block.endorsed) {
+                endorse(block.parent);
+            }
+        }
+        context.markChanged();
+    }
+
+    void setSignedHeader(PendingBlock block, SignedHeader signedHeader) {
+        setHeader(block, signedHeader.header());
+        block.signedHeader = signedHeader;
+    }
+
+    /** Requires an intact payload. */
+    void setBlock(PendingBlock pending, Block block) {
+        setSignedHeader(pending, block.signedHeader());
+        pending.block = block;
+        pending.chunks = null;
+        pending.resetFetch();
+        context.markChanged();
+    }
+
+    /** Moves the root up and removes the blocks that cannot descend from it. */
+    void setRoot(LedgerState state, CertifiedHeader checkpoint) {
+        root = state;
+        rootCheckpoint = checkpoint;
+        for (PendingBlock block : getBlocks()) {
+            boolean isChildOfRoot = block.header != null && isRoot(BlockKey.ofParent(block.header));
+            if (isSuperseded(block) || (!isChildOfRoot && block.parent != null && block.parent.removed)) {
+                block.removed = true;
+                blocks.remove(block.key);
+            }
+            if (isChildOfRoot || block.removed) {
+                block.parent = null;
+            }
+        }
+        orderedBlocks = null;
+        context.markChanged();
+    }
+
+    private boolean isSuperseded(PendingBlock block) {
+        if (block.getHeight() <= getRootHeight()) {
+            return true;
+        }
+        return block.header != null
+                && (block.header.epoch() < root.getConfigurations().getEpoch()
+                        || !block.getId().isAfter(root.getId()));
+    }
+
+    private boolean isRoot(BlockKey key) {
+        return key.equals(BlockKey.of(root.getId()));
+    }
+
+    private void endorse(PendingBlock block) {
+        for (PendingBlock current = block; current != null && !current.endorsed; current = current.parent) {
+            current.endorsed = true;
+            current.endorsedMillis = context.getTimeMillis();
+            current.holders = current.holders.union(block.holders);
+            context.markChanged();
+        }
+    }
+}

@@ -1,0 +1,237 @@
+package org.balvane.auditlog.consensus;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.PriorityQueue;
+import java.util.TreeMap;
+import org.balvane.auditlog.consensus.message.Forward;
+import org.balvane.auditlog.consensus.message.ForwardRequest;
+import org.balvane.auditlog.format.Bundle;
+import org.balvane.auditlog.format.ClientCertificate;
+import org.balvane.auditlog.format.Limits;
+import org.balvane.auditlog.format.ProducerId;
+import org.balvane.auditlog.format.ProducerState;
+import org.balvane.auditlog.ledger.LedgerState;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The leader's forwarded bundles, and their fair selection for a block. Signatures are checked only at selection, once
+ * per producer, so each sender has its own queues: a forged bundle cannot displace a real one.
+ */
+final class BundlePool {
+    /** A gap this old is a loss and not a reordering. */
+    static final long GAP_MILLIS = 10;
+
+    /** What one signature check costs, in entry bytes, when shares are compared. */
+    static final int RUN_COST_BYTES = 4096;
+
+    private static final long GAP_REQUEST_INTERVAL_MILLIS = 80;
+    private static final long GUARANTEED_SENDER_BYTES = 1536 * 1024;
+    private static final long MAX_SENDER_BYTES = 24 * 1024 * 1024;
+    private static final long SHARED_BYTES = 64 * 1024 * 1024;
+    private static final long EXPIRY_MILLIS = 10_000;
+    private static final int MAX_RUNS_PER_MEMBER = 16;
+
+    /** Consecutive bundles of one producer from one sender, not yet verified. */
+    record Run(int sender, @Nullable ClientCertificate certificate, List<Bundle> bundles) {
+        long getEndSequence() {
+            return bundles.getLast().getEndSequence();
+        }
+    }
+
+    /** One producer's queues, by sender. */
+    private static final class Producer {
+        final Map<Integer, ProducerQueue> queues = new TreeMap<>();
+        long selectedMillis = Peers.NEVER;
+        long gapRequestedMillis = Peers.NEVER;
+    }
+
+    /** One member's part of a selection in progress. */
+    private static final class Share {
+        final Deque<Run> runs = new ArrayDeque<>();
+        int takenCount;
+        long cost;
+    }
+
+    private final Context context;
+    private final VoteJournal votes;
+    private final Map<ProducerId, Producer> producers = new TreeMap<>();
+    private final long[] weightBySender;
+    private long totalWeight;
+    private boolean offered;
+
+    BundlePool(Context context, VoteJournal votes) {
+        this.context = context;
+        this.votes = votes;
+        this.weightBySender = new long[context.getCommittee().getMemberCount()];
+    }
+
+    long getQueuedBytes() {
+        return totalWeight;
+    }
+
+    /** Returns whether a selection could yield something. */
+    boolean hasWork() {
+        return offered;
+    }
+
+    void add(int sender, Forward forward) {
+        Bundle bundle = forward.bundle();
+        if (!votes.isCurrent(forward.epoch(), forward.term())
+                || votes.getLeader() != context.self
+                || weightBySender[sender] >= MAX_SENDER_BYTES
+                || (weightBySender[sender] >= GUARANTEED_SENDER_BYTES && totalWeight >= SHARED_BYTES)) {
+            return;
+        }
+        if (!context.getCommittee().hasMember(bundle.getProducer().member())
+                || bundle.getEncodedLength() > 2 * Limits.MAX_SUBMITTED_BUNDLE_BYTES) {
+            context.reject(sender, "forwarded " + bundle + " is too large or names no member");
+            return;
+        }
+        ProducerQueue queue = producers
+                .computeIfAbsent(bundle.getProducer(), unused -> new Producer())
+                .queues
+                .computeIfAbsent(sender, unused -> new ProducerQueue(queued -> addWeight(sender, -queued.getWeight())));
+        queue.certificate = forward.certificate() != null ? forward.certificate() : queue.certificate;
+        // Hashing now keeps it off the path from the cut to the proposal.
+        bundle.getLeafHashes();
+        QueuedBundle queued = new QueuedBundle(bundle, context.getTimeMillis());
+        queue.add(queued);
+        addWeight(sender, queued.getWeight());
+        if (!offered) {
+            offered = true;
+            context.markChanged();
+        }
+    }
+
+    void removeProducer(ProducerId id, int sender) {
+        Producer producer = producers.get(id);
+        ProducerQueue queue = producer == null ? null : producer.queues.remove(sender);
+        if (queue != null) {
+            queue.clear();
+        }
+        offered = true;
+    }
+
+    void removeSender(int sender) {
+        List.copyOf(producers.keySet()).forEach(id -> removeProducer(id, sender));
+    }
+
+    void clear() {
+        producers.clear();
+        Arrays.fill(weightBySender, 0);
+        totalWeight = 0;
+        offered = false;
+    }
+
+    /** Drops what {@code tip} holds or what has expired, and asks for what was lost on the way. */
+    void prune(LedgerState tip) {
+        long now = context.getTimeMillis();
+        producers.forEach((id, producer) -> {
+            long nextSequence = tip.getProducerState(id).nextSequence();
+            producer.queues.forEach((sender, queue) -> {
+                queue.removeThrough(nextSequence);
+                queue.removeOlderThan(now - EXPIRY_MILLIS);
+                QueuedBundle first =
+                        queue.isEmpty() ? null : queue.getAfter(0).iterator().next();
+                if (first != null
+                        && first.bundle.getFirstSequence() > nextSequence
+                        && now - first.queuedMillis >= GAP_MILLIS
+                        && now - producer.gapRequestedMillis >= GAP_REQUEST_INTERVAL_MILLIS) {
+                    producer.gapRequestedMillis = now;
+                    context.send(sender, new ForwardRequest(id, nextSequence, first.bundle.getFirstSequence()));
+                }
+            });
+            producer.queues.values().removeIf(ProducerQueue::isEmpty);
+        });
+        producers.values().removeIf(producer -> producer.queues.isEmpty());
+    }
+
+    /**
+     * Selects about {@code byteLimit} bytes that continue {@code tip}. The member with the least so far always goes
+     * next, and within a member the producer that has waited longest, so a flood delays only its own member.
+     */
+    List<Run> select(LedgerState tip, long byteLimit) {
+        Map<Integer, Share> shares = collectShares(tip, byteLimit);
+        PriorityQueue<Share> waiting = new PriorityQueue<>(Comparator.comparingLong(share -> share.cost));
+        waiting.addAll(shares.values());
+        List<Run> selected = new ArrayList<>();
+        long byteCount = 0;
+        long entryCount = 0;
+        while (!waiting.isEmpty()
+                && byteCount < byteLimit
+                && selected.size() + waiting.size() < Limits.MAX_BLOCK_BUNDLE_COUNT) {
+            Share share = waiting.remove();
+            Run run = share.runs.getFirst();
+            Bundle bundle = run.bundles().get(share.takenCount);
+            if (entryCount + bundle.getEntries().size() > Limits.MAX_BLOCK_ENTRY_COUNT) {
+                offered = true;
+                continue;
+            }
+            share.cost += bundle.getEncodedLength() + (share.takenCount == 0 ? RUN_COST_BYTES : 0);
+            byteCount += bundle.getEncodedLength();
+            entryCount += bundle.getEntries().size();
+            if (++share.takenCount == run.bundles().size()) {
+                selected.add(share.runs.removeFirst());
+                share.takenCount = 0;
+            }
+            if (!share.runs.isEmpty()) {
+                waiting.add(share);
+            }
+        }
+        for (Share share : shares.values()) {
+            if (share.takenCount > 0) {
+                Run run = share.runs.getFirst();
+                selected.add(
+                        new Run(run.sender(), run.certificate(), run.bundles().subList(0, share.takenCount)));
+            }
+        }
+        offered |= !waiting.isEmpty() || byteCount >= byteLimit;
+        selected.forEach(run ->
+                Objects.requireNonNull(producers.get(run.bundles().getFirst().getProducer())).selectedMillis =
+                        context.getTimeMillis());
+        return selected;
+    }
+
+    private Map<Integer, Share> collectShares(LedgerState tip, long byteLimit) {
+        offered = false;
+        Map<Integer, Share> shares = new TreeMap<>();
+        producers.entrySet().stream()
+                .sorted(Comparator.comparingLong(entry -> entry.getValue().selectedMillis))
+                .forEach(entry -> {
+                    Run run = findLongestRun(entry.getValue(), tip.getProducerState(entry.getKey()), byteLimit);
+                    if (run != null) {
+                        Share share = shares.computeIfAbsent(entry.getKey().member(), unused -> new Share());
+                        if (share.runs.size() < MAX_RUNS_PER_MEMBER) {
+                            share.runs.add(run);
+                        } else {
+                            offered = true;
+                        }
+                    }
+                });
+        return shares;
+    }
+
+    /** Preferring the longest keeps a lying home node from trickling entries that it has escalated. */
+    private static @Nullable Run findLongestRun(Producer producer, ProducerState state, long byteLimit) {
+        return producer.queues.entrySet().stream()
+                .map(entry -> new Run(
+                        entry.getKey(),
+                        entry.getValue().certificate,
+                        entry.getValue().findRun(state, byteLimit)))
+                .filter(run -> !run.bundles().isEmpty())
+                .max(Comparator.comparingLong(Run::getEndSequence))
+                .orElse(null);
+    }
+
+    private void addWeight(int sender, long weight) {
+        weightBySender[sender] += weight;
+        totalWeight += weight;
+    }
+}

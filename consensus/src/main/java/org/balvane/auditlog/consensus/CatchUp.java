@@ -1,0 +1,182 @@
+package org.balvane.auditlog.consensus;
+
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.balvane.auditlog.consensus.message.HistoryMissing;
+import org.balvane.auditlog.consensus.message.Message;
+import org.balvane.auditlog.consensus.message.RangeRequest;
+import org.balvane.auditlog.consensus.message.SnapshotRequest;
+import org.balvane.auditlog.format.BlockHeader;
+import org.balvane.auditlog.format.CertifiedRange;
+import org.balvane.auditlog.format.Handover;
+import org.balvane.auditlog.format.MemberSet;
+import org.balvane.auditlog.format.Snapshot;
+import org.balvane.auditlog.format.VerificationException;
+import org.balvane.auditlog.ledger.LedgerState;
+import org.jspecify.annotations.Nullable;
+
+/** Brings a node that is behind up to date: certified ranges of headers for {@link BlockFetcher}, or a snapshot. */
+final class CatchUp {
+    private static final long RANGE_TIMEOUT_MILLIS = 400;
+    private static final long SNAPSHOT_TIMEOUT_MILLIS = 2000;
+    private static final long MIN_STALL_MILLIS = 300;
+    private static final int LOOKAHEAD_BLOCKS = 1024;
+
+    /** No honest node leaves more than this between two stored checkpoints. */
+    private static final long MAX_RANGE_BYTES = 4 * BlockPacer.MAX_WINDOW_BYTES;
+
+    private final Context context;
+    private final BlockTree tree;
+    private final CertifiedHead head;
+    private final Committer committer;
+    private final HealthClock health;
+    private int source = -1;
+    private long retryMillis = Peers.NEVER;
+    private boolean snapshotRequested;
+
+    /** The peers that lack the history above {@code missingRootHeight}. */
+    private MemberSet missingPeers = MemberSet.EMPTY;
+
+    private long missingRootHeight;
+
+    CatchUp(Context context, BlockTree tree, CertifiedHead head, Committer committer, HealthClock health) {
+        this.context = context;
+        this.tree = tree;
+        this.head = head;
+        this.committer = committer;
+        this.health = health;
+    }
+
+    void advance() {
+        long now = context.getTimeMillis();
+        if (now < retryMillis
+                || tree.frozen
+                || (head.getHeight() == tree.getRootHeight()
+                        && now - committer.getCommittedMillis() < MIN_STALL_MILLIS)) {
+            return;
+        }
+        PendingBlock linked = findHighestLinkedCheckpoint();
+        long linkedHeight = linked == null ? tree.getRootHeight() : linked.getHeight();
+        MemberSet ahead = context.peers.select(peer -> peer.committedHeight > linkedHeight);
+        if (source >= 0) {
+            context.peers.avoid(source);
+            source = -1;
+        }
+        snapshotRequested = head.getHeight() - tree.getRootHeight()
+                        > context.config.tuning().snapshotLagBlocks()
+                || (missingRootHeight == tree.getRootHeight()
+                        && missingPeers.size() > context.getCommittee().getFaultLimit());
+        if (snapshotRequested) {
+            request(
+                    context.peers.select(peer -> peer.committedHeight > tree.getRootHeight()),
+                    new SnapshotRequest(tree.getRootHeight()),
+                    SNAPSHOT_TIMEOUT_MILLIS);
+        } else if (!ahead.isEmpty() && (linkedHeight < head.getHeight() || linked == null) && hasRoom(linked)) {
+            request(ahead, new RangeRequest(linkedHeight + 1), RANGE_TIMEOUT_MILLIS);
+        }
+    }
+
+    void onRange(int sender, CertifiedRange range) {
+        BlockHeader last = range.last().header();
+        if (last.epoch() != context.getEpoch() || last.height() <= tree.getRootHeight()) {
+            return;
+        }
+        List<BlockHeader> headers = range.getHeaders();
+        PendingBlock linked = findHighestLinkedCheckpoint();
+        long linkedHeight = linked == null ? tree.getRootHeight() : linked.getHeight();
+        boolean extendsLinked = headers.getFirst().height() <= linkedHeight + 1
+                && last.height() > linkedHeight
+                && hasRoom(linked)
+                && headers.stream()
+                                .mapToLong(header -> header.payload().length())
+                                .sum()
+                        <= MAX_RANGE_BYTES;
+        if ((!extendsLinked && last.height() <= head.getHeight())
+                || !context.verify(sender, () -> range.verify(context.getCommittee()))) {
+            return;
+        }
+        if (extendsLinked) {
+            for (BlockHeader header : headers) {
+                PendingBlock block =
+                        tree.trackEndorsed(new BlockKey(header.height(), header.computeHash()), MemberSet.of(sender));
+                if (block != null) {
+                    tree.setHeader(block, header);
+                }
+            }
+            if (!snapshotRequested) {
+                finishRequest();
+            }
+        }
+        head.accept(range.last());
+    }
+
+    void onHistoryMissing(int sender, HistoryMissing missing) {
+        if (missing.height() <= tree.getRootHeight()) {
+            return;
+        }
+        missingPeers = (missingRootHeight == tree.getRootHeight() ? missingPeers : MemberSet.EMPTY).with(sender);
+        missingRootHeight = tree.getRootHeight();
+        context.peers.avoid(sender);
+        if (sender == source && !snapshotRequested) {
+            finishRequest();
+        }
+    }
+
+    void onSnapshot(int sender, Snapshot snapshot) {
+        long height = snapshot.header().height();
+        if (!snapshotRequested || sender != source || tree.frozen || height <= tree.getRootHeight()) {
+            return;
+        }
+        // Blocks on disk above the snapshot may be prepared, and must stay reachable from the root.
+        if (tree.getBlocks().stream().anyMatch(block -> block.state != null && block.getHeight() > height)) {
+            return;
+        }
+        try {
+            LedgerState state = LedgerState.restore(context.config.genesis(), context.config.shard(), snapshot);
+            tree.frozen = true;
+            finishRequest();
+            context.store.installSnapshot(snapshot, health.trackWrite(() -> {
+                tree.frozen = false;
+                committer.moveRoot(List.of(), snapshot.certified(), state);
+            }));
+        } catch (VerificationException e) {
+            context.reject(sender, e.getMessage());
+        }
+    }
+
+    private void request(MemberSet holders, Message message, long timeoutMillis) {
+        source = context.peers.chooseSource(holders);
+        if (source >= 0) {
+            context.send(source, message);
+            retryMillis = context.getTimeMillis() + timeoutMillis;
+        }
+    }
+
+    private void finishRequest() {
+        source = -1;
+        retryMillis = Peers.NEVER;
+    }
+
+    private boolean hasRoom(@Nullable PendingBlock linked) {
+        return linked == null
+                || (linked.getHeader().handover() != Handover.CONFIGURATION
+                        && linked.getHeight() - tree.getRootHeight() < LOOKAHEAD_BLOCKS
+                        && tree.sumPayloadBytes(block -> block.getHeight() <= linked.getHeight())
+                                < BlockFetcher.LOOKAHEAD_BYTES);
+    }
+
+    /** Returns the highest certified block whose headers are known all the way down to the root. */
+    private @Nullable PendingBlock findHighestLinkedCheckpoint() {
+        Set<BlockKey> linkedKeys =
+                new HashSet<>(Set.of(BlockKey.of(tree.getRoot().getId())));
+        PendingBlock highest = null;
+        for (PendingBlock block : tree.getBlocks()) {
+            if (block.header != null && linkedKeys.contains(BlockKey.ofParent(block.header))) {
+                linkedKeys.add(block.key);
+                highest = block.checkpointSignatures != null ? block : highest;
+            }
+        }
+        return highest;
+    }
+}

@@ -1,0 +1,147 @@
+package org.balvane.auditlog.consensus;
+
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.balvane.auditlog.consensus.message.Ballot;
+import org.balvane.auditlog.consensus.message.TermAnnouncement;
+import org.balvane.auditlog.consensus.message.TermProof;
+import org.balvane.auditlog.format.Candidacy;
+import org.balvane.auditlog.format.Election;
+import org.balvane.auditlog.format.PrepareCertificate;
+import org.balvane.auditlog.format.TermVote;
+import org.balvane.auditlog.format.VerificationException;
+import org.balvane.auditlog.ledger.LeaderRing;
+import org.jspecify.annotations.Nullable;
+
+/** Casts this node's term vote, and assembles an election from the votes that it receives as a candidate. */
+final class Elector {
+    private final Context context;
+    private final VoteJournal votes;
+    private final CertifiedHead head;
+    private final TermKeeper terms;
+    private final Convictions convictions;
+    private final Recovery recovery;
+    private final LeaderRing ring;
+    private final Map<Integer, TermVote> receivedVotes = new TreeMap<>();
+    private @Nullable PrepareCertificate highestLock;
+    private @Nullable Ballot ballot;
+
+    Elector(
+            Context context,
+            VoteJournal votes,
+            CertifiedHead head,
+            TermKeeper terms,
+            Convictions convictions,
+            Recovery recovery) {
+        this.context = context;
+        this.votes = votes;
+        this.head = head;
+        this.terms = terms;
+        this.convictions = convictions;
+        this.recovery = recovery;
+        this.ring = new LeaderRing(context.getOrigin(), context.getCommittee().getMemberCount());
+    }
+
+    /** Returns the term's leader or expected leader, or -1 if this node lacks the proof of a term that it knows has begun. */
+    int getCandidate() {
+        if (votes.getElection() != null) {
+            return votes.getLeader();
+        }
+        if (ballot != null) {
+            return ballot.candidacy().candidate();
+        }
+        return head.getHeader().term() < votes.getTerm() ? ring.getCandidate(head.getHeader(), votes.getTerm()) : -1;
+    }
+
+    void onTermChange() {
+        receivedVotes.clear();
+        highestLock = null;
+        ballot = null;
+    }
+
+    void advance() {
+        if (votes.getElection() != null || !context.canVote() || !votes.isTermDurable()) {
+            return;
+        }
+        if (ballot == null && !recovery.isInRecoveredTerm()) {
+            castVote();
+        }
+        if (receivedVotes.size() >= context.getQuorum()) {
+            TermProof proof = new TermProof.Elected(
+                    new Election(getOwnCandidacy(), List.copyOf(receivedVotes.values()), highestLock));
+            context.broadcast(new TermAnnouncement(proof));
+            terms.adopt(proof);
+        }
+    }
+
+    void resendVote() {
+        if (ballot != null && votes.getElection() == null) {
+            context.send(ballot.candidacy().candidate(), ballot);
+        }
+    }
+
+    void onBallot(int sender, Ballot received) {
+        TermVote vote = received.vote();
+        if (votes.getElection() != null
+                || !received.candidacy().equals(getOwnCandidacy())
+                || receivedVotes.containsKey(sender)) {
+            return;
+        }
+        boolean raisesLock =
+                vote.lock() != null && (highestLock == null || vote.lock().isAfter(highestLock.block()));
+        if (context.verify(sender, () -> verifyBallot(sender, received, raisesLock))) {
+            receivedVotes.put(sender, vote);
+            highestLock = raisesLock ? received.lock() : highestLock;
+            context.markChanged();
+        }
+    }
+
+    private void verifyBallot(int sender, Ballot received, boolean raisesLock) throws VerificationException {
+        if (received.vote().voter() != sender
+                || !received.vote().isAuthentic(context.getCommittee(), received.candidacy())) {
+            throw new VerificationException("invalid term vote in term " + votes.getTerm());
+        }
+        if (raisesLock) {
+            PrepareCertificate lock = received.lock();
+            if (lock == null
+                    || !lock.block().equals(received.vote().lock())
+                    || lock.block().term() >= votes.getTerm()) {
+                throw new VerificationException(
+                        "a term vote in term " + votes.getTerm() + " lacks an earlier term's certificate for its lock");
+            }
+            lock.verify(context.getCommittee());
+        }
+    }
+
+    private void castVote() {
+        int candidate = getCandidate();
+        Long bootId = candidate < 0 ? null : context.peers.get(candidate).bootId;
+        PrepareCertificate lock = votes.get().lock();
+        // A lock of this term shows that its election is over.
+        if (bootId == null
+                || convictions.isConvicted(candidate)
+                || (lock != null && lock.block().term() >= votes.getTerm())) {
+            return;
+        }
+        Candidacy candidacy = new Candidacy(context.getEpoch(), votes.getTerm(), candidate, bootId);
+        ballot = new Ballot(
+                candidacy,
+                TermVote.sign(
+                        context.getOrigin(),
+                        candidacy,
+                        context.self,
+                        lock == null ? null : lock.block(),
+                        context.getSigner()),
+                lock);
+        if (candidate == context.self) {
+            onBallot(context.self, ballot);
+        } else {
+            context.send(candidate, ballot);
+        }
+    }
+
+    private Candidacy getOwnCandidacy() {
+        return new Candidacy(context.getEpoch(), votes.getTerm(), context.self, context.config.bootId());
+    }
+}

@@ -1,0 +1,154 @@
+package org.balvane.auditlog.consensus;
+
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.balvane.auditlog.consensus.message.Escalation;
+import org.balvane.auditlog.format.Block;
+import org.balvane.auditlog.format.Bundle;
+import org.balvane.auditlog.format.Entry;
+import org.balvane.auditlog.format.Limits;
+import org.balvane.auditlog.ledger.LedgerState;
+
+/** Counters censorship: a home node shows a waiting bundle to all peers, and each of them times its inclusion. */
+final class Escalations {
+    private static final long ESCALATION_DELAY_MILLIS = 1000;
+    private static final long NEW_LEADER_DELAY_MILLIS = 500;
+    private static final long REPEAT_MILLIS = 2000;
+
+    /** The size of an escalation, and the least that a member must be given while one is open. */
+    private static final long MIN_SHARE_BYTES = 128 * 1024;
+
+    private final Context context;
+    private final BlockTree tree;
+    private final CertifiedHead head;
+    private final HealthClock health;
+    private final PipelineMetrics metrics;
+    private final Forwarder forwarder;
+    private final InclusionTimers timers;
+
+    /** One escalation per sender is open at a time. */
+    private final Map<Integer, OpenEscalation> openBySender = new TreeMap<>();
+
+    private final List<SlidingSum> servedByMember;
+    private long unestablishedMillis;
+    private long sentMillis = Peers.NEVER;
+
+    private final class OpenEscalation implements InclusionTimers.Claim {
+        private final Escalation escalation;
+        private boolean closed;
+
+        OpenEscalation(Escalation escalation) {
+            this.escalation = escalation;
+        }
+
+        /** It closes when its sequence numbers are used, by any bundle: the sender may have signed two. */
+        @Override
+        public boolean isOpen(LedgerState state) {
+            Bundle bundle = escalation.bundle();
+            return !closed
+                    && state.canAppend(bundle.getProducer(), escalation.certificate())
+                    && bundle.findContinuation(state.getProducerState(bundle.getProducer())) != null;
+        }
+
+        @Override
+        public void offerToLeader() {
+            forwarder.sendToLeader(escalation.certificate(), escalation.bundle());
+        }
+
+        @Override
+        public boolean isExcused() {
+            return hasFairShare(escalation.bundle().getProducer().member());
+        }
+    }
+
+    Escalations(
+            Context context,
+            BlockTree tree,
+            CertifiedHead head,
+            HealthClock health,
+            PipelineMetrics metrics,
+            Forwarder forwarder,
+            InclusionTimers timers) {
+        this.context = context;
+        this.tree = tree;
+        this.head = head;
+        this.health = health;
+        this.metrics = metrics;
+        this.forwarder = forwarder;
+        this.timers = timers;
+        this.servedByMember = Stream.generate(() -> new SlidingSum(2000))
+                .limit(context.getCommittee().getMemberCount())
+                .toList();
+    }
+
+    void onEscalation(int sender, Escalation escalation) {
+        Bundle bundle = escalation.bundle();
+        OpenEscalation open = new OpenEscalation(escalation);
+        if (openBySender.containsKey(sender)
+                || !context.getCommittee().hasMember(bundle.getProducer().member())
+                || bundle.getEncodedLength() > 2 * Limits.MAX_SUBMITTED_BUNDLE_BYTES
+                || !context.peers.tryServe(sender, bundle.getEncodedLength())
+                || !open.isOpen(tree.getRoot())
+                || !forwarder.isAppendable(bundle.getProducer(), escalation.certificate())) {
+            return;
+        }
+        int shardCount = context.getCommittee().configuration().shardCount();
+        if (!bundle.isSignedBy(escalation.certificate().publicKey(), context.getCommittee())
+                || bundle.getEntries().stream()
+                        .anyMatch(entry -> Entry.computeShard(entry.key(), shardCount)
+                                != context.getOrigin().shard())) {
+            context.reject(sender, "escalated " + bundle + " has an invalid signature or a key of another shard");
+            return;
+        }
+        openBySender.put(sender, open);
+        timers.start(open);
+    }
+
+    void onCheckpoint(List<Block> blocks, boolean isNewEpoch) {
+        for (Block block : blocks) {
+            for (Bundle bundle : block.payload().bundles()) {
+                servedByMember
+                        .get(bundle.getProducer().member())
+                        .add(context.getTimeMillis(), bundle.getEncodedLength() + BundlePool.RUN_COST_BYTES);
+            }
+        }
+        // A new epoch may have invalidated the certificate.
+        openBySender.values().forEach(open -> open.closed = isNewEpoch || !open.isOpen(tree.getRoot()));
+        openBySender.values().removeIf(open -> open.closed);
+    }
+
+    void tick() {
+        long now = health.getMillis();
+        // While no checkpoints come, the progress timer applies, and every home node's bundles wait alike.
+        if (!head.isTermEstablished()
+                || now - head.getAdvancedHealthMillis() > 2 * BlockPacer.IDLE_INTERVAL_MILLIS
+                || head.getHeight() > tree.getRootHeight() + 8) {
+            unestablishedMillis = now;
+        }
+        if (!context.canVote() || now - unestablishedMillis < NEW_LEADER_DELAY_MILLIS) {
+            return;
+        }
+        OpenEscalation open = openBySender.get(context.self);
+        Forwarder.Backlog backlog = open == null ? forwarder.findBacklog(MIN_SHARE_BYTES) : null;
+        if (backlog != null
+                && backlog.waitedMillis() >= ESCALATION_DELAY_MILLIS + metrics.getStretchMillis()
+                && !hasFairShare(backlog.certificate().client().member())) {
+            Escalation escalation = new Escalation(backlog.certificate(), Bundle.concatenate(backlog.run()));
+            sentMillis = now;
+            context.broadcast(escalation);
+            onEscalation(context.self, escalation);
+        } else if (open != null && now - sentMillis >= REPEAT_MILLIS && !open.isExcused()) {
+            sentMillis = now;
+            context.broadcast(open.escalation);
+        }
+    }
+
+    /** Returns whether, in the last two seconds, the member got at least half of an equal share of the log. */
+    private boolean hasFairShare(int member) {
+        long equalShareBytes = 2 * metrics.getBytesPerSecond() / servedByMember.size();
+        return servedByMember.get(member).get(context.getTimeMillis())
+                >= Math.max(2 * MIN_SHARE_BYTES, equalShareBytes / 2);
+    }
+}

@@ -1,0 +1,241 @@
+package org.balvane.auditlog.consensus;
+
+import java.util.Comparator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import org.balvane.auditlog.consensus.message.Forward;
+import org.balvane.auditlog.consensus.message.ForwardRequest;
+import org.balvane.auditlog.format.Bundle;
+import org.balvane.auditlog.format.ClientCertificate;
+import org.balvane.auditlog.format.Election;
+import org.balvane.auditlog.format.ProducerId;
+import org.balvane.auditlog.format.ProducerState;
+import org.balvane.auditlog.ledger.LedgerState;
+import org.jspecify.annotations.Nullable;
+
+/** The home node's part: admits bundles, sends them to the leader, and keeps them until they are checkpointed. */
+final class Forwarder {
+    private static final long OWN_MEMBER_BYTES = 24 * 1024 * 1024;
+    private static final long OTHER_MEMBER_BYTES = 4 * 1024 * 1024;
+    private static final long ALL_OTHER_MEMBERS_BYTES = 16 * 1024 * 1024;
+    private static final long MIN_WINDOW_BYTES = 1024 * 1024;
+    private static final long MAX_WINDOW_BYTES = 16 * 1024 * 1024;
+    private static final long RESEND_MILLIS = 250;
+    private static final long RESEND_BYTES = 128 * 1024;
+    private static final long EXPIRY_MILLIS = 30_000;
+
+    /** The oldest bundles that the log could take next, and how long they have waited. */
+    record Backlog(ClientCertificate certificate, List<Bundle> run, long waitedMillis) {}
+
+    private final Context context;
+    private final BlockTree tree;
+    private final VoteJournal votes;
+    private final PipelineMetrics metrics;
+    private final BundlePool pool;
+    private final Map<ProducerId, ProducerQueue> queues = new TreeMap<>();
+    private final Set<QueuedBundle> unsent = new LinkedHashSet<>();
+    private final long[] weightByMember;
+    private final SlidingSum completedBytes = new SlidingSum(500);
+    private long totalWeight;
+    private long outstandingBytes;
+    private @Nullable Election election;
+
+    Forwarder(Context context, BlockTree tree, VoteJournal votes, PipelineMetrics metrics, BundlePool pool) {
+        this.context = context;
+        this.tree = tree;
+        this.votes = votes;
+        this.metrics = metrics;
+        this.pool = pool;
+        this.weightByMember = new long[context.getCommittee().getMemberCount()];
+    }
+
+    long getQueuedBytes() {
+        return totalWeight;
+    }
+
+    Admission submit(ClientCertificate certificate, Bundle bundle) {
+        ProducerId producer = bundle.getProducer();
+        ProducerQueue queue = queues.get(producer);
+        if (queue == null ? !isAppendable(producer, certificate) : !certificate.equals(queue.certificate)) {
+            return Admission.UNAVAILABLE;
+        }
+        if ((queue != null && queue.contains(bundle))
+                || bundle.getEndSequence()
+                        <= tree.getRoot().getProducerState(producer).nextSequence()) {
+            return Admission.ACCEPTED;
+        }
+        if (isFull(producer.member()) && !isNextInSequence(queue, bundle)) {
+            return Admission.OVERLOADED;
+        }
+        queue = queues.computeIfAbsent(producer, unused -> new ProducerQueue(this::release));
+        queue.certificate = certificate;
+        QueuedBundle queued = new QueuedBundle(bundle, context.getTimeMillis());
+        queue.add(queued);
+        unsent.add(queued);
+        weightByMember[producer.member()] += queued.getWeight();
+        totalWeight += queued.getWeight();
+        advance();
+        return Admission.ACCEPTED;
+    }
+
+    /** Sends what the window allows. The window follows this node's throughput, so the leader's queues stay short. */
+    void advance() {
+        if (!isSameElection()) {
+            election = votes.getElection();
+            List<QueuedBundle> all = queues.values().stream()
+                    .flatMap(queue -> queue.getAfter(0).stream())
+                    .sorted(Comparator.comparingLong(queued -> queued.queuedMillis))
+                    .toList();
+            all.forEach(queued -> queued.sentMillis = Peers.NEVER);
+            unsent.clear();
+            unsent.addAll(all);
+            outstandingBytes = 0;
+        }
+        long windowBytes = Math.min(MAX_WINDOW_BYTES, MIN_WINDOW_BYTES + completedBytes.get(context.getTimeMillis()));
+        while (election != null && !unsent.isEmpty() && outstandingBytes < windowBytes) {
+            send(unsent.iterator().next());
+        }
+    }
+
+    /** Sends a producer's next bundles again if no block has carried them in time. */
+    void tick() {
+        long now = context.getTimeMillis();
+        LedgerState tip = tree.getTipState(votes.getTerm());
+        long timeoutMillis = RESEND_MILLIS + 2 * metrics.getBlockMillis();
+        queues.forEach((producer, queue) -> {
+            queue.removeOlderThan(now - EXPIRY_MILLIS);
+            resend(queue, tip.getProducerState(producer).nextSequence(), Long.MAX_VALUE, now - timeoutMillis);
+        });
+        queues.values().removeIf(ProducerQueue::isEmpty);
+    }
+
+    void onForwardRequest(int sender, ForwardRequest request) {
+        ProducerQueue queue = queues.get(request.producer());
+        if (queue != null && sender == votes.getLeader()) {
+            resend(
+                    queue,
+                    request.firstSequence(),
+                    request.endSequence(),
+                    context.getTimeMillis() - BundlePool.GAP_MILLIS);
+        }
+    }
+
+    void onCheckpoint(boolean isNewEpoch) {
+        queues.forEach((producer, queue) -> {
+            ClientCertificate certificate = Objects.requireNonNull(queue.certificate);
+            long bytesBefore = outstandingBytes;
+            queue.removeThrough(tree.getRoot().getProducerState(producer).nextSequence());
+            completedBytes.add(context.getTimeMillis(), bytesBefore - outstandingBytes);
+            if (isNewEpoch
+                    ? !isAppendable(producer, certificate)
+                    : !tree.getRoot().canAppend(producer, certificate)) {
+                queue.clear();
+            }
+        });
+        queues.values().removeIf(ProducerQueue::isEmpty);
+    }
+
+    /** Returns the backlog that has waited longest among those whose first bundle was sent to the current leader. */
+    @Nullable
+    Backlog findBacklog(long byteLimit) {
+        Backlog oldest = null;
+        for (Map.Entry<ProducerId, ProducerQueue> entry : queues.entrySet()) {
+            ProducerState state = tree.getRoot().getProducerState(entry.getKey());
+            ProducerQueue queue = entry.getValue();
+            List<Bundle> run = queue.findRun(state, byteLimit);
+            if (!run.isEmpty()) {
+                QueuedBundle first = queue.getAfter(run.getFirst().getEndSequence() - 1)
+                        .iterator()
+                        .next();
+                long waitedMillis = context.getTimeMillis() - first.queuedMillis;
+                if (first.sentMillis != Peers.NEVER && (oldest == null || waitedMillis > oldest.waitedMillis())) {
+                    oldest = new Backlog(Objects.requireNonNull(queue.certificate), run, waitedMillis);
+                }
+            }
+        }
+        return oldest;
+    }
+
+    /** Sends a verified bundle to the current leader, if there is one. */
+    void sendToLeader(ClientCertificate certificate, Bundle bundle) {
+        Forward forward = new Forward(
+                context.getEpoch(),
+                votes.getTerm(),
+                tree.getRoot().findClientKey(certificate.client()) == null ? certificate : null,
+                bundle);
+        if (votes.getLeader() == context.self) {
+            pool.add(context.self, forward);
+        } else if (votes.getLeader() >= 0) {
+            context.send(votes.getLeader(), forward);
+        }
+    }
+
+    boolean isAppendable(ProducerId producer, ClientCertificate certificate) {
+        LedgerState root = tree.getRoot();
+        return root.canAppend(producer, certificate)
+                && (root.findClientKey(certificate.client()) != null || root.isAuthentic(certificate));
+    }
+
+    private boolean isSameElection() {
+        Election current = votes.getElection();
+        return current == null || election == null
+                ? current == null && election == null
+                : current.candidacy().equals(election.candidacy());
+    }
+
+    private boolean isFull(int member) {
+        return member == context.self
+                ? weightByMember[member] >= OWN_MEMBER_BYTES
+                : weightByMember[member] >= OTHER_MEMBER_BYTES
+                        || totalWeight - weightByMember[context.self] >= ALL_OTHER_MEMBERS_BYTES;
+    }
+
+    /** A full queue must take the bundle that its other bundles wait for. */
+    private boolean isNextInSequence(@Nullable ProducerQueue queue, Bundle bundle) {
+        ProducerState state = tree.getRoot().getProducerState(bundle.getProducer());
+        return queue != null
+                && totalWeight < 2 * OWN_MEMBER_BYTES
+                && bundle.findContinuation(state) != null
+                && queue.findRun(state, 1).isEmpty();
+    }
+
+    private void resend(ProducerQueue queue, long firstSequence, long endSequence, long sentBeforeMillis) {
+        long byteCount = 0;
+        for (QueuedBundle queued : queue.getAfter(firstSequence)) {
+            // An unsent bundle waits for the window, unless those that fill the window wait for it.
+            boolean isDue = queued.sentMillis == Peers.NEVER
+                    ? byteCount == 0 && queued.queuedMillis <= sentBeforeMillis
+                    : queued.sentMillis <= sentBeforeMillis;
+            if (election == null
+                    || !isDue
+                    || byteCount >= RESEND_BYTES
+                    || queued.bundle.getFirstSequence() >= endSequence) {
+                return;
+            }
+            byteCount += queued.bundle.getEncodedLength();
+            send(queued);
+        }
+    }
+
+    private void send(QueuedBundle queued) {
+        if (unsent.remove(queued)) {
+            outstandingBytes += queued.bundle.getEncodedLength();
+        }
+        queued.sentMillis = context.getTimeMillis();
+        sendToLeader(
+                Objects.requireNonNull(Objects.requireNonNull(queues.get(queued.bundle.getProducer())).certificate),
+                queued.bundle);
+    }
+
+    private void release(QueuedBundle queued) {
+        weightByMember[queued.bundle.getProducer().member()] -= queued.getWeight();
+        totalWeight -= queued.getWeight();
+        if (!unsent.remove(queued)) {
+            outstandingBytes -= queued.bundle.getEncodedLength();
+        }
+    }
+}

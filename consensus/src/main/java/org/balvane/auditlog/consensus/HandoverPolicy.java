@@ -1,0 +1,116 @@
+package org.balvane.auditlog.consensus;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.balvane.auditlog.format.Block;
+import org.balvane.auditlog.format.ControlRecord;
+import org.balvane.auditlog.format.Handover;
+import org.balvane.auditlog.format.MemberSet;
+import org.balvane.auditlog.format.Report;
+
+/** Makes the leader end its term when its own disk or link is slow, or when a node has come back from an old disk. */
+final class HandoverPolicy {
+    private static final long SLOW_WRITE_MILLIS = 250;
+    private static final long SLOW_DISSEMINATION_MILLIS = 400;
+    private static final long DEGRADED_FOR_MILLIS = 4000;
+    private static final long RECOVERY_GAP_MILLIS = 1500;
+
+    /** If the previous leader also left for slowness, the cause is probably not this one. */
+    private static final long MIN_SPACING_MILLIS = 60_000;
+
+    private static final long MAX_SPACING_MILLIS = 16 * 60_000;
+
+    /** A liar can claim a rollback, so each member's claim ends at most one term a day. */
+    private static final long ROLLBACK_SPACING_MILLIS = 24 * 3_600_000;
+
+    private static final long ROLLBACK_MIN_TERM_MILLIS = 30_000;
+
+    private final Context context;
+    private final BlockTree tree;
+    private final VoteJournal votes;
+    private final HealthClock health;
+    private final PipelineMetrics metrics;
+    private final Proposer proposer;
+    private final Map<Integer, Long> rollbackHandoverMillis = new HashMap<>();
+    private MemberSet rolledBack = MemberSet.EMPTY;
+    private long termStartMillis;
+    private long spacingMillis;
+    private long degradedSinceMillis = Peers.NEVER;
+    private long degradedSeenMillis = Peers.NEVER;
+
+    HandoverPolicy(
+            Context context,
+            BlockTree tree,
+            VoteJournal votes,
+            HealthClock health,
+            PipelineMetrics metrics,
+            Proposer proposer) {
+        this.context = context;
+        this.tree = tree;
+        this.votes = votes;
+        this.health = health;
+        this.metrics = metrics;
+        this.proposer = proposer;
+    }
+
+    void onCheckpoint(List<Block> blocks) {
+        long now = context.getTimeMillis();
+        for (Block block : blocks) {
+            Handover handover = block.header().handover();
+            if (handover == Handover.ROLLBACK) {
+                rolledBack.forEach(member -> rollbackHandoverMillis.put(member, now));
+            } else if (handover == Handover.DEGRADED || handover == Handover.VERDICT) {
+                spacingMillis = now - termStartMillis > 2 * MAX_SPACING_MILLIS
+                        ? MIN_SPACING_MILLIS
+                        : Math.clamp(2 * spacingMillis, MIN_SPACING_MILLIS, MAX_SPACING_MILLIS);
+            }
+            if (block.header().isTermStart()) {
+                termStartMillis = now;
+                rolledBack = MemberSet.EMPTY;
+            }
+            for (ControlRecord record : block.payload().records()) {
+                if (record instanceof Report report
+                        && report.observation().rolledBack()
+                        && report.observation().term() == block.header().term()
+                        && now - rollbackHandoverMillis.getOrDefault(report.observer(), Peers.NEVER)
+                                >= ROLLBACK_SPACING_MILLIS) {
+                    rolledBack = rolledBack.with(report.observer());
+                }
+            }
+        }
+    }
+
+    void tick() {
+        long now = context.getTimeMillis();
+        if (!proposer.isLeader() || tree.getRoot().getHeader().term() != votes.getTerm()) {
+            return;
+        }
+        if (isDiskSlow() || isLinkSlow()) {
+            degradedSinceMillis = now - degradedSeenMillis > RECOVERY_GAP_MILLIS ? now : degradedSinceMillis;
+            degradedSeenMillis = now;
+            if (now - degradedSinceMillis >= DEGRADED_FOR_MILLIS && now - termStartMillis >= spacingMillis) {
+                proposer.requestHandover(Handover.DEGRADED);
+            }
+        }
+        if (!rolledBack.isEmpty() && now - termStartMillis >= ROLLBACK_MIN_TERM_MILLIS) {
+            proposer.requestHandover(Handover.ROLLBACK);
+        }
+    }
+
+    /** The quorum finished all three rounds of voting on a block long before this node's disk finished one write. */
+    private boolean isDiskSlow() {
+        return health.getOldestWriteAgeMillis() >= SLOW_WRITE_MILLIS
+                && tree.getBlocks().stream()
+                        .anyMatch(block -> block.checkpointSignatures != null
+                                && context.getTimeMillis() - block.certifiedMillis >= SLOW_WRITE_MILLIS / 2);
+    }
+
+    /** Blocks are slow to reach the quorum, which then votes quickly, and overload does not explain it. */
+    private boolean isLinkSlow() {
+        long disseminationMillis = metrics.getBlockMillis() - metrics.getCommitMillis();
+        return disseminationMillis >= SLOW_DISSEMINATION_MILLIS
+                && disseminationMillis >= 4 * metrics.getCommitMillis()
+                && !metrics.isThroughputSufficient();
+    }
+}

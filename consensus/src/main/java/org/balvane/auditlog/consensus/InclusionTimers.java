@@ -1,0 +1,116 @@
+package org.balvane.auditlog.consensus;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.balvane.auditlog.ledger.LedgerState;
+
+/**
+ * Times what the leader owes the log. This node offers each item to the leader itself before it complains, so nobody
+ * can frame a leader by hiding an item from it. Nothing resets a timer; it ends when the item is no longer open.
+ */
+final class InclusionTimers {
+    private static final long TIMEOUT_MILLIS = 3000;
+    private static final long FIRST_OFFER_MILLIS = 400;
+    private static final long OFFER_SPREAD_MILLIS = 1500;
+    private static final long NEW_LEADER_OFFER_SPREAD_MILLIS = 300;
+    private static final long OFFER_GRACE_MILLIS = 700;
+
+    /** Something that the log should take. */
+    interface Claim {
+        /** Returns whether the block after {@code state} could still take it. */
+        boolean isOpen(LedgerState state);
+
+        void offerToLeader();
+
+        /** Returns whether overload explains the delay. */
+        default boolean isExcused() {
+            return false;
+        }
+    }
+
+    private static final class Timer {
+        final Claim claim;
+        final long startedMillis;
+
+        /** From 0 to 1. Peers offer one after another, and the first that succeeds spares the leader the rest. */
+        final double offerRank;
+
+        long firstOfferMillis = Long.MAX_VALUE;
+        long lastOfferMillis = Peers.NEVER;
+
+        Timer(Claim claim, long startedMillis, double offerRank) {
+            this.claim = claim;
+            this.startedMillis = startedMillis;
+            this.offerRank = offerRank;
+        }
+    }
+
+    private final Context context;
+    private final BlockTree tree;
+    private final VoteJournal votes;
+    private final HealthClock health;
+    private final PipelineMetrics metrics;
+    private final List<Timer> timers = new ArrayList<>();
+    private long leaderlessMillis;
+    private boolean expired;
+
+    InclusionTimers(Context context, BlockTree tree, VoteJournal votes, HealthClock health, PipelineMetrics metrics) {
+        this.context = context;
+        this.tree = tree;
+        this.votes = votes;
+        this.health = health;
+        this.metrics = metrics;
+    }
+
+    void start(Claim claim) {
+        timers.add(new Timer(claim, health.getMillis(), context.random.nextDouble()));
+    }
+
+    boolean hasExpiredTimer() {
+        return expired;
+    }
+
+    void onTermChange() {
+        expired = false;
+        leaderlessMillis = health.getMillis();
+        timers.forEach(timer -> {
+            timer.firstOfferMillis = Long.MAX_VALUE;
+            timer.lastOfferMillis = Peers.NEVER;
+        });
+    }
+
+    void onCheckpoint() {
+        timers.removeIf(timer -> !timer.claim.isOpen(tree.getRoot()));
+        expired = false;
+    }
+
+    void tick() {
+        long now = health.getMillis();
+        expired = false;
+        if (votes.getLeader() < 0) {
+            leaderlessMillis = now;
+            return;
+        }
+        LedgerState tip = tree.getTipState(votes.getTerm());
+        // A node that is behind cannot know what the log holds.
+        boolean isCurrent = tree.getBlocks().stream().noneMatch(block -> block.checkpointSignatures != null);
+        long stretchMillis = metrics.getStretchMillis() + metrics.getBlockMillis();
+        for (Timer timer : timers) {
+            long offerMillis = Math.max(
+                    timer.startedMillis + FIRST_OFFER_MILLIS + (long) (timer.offerRank * OFFER_SPREAD_MILLIS),
+                    leaderlessMillis + (long) (timer.offerRank * NEW_LEADER_OFFER_SPREAD_MILLIS));
+            if (now >= offerMillis
+                    && now - timer.lastOfferMillis >= 2 * OFFER_GRACE_MILLIS
+                    && timer.claim.isOpen(tip)) {
+                timer.firstOfferMillis = Math.min(timer.firstOfferMillis, now);
+                timer.lastOfferMillis = now;
+                timer.claim.offerToLeader();
+            }
+            expired |= isCurrent
+                    && now - timer.startedMillis >= TIMEOUT_MILLIS + stretchMillis
+                    && now - timer.firstOfferMillis >= OFFER_GRACE_MILLIS + stretchMillis
+                    && timer.claim.isOpen(tree.getRoot())
+                    && !timer.claim.isExcused();
+        }
+    }
+}

@@ -1,0 +1,129 @@
+package org.balvane.auditlog.consensus;
+
+import org.balvane.auditlog.consensus.message.Complaint;
+import org.balvane.auditlog.consensus.message.Suspicion;
+import org.balvane.auditlog.consensus.message.TermEndCause;
+import org.balvane.auditlog.format.Election;
+import org.jspecify.annotations.Nullable;
+
+/** Decides when this node suspects the current term. A suspicion binds nothing: the node keeps voting. */
+final class LeaderMonitor {
+    private static final long PROGRESS_TIMEOUT_MILLIS = 1200;
+    private static final long ELECTION_TIMEOUT_MILLIS = 500;
+    private static final long TERM_START_TIMEOUT_MILLIS = 700;
+    private static final int MAX_DOUBLING_COUNT = 5;
+
+    private final Context context;
+    private final VoteJournal votes;
+    private final CertifiedHead head;
+    private final HealthClock health;
+    private final PipelineMetrics metrics;
+    private final TermKeeper terms;
+    private final Elector elector;
+    private final Recovery recovery;
+    private final Convictions convictions;
+    private final BlockValidator validator;
+    private final InclusionTimers inclusion;
+    private final StatusExchange status;
+    private long sentMillis = Peers.NEVER;
+
+    LeaderMonitor(
+            Context context,
+            VoteJournal votes,
+            CertifiedHead head,
+            HealthClock health,
+            PipelineMetrics metrics,
+            TermKeeper terms,
+            Elector elector,
+            Recovery recovery,
+            Convictions convictions,
+            BlockValidator validator,
+            InclusionTimers inclusion,
+            StatusExchange status) {
+        this.context = context;
+        this.votes = votes;
+        this.head = head;
+        this.health = health;
+        this.metrics = metrics;
+        this.terms = terms;
+        this.elector = elector;
+        this.recovery = recovery;
+        this.convictions = convictions;
+        this.validator = validator;
+        this.inclusion = inclusion;
+        this.status = status;
+    }
+
+    void advance() {
+        TermEndCause cause = context.canVote() && votes.isTermDurable() ? findCause() : null;
+        if (cause == null) {
+            return;
+        }
+        Complaint complaint = new Complaint(
+                context.getEpoch(), votes.getTerm(), head.getHeader().summary().window());
+        Suspicion suspicion = terms.findSuspicion(context.self);
+        if (suspicion == null || !suspicion.complaint().equals(complaint)) {
+            suspicion = new Suspicion(
+                    complaint, cause, context.getSigner().sign(complaint.getSignedMessage(context.getOrigin())));
+        } else if (context.getTimeMillis() - sentMillis < 2 * StatusExchange.INTERVAL_MILLIS) {
+            return;
+        }
+        sentMillis = context.getTimeMillis();
+        // Peers answer the status with their newest checkpoint, so that suspicions converge on one window.
+        context.broadcast(status.createStatus());
+        context.broadcast(suspicion);
+        terms.onSuspicion(context.self, suspicion);
+    }
+
+    private @Nullable TermEndCause findCause() {
+        Election election = votes.getElection();
+        int candidate = elector.getCandidate();
+        if (election == null && recovery.isInRecoveredTerm()) {
+            return TermEndCause.NO_LEADER;
+        }
+        if (candidate >= 0 && convictions.isConvicted(candidate)) {
+            return TermEndCause.EQUIVOCATION;
+        }
+        if (validator.hasInvalidBlock(context.getEpoch(), votes.getTerm())) {
+            return TermEndCause.INVALID_BLOCK;
+        }
+        if (election == null) {
+            return findCandidateCause(candidate);
+        }
+        Long bootId = context.peers.get(candidate).bootId;
+        if (bootId != null && bootId != election.candidacy().bootId()) {
+            return TermEndCause.LEADER_RESTARTED;
+        }
+        if (!head.isTermEstablished()) {
+            return hasExpired(terms.getElectedHealthMillis(), TERM_START_TIMEOUT_MILLIS)
+                    ? TermEndCause.TERM_START_NOT_CHECKPOINTED
+                    : null;
+        }
+        if (hasExpired(head.getAdvancedHealthMillis(), PROGRESS_TIMEOUT_MILLIS)) {
+            return TermEndCause.NO_PROGRESS;
+        }
+        return inclusion.hasExpiredTimer() ? TermEndCause.CENSORSHIP : null;
+    }
+
+    private @Nullable TermEndCause findCandidateCause(int candidate) {
+        if (candidate >= 0 && candidate != context.self) {
+            if (health.isRunning() && !context.peers.getReachable().contains(candidate)) {
+                return TermEndCause.CANDIDATE_SILENT;
+            }
+            if (terms.findSuspicion(candidate) != null) {
+                return TermEndCause.CANDIDATE_UNAVAILABLE;
+            }
+        }
+        return hasExpired(terms.getEnteredHealthMillis(), ELECTION_TIMEOUT_MILLIS) ? TermEndCause.NO_ELECTION : null;
+    }
+
+    /** Timeouts double after each f + 1 failed terms in a row, which must have included an honest candidate. */
+    private boolean hasExpired(long startHealthMillis, long timeoutMillis) {
+        long failedTermCount = Math.max(0, votes.getTerm() - head.getHeader().term() - 1);
+        long doublingCount =
+                Math.min(failedTermCount / (context.getCommittee().getFaultLimit() + 1), MAX_DOUBLING_COUNT);
+        long startMillis =
+                Math.max(startHealthMillis, Math.max(health.getRejoinedMillis(), recovery.getRecoveredHealthMillis()));
+        return health.getMillis() - startMillis >= (timeoutMillis << doublingCount) + metrics.getStretchMillis();
+    }
+}

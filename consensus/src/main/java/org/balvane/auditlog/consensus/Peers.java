@@ -1,0 +1,124 @@
+package org.balvane.auditlog.consensus;
+
+import java.util.List;
+import java.util.function.LongSupplier;
+import java.util.function.Predicate;
+import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
+import org.balvane.auditlog.consensus.message.Prepare;
+import org.balvane.auditlog.format.MemberSet;
+import org.jspecify.annotations.Nullable;
+
+/** What this node has heard from each peer. All of it is unproven and steers only timing and the choice of sources. */
+final class Peers {
+    /** A time before any event; adding or subtracting a duration cannot overflow. */
+    static final long NEVER = Long.MIN_VALUE / 4;
+
+    static final long SILENCE_MILLIS = 1200;
+
+    private static final long MUTE_MILLIS = 5000;
+    private static final long AVOID_MILLIS = 5000;
+    private static final long SERVED_BYTES_PER_MILLISECOND = 32 * 1024;
+    private static final long SERVED_BURST_MILLIS = 500;
+
+    /** The state of one peer. */
+    static final class Peer {
+        @Nullable
+        Long bootId;
+
+        @Nullable
+        Prepare newestPrepare;
+
+        /** The highest block for which it has sent a vote of its own. */
+        long votedHeight;
+
+        long committedHeight;
+        long probedMillis = NEVER;
+        private long heardMillis = NEVER;
+        private long mutedUntilMillis = NEVER;
+        private long avoidedUntilMillis = NEVER;
+        private long servedUntilMillis = NEVER;
+    }
+
+    private final List<Peer> peers;
+    private final int self;
+    private final LongSupplier clock;
+    private final RandomGenerator random;
+
+    Peers(int memberCount, int self, long bootId, LongSupplier clock, RandomGenerator random) {
+        this.peers = Stream.generate(Peer::new).limit(memberCount).toList();
+        this.self = self;
+        this.clock = clock;
+        this.random = random;
+        peers.get(self).bootId = bootId;
+    }
+
+    Peer get(int member) {
+        return peers.get(member);
+    }
+
+    /** Notes a message from {@code member}. Returns false if the member is muted. */
+    boolean recordMessage(int member) {
+        Peer peer = peers.get(member);
+        long now = clock.getAsLong();
+        if (now < peer.mutedUntilMillis) {
+            return false;
+        }
+        peer.heardMillis = now;
+        return true;
+    }
+
+    void mute(int member) {
+        peers.get(member).mutedUntilMillis = clock.getAsLong() + MUTE_MILLIS;
+    }
+
+    /** Returns the peers heard within the last {@code periodMillis}. */
+    MemberSet getHeard(long periodMillis) {
+        long since = clock.getAsLong() - periodMillis;
+        return select(peer -> peer.heardMillis >= since);
+    }
+
+    MemberSet getReachable() {
+        return getHeard(SILENCE_MILLIS);
+    }
+
+    MemberSet select(Predicate<Peer> predicate) {
+        MemberSet selected = MemberSet.EMPTY;
+        for (int member = 0; member < peers.size(); member++) {
+            if (member != self && predicate.test(peers.get(member))) {
+                selected = selected.with(member);
+            }
+        }
+        return selected;
+    }
+
+    /** Notes that {@code member} did not answer a request. */
+    void avoid(int member) {
+        peers.get(member).avoidedUntilMillis = clock.getAsLong() + AVOID_MILLIS;
+    }
+
+    /** Picks a random peer: one of {@code holders} that answers if there is one, else any reachable one, else -1. */
+    int chooseSource(MemberSet holders) {
+        long now = clock.getAsLong();
+        MemberSet reachable = getReachable();
+        MemberSet responsive = reachable.intersect(select(peer -> peer.avoidedUntilMillis <= now));
+        for (MemberSet choices :
+                List.of(responsive.intersect(holders), reachable.intersect(holders), responsive, reachable)) {
+            if (!choices.isEmpty()) {
+                return choices.toArray()[random.nextInt(choices.size())];
+            }
+        }
+        return -1;
+    }
+
+    /** Charges {@code byteCount} to the member's token bucket for replies. Returns false if the bucket is empty. */
+    boolean tryServe(int member, long byteCount) {
+        Peer peer = peers.get(member);
+        long now = clock.getAsLong();
+        if (peer.servedUntilMillis > now + SERVED_BURST_MILLIS) {
+            return false;
+        }
+        peer.servedUntilMillis = Math.max(peer.servedUntilMillis, now) + 1 + byteCount / SERVED_BYTES_PER_MILLISECOND;
+        return true;
+    }
+}

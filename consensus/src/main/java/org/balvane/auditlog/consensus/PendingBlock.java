@@ -1,0 +1,119 @@
+package org.balvane.auditlog.consensus;
+
+import java.util.Objects;
+import org.balvane.auditlog.format.Block;
+import org.balvane.auditlog.format.BlockHeader;
+import org.balvane.auditlog.format.BlockId;
+import org.balvane.auditlog.format.MemberSet;
+import org.balvane.auditlog.format.MemberSignatures;
+import org.balvane.auditlog.format.PrepareCertificate;
+import org.balvane.auditlog.format.SignedHeader;
+import org.balvane.auditlog.ledger.LedgerState;
+import org.jspecify.annotations.Nullable;
+
+/** What is known about one block above the checkpoint. It gains a header, a payload, a state and durability, in that order. */
+final class PendingBlock {
+    final BlockKey key;
+    final long firstSeenMillis;
+
+    @Nullable
+    BlockHeader header;
+
+    /** Absent while the header is known only from a certified range. */
+    @Nullable
+    SignedHeader signedHeader;
+
+    /** Null if the parent is the checkpointed block or the header is unknown. */
+    @Nullable
+    PendingBlock parent;
+
+    /** Present while the current leader's chunks are being collected. */
+    @Nullable
+    ChunkSet chunks;
+
+    /** Present once the payload matches the header. */
+    @Nullable
+    Block block;
+
+    /** Present once the block is valid. */
+    @Nullable
+    LedgerState state;
+
+    /** Whether this block, and so each of its ancestors, is on disk. */
+    boolean durable;
+
+    /** Whether a computation on this block is running. */
+    boolean busy;
+
+    boolean invalid;
+    boolean removed;
+
+    /** Whether it came from the leader and counts against the limit on proposed bytes. */
+    boolean proposed;
+
+    /** Whether an honest node is known to have validated it or a descendant. Such a block is fetched whatever its term. */
+    boolean endorsed;
+
+    boolean committed;
+    MemberSet holders = MemberSet.EMPTY;
+    MemberSet commitVoters = MemberSet.EMPTY;
+
+    @Nullable
+    PrepareCertificate prepareCertificate;
+
+    @Nullable
+    MemberSignatures checkpointSignatures;
+
+    long endorsedMillis = Peers.NEVER;
+    long preparedMillis = Peers.NEVER;
+    long quorumPreparedMillis = Peers.NEVER;
+    long certifiedMillis = Peers.NEVER;
+
+    /** The peer that was last asked for the header or payload, or -1 once it has answered. */
+    int source = -1;
+
+    long retryMillis = Peers.NEVER;
+    int attemptCount;
+
+    PendingBlock(BlockKey key, long firstSeenMillis) {
+        this.key = key;
+        this.firstSeenMillis = firstSeenMillis;
+    }
+
+    long getHeight() {
+        return key.height();
+    }
+
+    /** Requires the header. */
+    BlockHeader getHeader() {
+        return Objects.requireNonNull(header);
+    }
+
+    /** Requires the header. */
+    BlockId getId() {
+        return new BlockId(getHeader().epoch(), getHeader().term(), key.height(), key.hash());
+    }
+
+    int getPayloadLength() {
+        return header == null ? 0 : header.payload().length();
+    }
+
+    boolean isInTerm(int epoch, long term) {
+        return header != null && header.epoch() == epoch && header.term() == term;
+    }
+
+    /** Returns whether {@code ancestor} is this block or one of its pending ancestors. */
+    boolean descendsFrom(BlockKey ancestor) {
+        PendingBlock current = this;
+        while (current != null && current.getHeight() > ancestor.height()) {
+            current = current.parent;
+        }
+        return current != null && current.key.equals(ancestor);
+    }
+
+    void resetFetch() {
+        source = -1;
+        retryMillis = Peers.NEVER;
+        attemptCount = 0;
+    }
+}

@@ -1,0 +1,64 @@
+package org.balvane.auditlog.consensus;
+
+/** Moving averages of how long blocks take and how much they carry. Timeouts and the block rate follow them. */
+final class PipelineMetrics {
+    /** A leader that delivers this much is never judged slow: a backlog is then overload, which no successor would cure. */
+    private static final long SUFFICIENT_BYTES_PER_SECOND = 10_000_000;
+
+    private static final long MAX_SAMPLE_MILLIS = 2000;
+    private static final double SAMPLE_WEIGHT = 0.125;
+    private static final long USUAL_VOTE_MILLIS = 150;
+    private static final long MAX_STRETCH_MILLIS = 3000;
+
+    private final Context context;
+    private final SlidingSum halfSecondBytes = new SlidingSum(500);
+    private final SlidingSum twoSecondBytes = new SlidingSum(2000);
+    private double voteMillis;
+    private double blockMillis;
+    private double commitMillis;
+
+    PipelineMetrics(Context context) {
+        this.context = context;
+    }
+
+    void recordCheckpoint(PendingBlock block, long payloadBytes) {
+        halfSecondBytes.add(context.getTimeMillis(), payloadBytes);
+        twoSecondBytes.add(context.getTimeMillis(), payloadBytes);
+        if (block.proposed && block.preparedMillis != Peers.NEVER && block.quorumPreparedMillis != Peers.NEVER) {
+            blockMillis = update(blockMillis, block.certifiedMillis - block.firstSeenMillis);
+            voteMillis = update(voteMillis, block.certifiedMillis - block.preparedMillis);
+            commitMillis = update(commitMillis, block.certifiedMillis - block.quorumPreparedMillis);
+        }
+    }
+
+    /** Returns the time from first seeing a block to its certified checkpoint. */
+    long getBlockMillis() {
+        return (long) blockMillis;
+    }
+
+    /** Returns the time from a prepare certificate to the certified checkpoint, in which the leader has no part. */
+    long getCommitMillis() {
+        return (long) commitMillis;
+    }
+
+    /** Returns what to add to a timeout when the quorum's round trips and syncs are slow. Liars can inflate it up to a cap. */
+    long getStretchMillis() {
+        return Math.clamp(4 * ((long) voteMillis - USUAL_VOTE_MILLIS), 0, MAX_STRETCH_MILLIS);
+    }
+
+    long getHalfSecondBytes() {
+        return halfSecondBytes.get(context.getTimeMillis());
+    }
+
+    long getBytesPerSecond() {
+        return twoSecondBytes.get(context.getTimeMillis()) / 2;
+    }
+
+    boolean isThroughputSufficient() {
+        return getBytesPerSecond() >= SUFFICIENT_BYTES_PER_SECOND;
+    }
+
+    private static double update(double average, long sampleMillis) {
+        return average + SAMPLE_WEIGHT * (Math.clamp(sampleMillis, 0, MAX_SAMPLE_MILLIS) - average);
+    }
+}

@@ -1,0 +1,181 @@
+package org.balvane.auditlog.consensus;
+
+import java.util.List;
+import org.balvane.auditlog.consensus.message.Proposal;
+import org.balvane.auditlog.format.Block;
+import org.balvane.auditlog.format.ControlRecord;
+import org.balvane.auditlog.format.Election;
+import org.balvane.auditlog.format.Handover;
+import org.balvane.auditlog.format.Leadership;
+import org.balvane.auditlog.ledger.LedgerState;
+import org.jspecify.annotations.Nullable;
+
+/** The leader's part: cuts one chain of blocks in a term that this boot has won, and sends them. */
+final class Proposer {
+    private final Context context;
+    private final BlockTree tree;
+    private final VoteJournal votes;
+    private final HeaderRegistry headers;
+    private final BlockValidator validator;
+    private final BundlePool pool;
+    private final RecordPool records;
+    private final BlockPacer pacer;
+    private final Alarm alarm;
+
+    /** The state after the newest block of this term. Only one block per height is ever assembled, on top of it. */
+    private @Nullable LedgerState tip;
+
+    private boolean assembling;
+    private long cutMillis = Peers.NEVER;
+    private Handover requestedHandover = Handover.NONE;
+
+    Proposer(
+            Context context,
+            BlockTree tree,
+            VoteJournal votes,
+            HeaderRegistry headers,
+            BlockValidator validator,
+            BundlePool pool,
+            RecordPool records,
+            BlockPacer pacer) {
+        this.context = context;
+        this.tree = tree;
+        this.votes = votes;
+        this.headers = headers;
+        this.validator = validator;
+        this.pool = pool;
+        this.records = records;
+        this.pacer = pacer;
+        this.alarm = new Alarm(context);
+    }
+
+    boolean isLeader() {
+        Election election = votes.getElection();
+        return election != null
+                && election.candidacy().candidate() == context.self
+                && election.candidacy().bootId() == context.config.bootId()
+                && context.canVote();
+    }
+
+    boolean requestHandover(Handover cause) {
+        if (isLeader() && requestedHandover == Handover.NONE) {
+            requestedHandover = cause;
+            context.markChanged();
+        }
+        return isLeader();
+    }
+
+    void onTermChange() {
+        tip = null;
+        assembling = false;
+        requestedHandover = Handover.NONE;
+        pool.clear();
+    }
+
+    void tick() {
+        if (tip != null) {
+            pool.prune(tip);
+        }
+    }
+
+    void advance() {
+        Election election = votes.getElection();
+        if (election == null || assembling || tree.frozen || !isLeader()) {
+            return;
+        }
+        if (tip == null) {
+            startTerm(election);
+        } else if (tip.getHeader().handover() == Handover.NONE && !tip.isEpochClosed()) {
+            extendTerm(tip);
+        }
+    }
+
+    private void startTerm(Election election) {
+        LedgerState parent = election.highestLock() == null
+                ? tree.getRoot()
+                : tree.findState(BlockKey.of(election.highestLock().block()));
+        boolean isEpochStart = tree.getRootHeight() == 0 || tree.getRoot().isEpochClosed();
+        if (parent != null && (election.highestLock() != null || isEpochStart)) {
+            assemble(
+                    parent,
+                    election.candidacy().toLeadership(parent.getHeader().height() + 1),
+                    List.of(election),
+                    List.of(),
+                    Handover.NONE);
+        }
+    }
+
+    private void extendTerm(LedgerState parent) {
+        boolean isUrgent = pool.hasWork() || requestedHandover != Handover.NONE;
+        long dueMillis = cutMillis + (isUrgent ? pacer.getIntervalMillis() : BlockPacer.IDLE_INTERVAL_MILLIS);
+        if (context.getTimeMillis() < dueMillis) {
+            alarm.setNoLaterThan(dueMillis);
+            return;
+        }
+        Leadership leadership = parent.getHeader().leadership();
+        long byteLimit = pacer.getByteLimit(parent, leadership.startHeight());
+        if (byteLimit == 0 && requestedHandover == Handover.NONE) {
+            return;
+        }
+        List<BundlePool.Run> runs = pool.select(parent, byteLimit);
+        if (!runs.isEmpty()
+                || requestedHandover != Handover.NONE
+                || context.getTimeMillis() - cutMillis >= BlockPacer.IDLE_INTERVAL_MILLIS) {
+            assemble(parent, leadership, records.select(parent), runs, requestedHandover);
+        }
+    }
+
+    private void assemble(
+            LedgerState parent,
+            Leadership leadership,
+            List<ControlRecord> selectedRecords,
+            List<BundlePool.Run> runs,
+            Handover handover) {
+        assembling = true;
+        cutMillis = context.getTimeMillis();
+        BlockAssembly assembly = new BlockAssembly(
+                parent,
+                leadership,
+                context.getCommittee(),
+                context.getSigner(),
+                selectedRecords,
+                runs,
+                handover,
+                pacer.getCodeRule());
+        context.compute(assembly::assemble, result -> {
+            if (votes.isCurrent(leadership.epoch(), leadership.term())) {
+                assembling = false;
+                propose(result);
+            }
+        });
+    }
+
+    private void propose(BlockAssembly.Result result) {
+        Block block = result.block();
+        tip = result.state();
+        if (result.chunks().isEmpty()) {
+            context.broadcast(new Proposal(block.signedHeader(), block.encodedPayload()));
+        } else {
+            for (int follower : context.others) {
+                context.send(follower, result.chunks().get(ChunkSet.getChunkIndex(follower, context.self)));
+            }
+        }
+        headers.register(block.signedHeader());
+        PendingBlock pending = tree.track(BlockKey.of(result.state().getId()));
+        if (pending != null) {
+            pending.proposed = true;
+            tree.setBlock(pending, block);
+            // Behind a frozen tree or an unwritten parent, the validator writes the block later.
+            if (!tree.frozen && tree.findState(BlockKey.ofParent(block.header())) != null) {
+                validator.persist(pending, block, result.state());
+            }
+        }
+        result.refusedRuns()
+                .forEach(run -> pool.removeProducer(run.bundles().getFirst().getProducer(), run.sender()));
+        for (BundlePool.Run run : result.forgedRuns()) {
+            pool.removeSender(run.sender());
+            context.reject(run.sender(), "forwarded " + run.bundles().getLast() + " has an invalid signature");
+        }
+        pool.prune(result.state());
+    }
+}

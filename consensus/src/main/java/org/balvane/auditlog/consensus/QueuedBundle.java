@@ -1,0 +1,22 @@
+package org.balvane.auditlog.consensus;
+
+import org.balvane.auditlog.format.Bundle;
+
+/** A bundle that waits for the log, at a home node or at the leader. */
+final class QueuedBundle {
+    final Bundle bundle;
+    final long queuedMillis;
+
+    /** When a home node last sent it to the current leader. */
+    long sentMillis = Peers.NEVER;
+
+    QueuedBundle(Bundle bundle, long queuedMillis) {
+        this.bundle = bundle;
+        this.queuedMillis = queuedMillis;
+    }
+
+    /** Returns the memory that it holds: its bytes and the objects of its entries. */
+    long getWeight() {
+        return 256 + bundle.getEncodedLength() + 128L * bundle.getEntries().size();
+    }
+}

@@ -1,0 +1,217 @@
+package org.balvane.auditlog.consensus;
+
+import java.util.HashSet;
+import java.util.Set;
+import org.balvane.auditlog.consensus.message.Prepare;
+import org.balvane.auditlog.consensus.message.RecoveryReply;
+import org.balvane.auditlog.consensus.message.RecoveryRequest;
+import org.balvane.auditlog.format.BlockId;
+import org.balvane.auditlog.format.CertifiedHeader;
+import org.balvane.auditlog.format.Committee;
+import org.balvane.auditlog.format.MemberSet;
+import org.balvane.auditlog.format.PrepareCertificate;
+import org.balvane.auditlog.format.VerificationException;
+
+/**
+ * Every start is a recovery, because a node cannot tell whether its disk is old. It learns the term, lock and
+ * checkpoint of a quorum with intact disks and catches up to them; only then does it vote or confirm reads.
+ */
+final class Recovery {
+    private static final long STRAGGLER_WAIT_MILLIS = 100;
+
+    private final Context context;
+    private final BlockTree tree;
+    private final VoteJournal votes;
+    private final CertifiedHead head;
+    private final HealthClock health;
+    private final TermKeeper terms;
+    private final PrepareVoter prepareVoter;
+    private final StatusExchange status;
+
+    /** The blocks that the disk held at start, and its checkpoint. */
+    private final Set<BlockId> storedBlocks = new HashSet<>();
+
+    private BlockId storedRoot;
+    private MemberSet answered = MemberSet.EMPTY;
+    private MemberSet intactAnswered = MemberSet.EMPTY;
+    private long requestedMillis = Peers.NEVER;
+    private long quorumMillis = Long.MAX_VALUE;
+    private long targetHeight;
+    private boolean rolledBack;
+    private int recoveredEpoch;
+    private long recoveredTerm;
+    private long recoveredHealthMillis;
+
+    Recovery(
+            Context context,
+            BlockTree tree,
+            VoteJournal votes,
+            CertifiedHead head,
+            HealthClock health,
+            TermKeeper terms,
+            PrepareVoter prepareVoter,
+            StatusExchange status) {
+        this.context = context;
+        this.tree = tree;
+        this.votes = votes;
+        this.head = head;
+        this.health = health;
+        this.terms = terms;
+        this.prepareVoter = prepareVoter;
+        this.status = status;
+        this.storedRoot = tree.getRoot().getId();
+    }
+
+    /** Begins, once the tree holds what the disk held. */
+    void start() {
+        storedRoot = tree.getRoot().getId();
+        for (PendingBlock block : tree.getBlocks()) {
+            if (block.durable) {
+                storedBlocks.add(block.getId());
+                // A block is on disk before it is prepared, and it is prepared only in a synced term.
+                if (block.isInTerm(context.getEpoch(), votes.getTerm())) {
+                    prepareVoter.raisePreparedTip(block.getId());
+                }
+            }
+        }
+        if (!votes.isIntact()) {
+            markRolledBack("the disk is empty or has lost synced data");
+        }
+    }
+
+    /** An earlier boot may have cast a term vote in this term. */
+    boolean isInRecoveredTerm() {
+        return votes.isCurrent(recoveredEpoch, recoveredTerm);
+    }
+
+    /** Returns whether this node forgot votes and no term begun since its recovery has been checkpointed. */
+    boolean isRolledBack() {
+        BlockId root = tree.getRoot().getId();
+        return rolledBack && root.epoch() <= recoveredEpoch && root.term() <= recoveredTerm;
+    }
+
+    long getRecoveredHealthMillis() {
+        return recoveredHealthMillis;
+    }
+
+    void onEpochChange() {
+        answered = MemberSet.EMPTY;
+        intactAnswered = MemberSet.EMPTY;
+        quorumMillis = Long.MAX_VALUE;
+    }
+
+    void onPeerConnected(int member) {
+        if (!context.isRecovered()) {
+            context.send(member, new RecoveryRequest(context.config.bootId()));
+        }
+    }
+
+    void onRequest(int sender, RecoveryRequest request) {
+        Peers.Peer peer = context.peers.get(sender);
+        peer.bootId = request.bootId();
+        if (context.peers.tryServe(sender, 256 * 1024)) {
+            context.send(
+                    sender,
+                    new RecoveryReply(
+                            request.bootId(),
+                            votes.isIntact(),
+                            status.createStatus(),
+                            votes.get().proof(),
+                            votes.get().lock(),
+                            head.get(),
+                            peer.newestPrepare));
+        }
+    }
+
+    void onReply(int sender, RecoveryReply reply) {
+        if (reply.nonce() != context.config.bootId()) {
+            return;
+        }
+        status.recordStatus(sender, reply.status());
+        // A reply from a later epoch cannot be verified yet. It is requested again after catching up.
+        if (context.isRecovered()
+                || intactAnswered.contains(sender)
+                || reply.status().epoch() > context.getEpoch()
+                || (reply.proof() != null && !terms.onProof(sender, reply.proof()))
+                || !context.verify(sender, () -> adopt(reply))) {
+            return;
+        }
+        answered = answered.with(sender);
+        intactAnswered = reply.intact() ? intactAnswered.with(sender) : intactAnswered;
+    }
+
+    void advance() {
+        if (context.isRecovered()) {
+            return;
+        }
+        long now = context.getTimeMillis();
+        if (quorumMillis == Long.MAX_VALUE) {
+            if (intactAnswered.size() + (votes.isIntact() ? 1 : 0) >= context.getQuorum()) {
+                quorumMillis = now;
+            } else if (now - requestedMillis >= StatusExchange.INTERVAL_MILLIS) {
+                requestedMillis = now;
+                context.send(context.others.subtract(intactAnswered), new RecoveryRequest(context.config.bootId()));
+            }
+        }
+        if (quorumMillis <= now
+                && (answered.equals(context.others) || now - quorumMillis >= STRAGGLER_WAIT_MILLIS)
+                && isCaughtUp()) {
+            votes.allowWrites();
+            if (votes.isSynced()) {
+                recoveredEpoch = context.getEpoch();
+                recoveredTerm = votes.getTerm();
+                recoveredHealthMillis = health.getMillis();
+                storedBlocks.clear();
+                context.markRecovered();
+            }
+        }
+    }
+
+    private boolean isCaughtUp() {
+        PrepareCertificate lock = votes.get().lock();
+        if (lock != null && lock.block().isAfter(tree.getRoot().getId())) {
+            PendingBlock block = tree.trackEndorsed(
+                    BlockKey.of(lock.block()), lock.signatures().signers());
+            if (block == null || !block.durable) {
+                return false;
+            }
+        }
+        return tree.getRootHeight() >= targetHeight;
+    }
+
+    private void adopt(RecoveryReply reply) throws VerificationException {
+        Committee committee = context.getCommittee();
+        CertifiedHeader checkpoint = reply.checkpoint();
+        if (checkpoint != null
+                && checkpoint.header().epoch() == context.getEpoch()
+                && checkpoint.header().height() > head.getHeight()) {
+            checkpoint.verify(committee);
+            head.accept(checkpoint);
+        }
+        targetHeight = head.getHeight();
+        PrepareCertificate lock = reply.lock();
+        if (lock != null && lock.block().epoch() == context.getEpoch() && votes.isAboveLock(lock.block())) {
+            lock.verify(committee);
+            votes.raiseLock(lock);
+        }
+        Prepare vote = reply.requesterVote();
+        if (vote != null
+                && vote.block().epoch() == context.getEpoch()
+                && committee.isSignedBy(
+                        context.self, vote.block().getPrepareMessage(committee.origin()), vote.signature())) {
+            prepareVoter.raisePreparedTip(vote.block());
+            if (vote.block().isAfter(storedRoot) && !storedBlocks.contains(vote.block())) {
+                tree.trackEndorsed(BlockKey.of(vote.block()), MemberSet.EMPTY);
+                markRolledBack("a peer holds this node's vote at height "
+                        + vote.block().height() + ", whose block the disk lacks");
+            }
+        }
+    }
+
+    private void markRolledBack(String reason) {
+        if (!rolledBack) {
+            rolledBack = true;
+            context.listener.onWarning(Warning.ROLLBACK, context.self, reason);
+        }
+    }
+}

@@ -1,0 +1,370 @@
+package org.balvane.auditlog.consensus;
+
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.balvane.auditlog.consensus.message.Ballot;
+import org.balvane.auditlog.consensus.message.CheckpointVote;
+import org.balvane.auditlog.consensus.message.Chunk;
+import org.balvane.auditlog.consensus.message.ChunkReply;
+import org.balvane.auditlog.consensus.message.Commit;
+import org.balvane.auditlog.consensus.message.Escalation;
+import org.balvane.auditlog.consensus.message.Forward;
+import org.balvane.auditlog.consensus.message.ForwardRequest;
+import org.balvane.auditlog.consensus.message.HeaderReply;
+import org.balvane.auditlog.consensus.message.HeaderRequest;
+import org.balvane.auditlog.consensus.message.HistoryMissing;
+import org.balvane.auditlog.consensus.message.LockReply;
+import org.balvane.auditlog.consensus.message.LockRequest;
+import org.balvane.auditlog.consensus.message.Message;
+import org.balvane.auditlog.consensus.message.PayloadReply;
+import org.balvane.auditlog.consensus.message.PayloadRequest;
+import org.balvane.auditlog.consensus.message.Prepare;
+import org.balvane.auditlog.consensus.message.Proposal;
+import org.balvane.auditlog.consensus.message.RangeReply;
+import org.balvane.auditlog.consensus.message.RangeRequest;
+import org.balvane.auditlog.consensus.message.RecordOffer;
+import org.balvane.auditlog.consensus.message.RecoveryReply;
+import org.balvane.auditlog.consensus.message.RecoveryRequest;
+import org.balvane.auditlog.consensus.message.SnapshotReply;
+import org.balvane.auditlog.consensus.message.SnapshotRequest;
+import org.balvane.auditlog.consensus.message.Status;
+import org.balvane.auditlog.consensus.message.Suspicion;
+import org.balvane.auditlog.consensus.message.TermAnnouncement;
+import org.balvane.auditlog.consensus.message.TermProof;
+import org.balvane.auditlog.format.Block;
+import org.balvane.auditlog.format.Bundle;
+import org.balvane.auditlog.format.CertifiedHeader;
+import org.balvane.auditlog.format.ClientCertificate;
+import org.balvane.auditlog.format.ConfigurationChain;
+import org.balvane.auditlog.format.ControlRecord;
+import org.balvane.auditlog.format.Evidence;
+import org.balvane.auditlog.format.FormatException;
+import org.balvane.auditlog.format.Handover;
+import org.balvane.auditlog.format.MemberSet;
+import org.balvane.auditlog.format.SignedConfiguration;
+import org.balvane.auditlog.format.Snapshot;
+import org.balvane.auditlog.format.VerificationException;
+import org.balvane.auditlog.ledger.LedgerState;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One node's part in one shard, as a deterministic state machine without threads, sockets, files or clocks. This class
+ * wires the parts together and routes events to them; docs/protocol.md gives the rules. Not thread-safe.
+ */
+public final class Replica {
+    private final Context context;
+    private final BlockTree tree;
+    private final HealthClock health;
+    private final VoteJournal votes;
+    private final CertifiedHead head;
+    private final InclusionTimers inclusion;
+    private final RecordPool records;
+    private final Convictions convictions;
+    private final HeaderRegistry headers;
+    private final BlockServer server;
+    private final StatusExchange status;
+    private final BlockValidator validator;
+    private final BlockReceiver receiver;
+    private final BlockFetcher fetcher;
+    private final Committer committer;
+    private final CatchUp catchUp;
+    private final PrepareVoter prepareVoter;
+    private final CommitVoter commitVoter;
+    private final CheckpointVoter checkpointVoter;
+    private final TermKeeper terms;
+    private final Recovery recovery;
+    private final Elector elector;
+    private final LeaderMonitor monitor;
+    private final BundlePool pool;
+    private final Forwarder forwarder;
+    private final Proposer proposer;
+    private final Escalations escalations;
+    private final Reporter reporter;
+    private final HandoverPolicy handoverPolicy;
+    private final Retransmitter retransmitter;
+    private final FreshnessCheck freshness;
+    private @Nullable StoredState unloaded;
+
+    @SuppressWarnings("NullAway") // The two method references are only called after construction.
+    public Replica(
+            ReplicaConfig config, ReplicaHost host, ReplicaStore store, ReplicaListener listener, StoredState stored) {
+        context = new Context(config, host, store, listener);
+        Snapshot snapshot = stored.snapshot();
+        tree = new BlockTree(context, restoreState(config, snapshot), snapshot == null ? null : snapshot.certified());
+        unloaded = stored;
+        PipelineMetrics metrics = new PipelineMetrics(context);
+        health = new HealthClock(context);
+        votes = new VoteJournal(context, health, stored);
+        head = new CertifiedHead(context, tree, votes, health);
+        inclusion = new InclusionTimers(context, tree, votes, health, metrics);
+        records = new RecordPool(context, tree, votes, inclusion);
+        convictions = new Convictions(context, tree, votes, records);
+        headers = new HeaderRegistry(context, convictions);
+        server = new BlockServer(context, tree, headers);
+        status = new StatusExchange(context, tree, votes, head, server);
+        validator = new BlockValidator(context, tree, health);
+        receiver = new BlockReceiver(context, tree, votes, head, headers, validator, status);
+        fetcher = new BlockFetcher(context, tree, votes, metrics);
+        committer = new Committer(context, tree, head, metrics, this::onCheckpoint);
+        catchUp = new CatchUp(context, tree, head, committer, health);
+        prepareVoter = new PrepareVoter(context, tree, votes, head, headers, convictions, status);
+        commitVoter = new CommitVoter(context, tree, votes, convictions);
+        checkpointVoter = new CheckpointVoter(context, tree, head, headers, status);
+        terms = new TermKeeper(context, tree, votes, head, health, status, this::onTermChange);
+        recovery = new Recovery(context, tree, votes, head, health, terms, prepareVoter, status);
+        elector = new Elector(context, votes, head, terms, convictions, recovery);
+        monitor = new LeaderMonitor(
+                context,
+                votes,
+                head,
+                health,
+                metrics,
+                terms,
+                elector,
+                recovery,
+                convictions,
+                validator,
+                inclusion,
+                status);
+        pool = new BundlePool(context, votes);
+        forwarder = new Forwarder(context, tree, votes, metrics, pool);
+        proposer = new Proposer(
+                context, tree, votes, headers, validator, pool, records, new BlockPacer(context, tree, metrics));
+        escalations = new Escalations(context, tree, head, health, metrics, forwarder, inclusion);
+        reporter = new Reporter(context, tree, votes, head, health, metrics, records, forwarder, recovery);
+        handoverPolicy = new HandoverPolicy(context, tree, votes, health, metrics, proposer);
+        retransmitter = new Retransmitter(
+                context, tree, metrics, committer, status, prepareVoter, commitVoter, checkpointVoter, elector);
+        freshness = new FreshnessCheck(context, tree, votes);
+    }
+
+    /** Loads the stored blocks and begins recovery. Call it once, before any other method that takes an event. */
+    public void start() {
+        StoredState stored = Objects.requireNonNull(unloaded, "the replica has started already");
+        unloaded = null;
+        activateConfigurations();
+        new StoredStateLoader(tree, head, headers, committer).load(stored, votes.get());
+        if (votes.get().epoch() > context.getEpoch()) {
+            votes.discard();
+        }
+        CertifiedHeader checkpoint = tree.getRootCheckpoint();
+        if (checkpoint != null) {
+            terms.enterEpoch(checkpoint);
+        }
+        TermProof proof = votes.get().proof();
+        if (proof instanceof TermProof.Elected) {
+            terms.adopt(proof);
+        }
+        convictions.refresh();
+        recovery.start();
+        context.setAdvance(this::advance);
+        context.asEvent(this::tick).run();
+    }
+
+    public void onMessage(int sender, Message message) {
+        if (!context.others.contains(sender) || !context.peers.recordMessage(sender)) {
+            return;
+        }
+        // The frequent messages mark a change themselves, and only when they cross a threshold.
+        switch (message) {
+            case Chunk chunk -> receiver.onChunk(sender, chunk);
+            case Prepare vote -> prepareVoter.onPrepare(sender, vote);
+            case Commit vote -> commitVoter.onCommit(sender, vote);
+            case CheckpointVote vote -> checkpointVoter.onVote(sender, vote);
+            case Forward forward -> pool.add(sender, forward);
+            default -> {
+                onInfrequentMessage(sender, message);
+                context.markChanged();
+            }
+        }
+        context.finishEvent();
+    }
+
+    /** Repeats what {@code member} may have missed while it was disconnected. */
+    public void onPeerConnected(int member) {
+        recovery.onPeerConnected(member);
+        retransmitter.resend(MemberSet.of(member));
+    }
+
+    /**
+     * Queues a bundle whose signature, size and keys the caller has verified. The replica forwards it until it is
+     * checkpointed, superseded or 30 s old; the result appears only through {@link ReplicaListener#onCheckpoint}.
+     */
+    public Admission submitBundle(ClientCertificate certificate, Bundle bundle) {
+        Admission admission = isAvailable() ? forwarder.submit(certificate, bundle) : Admission.UNAVAILABLE;
+        context.finishEvent();
+        return admission;
+    }
+
+    /** Offers evidence, a configuration or, at the leader, an anchor. A record that the log cannot take is ignored. */
+    public void submitRecord(ControlRecord record) {
+        if (acceptRecord(context.self, record) && record instanceof SignedConfiguration) {
+            context.broadcast(new RecordOffer(record));
+        }
+        context.finishEvent();
+    }
+
+    /** Makes the next block the last of this term. Returns false unless this node leads. */
+    public boolean requestHandover(Handover cause) {
+        if (cause == Handover.NONE || cause == Handover.VERDICT || cause == Handover.CONFIGURATION) {
+            throw new IllegalArgumentException("handover cause " + cause + " cannot be requested");
+        }
+        boolean accepted = proposer.requestHandover(cause);
+        context.finishEvent();
+        return accepted;
+    }
+
+    /** Yields true once {@link #getCheckpointedState} covers every receipt issued before this call, or false after 2 s. */
+    public void confirmFreshness(Consumer<Boolean> callback) {
+        freshness.confirm(callback);
+    }
+
+    public LedgerState getCheckpointedState() {
+        return tree.getRoot();
+    }
+
+    /** Returns the certified header of {@link #getCheckpointedState}, or null at genesis. */
+    public @Nullable CertifiedHeader getCheckpoint() {
+        return tree.getRootCheckpoint();
+    }
+
+    public ReplicaStatus getStatus() {
+        return new ReplicaStatus(
+                context.isRecovered(),
+                isAvailable(),
+                context.getEpoch(),
+                votes.getTerm(),
+                votes.getLeader(),
+                context.peers.getReachable(),
+                terms.getHistory(),
+                head.getHeight(),
+                forwarder.getQueuedBytes() + pool.getQueuedBytes(),
+                votes.get().evidence());
+    }
+
+    private static LedgerState restoreState(ReplicaConfig config, @Nullable Snapshot snapshot) {
+        try {
+            return snapshot == null
+                    ? LedgerState.createGenesis(config.genesis(), config.shard())
+                    : LedgerState.restore(config.genesis(), config.shard(), snapshot);
+        } catch (VerificationException e) {
+            throw new FormatException("the stored snapshot does not verify: " + e.getMessage(), e);
+        }
+    }
+
+    private boolean isAvailable() {
+        return context.isRecovered() && context.peers.getReachable().size() + 1 >= context.getQuorum();
+    }
+
+    private void onInfrequentMessage(int sender, Message message) {
+        switch (message) {
+            case Proposal proposal -> receiver.onPayload(sender, proposal.header(), proposal.payload());
+            case ForwardRequest request -> forwarder.onForwardRequest(sender, request);
+            case Escalation escalation -> escalations.onEscalation(sender, escalation);
+            case RecordOffer offer -> acceptRecord(sender, offer.record());
+            case Status peerStatus -> status.onStatus(sender, peerStatus);
+            case Suspicion suspicion -> terms.onSuspicion(sender, suspicion);
+            case TermAnnouncement announcement -> terms.onProof(sender, announcement.proof());
+            case Ballot ballot -> elector.onBallot(sender, ballot);
+            case RecoveryRequest request -> recovery.onRequest(sender, request);
+            case RecoveryReply reply -> recovery.onReply(sender, reply);
+            case LockRequest request -> freshness.onRequest(sender, request);
+            case LockReply reply -> freshness.onReply(sender, reply);
+            case HeaderRequest request -> server.onHeaderRequest(sender, request);
+            case HeaderReply reply -> reply.headers().forEach(header -> receiver.acceptHeader(sender, header));
+            case RangeRequest request -> server.onRangeRequest(sender, request);
+            case RangeReply reply -> catchUp.onRange(sender, reply.range());
+            case PayloadRequest request -> server.onPayloadRequest(sender, request);
+            case PayloadReply reply -> receiver.onPayload(sender, reply.header(), reply.payload());
+            case ChunkReply reply -> receiver.onChunkReply(sender, reply);
+            case HistoryMissing missing -> catchUp.onHistoryMissing(sender, missing);
+            case SnapshotRequest request -> server.onSnapshotRequest(sender, request);
+            case SnapshotReply reply -> catchUp.onSnapshot(sender, reply.snapshot());
+            default ->
+                throw new IllegalStateException(
+                        "no handler for " + message.getClass().getSimpleName());
+        }
+    }
+
+    private boolean acceptRecord(int sender, ControlRecord record) {
+        if (record instanceof Evidence evidence) {
+            convictions.accept(sender, evidence);
+            return false;
+        }
+        return records.accept(sender, record);
+    }
+
+    /** Votes come before the commit, so that a node slightly behind the quorum is still seen to vote. */
+    private void advance() {
+        head.advance();
+        terms.advance();
+        validator.advance();
+        prepareVoter.advance();
+        commitVoter.advance();
+        checkpointVoter.advance();
+        committer.advance();
+        recovery.advance();
+        elector.advance();
+        monitor.advance();
+        forwarder.advance();
+        proposer.advance();
+        fetcher.advance();
+        catchUp.advance();
+        freshness.advance();
+        votes.flush();
+    }
+
+    private void tick() {
+        context.schedule(HealthClock.TICK_MILLIS, this::tick);
+        context.selectSigner();
+        health.tick();
+        retransmitter.tick();
+        forwarder.tick();
+        proposer.tick();
+        escalations.tick();
+        inclusion.tick();
+        reporter.tick();
+        handoverPolicy.tick();
+    }
+
+    private void onTermChange() {
+        prepareVoter.onTermChange();
+        commitVoter.onTermChange();
+        elector.onTermChange();
+        proposer.onTermChange();
+        inclusion.onTermChange();
+        reporter.onTermChange();
+    }
+
+    private void onCheckpoint(List<Block> blocks, CertifiedHeader certified, LedgerState state) {
+        boolean isNewEpoch = state.getConfigurations().getEpoch() > context.getEpoch();
+        if (isNewEpoch) {
+            activateConfigurations();
+            terms.enterEpoch(certified);
+            checkpointVoter.onEpochChange();
+            recovery.onEpochChange();
+            freshness.onEpochChange();
+        }
+        server.onCheckpoint(blocks);
+        prepareVoter.onCheckpoint();
+        checkpointVoter.onCheckpoint();
+        records.onCheckpoint();
+        convictions.onCheckpoint(blocks);
+        forwarder.onCheckpoint(isNewEpoch);
+        escalations.onCheckpoint(blocks, isNewEpoch);
+        inclusion.onCheckpoint();
+        reporter.onCheckpoint(isNewEpoch);
+        handoverPolicy.onCheckpoint(blocks);
+        if (isNewEpoch) {
+            convictions.refresh();
+        }
+        context.listener.onCheckpoint(blocks, certified, state);
+    }
+
+    private void activateConfigurations() {
+        ConfigurationChain configurations = tree.getRoot().getConfigurations();
+        context.setCommittee(configurations.getCommittee(context.config.shard()));
+        context.listener.onConfigurations(configurations);
+    }
+}

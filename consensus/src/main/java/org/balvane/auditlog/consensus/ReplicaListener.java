@@ -1,0 +1,24 @@
+package org.balvane.auditlog.consensus;
+
+import java.util.List;
+import org.balvane.auditlog.format.Block;
+import org.balvane.auditlog.format.CertifiedHeader;
+import org.balvane.auditlog.format.ConfigurationChain;
+import org.balvane.auditlog.format.Evidence;
+import org.balvane.auditlog.ledger.LedgerState;
+
+/** Receives a replica's results, on its thread. A method may call the replica back. */
+public interface ReplicaListener {
+    /** Follows {@link ReplicaStore#commit}. After a snapshot was installed, {@code blocks} is empty. */
+    void onCheckpoint(List<Block> blocks, CertifiedHeader certified, LedgerState state);
+
+    /** Reports a verified proof once per start, for the member's other shards. */
+    void onEvidence(Evidence evidence);
+
+    /** Reports the configurations that this shard has activated, at start and on every change. */
+    void onConfigurations(ConfigurationChain configurations);
+
+    void onTermChange(TermChange change);
+
+    void onWarning(Warning warning, int member, String detail);
+}

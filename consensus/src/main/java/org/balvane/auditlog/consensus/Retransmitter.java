@@ -1,0 +1,71 @@
+package org.balvane.auditlog.consensus;
+
+import java.util.Arrays;
+import org.balvane.auditlog.consensus.message.Message;
+import org.balvane.auditlog.format.MemberSet;
+import org.jspecify.annotations.Nullable;
+
+/** While no checkpoint comes, repeats this node's status and newest votes, so that no lost message stalls the shard. */
+final class Retransmitter {
+    private static final long IDLE_STALL_MILLIS = BlockPacer.IDLE_INTERVAL_MILLIS + 150;
+    private static final long MIN_BUSY_STALL_MILLIS = 150;
+
+    private final Context context;
+    private final BlockTree tree;
+    private final PipelineMetrics metrics;
+    private final Committer committer;
+    private final StatusExchange status;
+    private final PrepareVoter prepareVoter;
+    private final CommitVoter commitVoter;
+    private final CheckpointVoter checkpointVoter;
+    private final Elector elector;
+    private long sentMillis = Peers.NEVER;
+
+    Retransmitter(
+            Context context,
+            BlockTree tree,
+            PipelineMetrics metrics,
+            Committer committer,
+            StatusExchange status,
+            PrepareVoter prepareVoter,
+            CommitVoter commitVoter,
+            CheckpointVoter checkpointVoter,
+            Elector elector) {
+        this.context = context;
+        this.tree = tree;
+        this.metrics = metrics;
+        this.committer = committer;
+        this.status = status;
+        this.prepareVoter = prepareVoter;
+        this.commitVoter = commitVoter;
+        this.checkpointVoter = checkpointVoter;
+        this.elector = elector;
+    }
+
+    void tick() {
+        long now = context.getTimeMillis();
+        if (now - sentMillis >= StatusExchange.INTERVAL_MILLIS && isStalled(now)) {
+            sentMillis = now;
+            resend(context.others);
+            elector.resendVote();
+        }
+    }
+
+    void resend(MemberSet recipients) {
+        context.send(recipients, status.createStatus());
+        for (Message vote : Arrays.<@Nullable Message>asList(
+                prepareVoter.getNewestVote(), commitVoter.getNewestVote(), checkpointVoter.getNewestVote())) {
+            if (vote != null) {
+                context.send(recipients, vote);
+            }
+        }
+    }
+
+    private boolean isStalled(long now) {
+        long waitedMillis = now - committer.getCommittedMillis();
+        long busyStallMillis = MIN_BUSY_STALL_MILLIS + metrics.getBlockMillis();
+        return waitedMillis >= IDLE_STALL_MILLIS
+                || (waitedMillis >= MIN_BUSY_STALL_MILLIS
+                        && tree.getBlocks().stream().anyMatch(block -> now - block.firstSeenMillis >= busyStallMillis));
+    }
+}

@@ -1,0 +1,83 @@
+package org.balvane.auditlog.consensus;
+
+import java.util.List;
+import org.balvane.auditlog.consensus.message.RangeReply;
+import org.balvane.auditlog.consensus.message.Status;
+import org.balvane.auditlog.consensus.message.TermAnnouncement;
+import org.balvane.auditlog.consensus.message.TermProof;
+import org.balvane.auditlog.format.CertifiedHeader;
+import org.balvane.auditlog.format.CertifiedRange;
+
+/** Tells peers how far this node has come, and sends those that are behind the proofs that they lack. */
+final class StatusExchange {
+    static final long INTERVAL_MILLIS = 200;
+
+    private static final int REPLY_BYTES = 256 * 1024;
+
+    private final Context context;
+    private final BlockTree tree;
+    private final VoteJournal votes;
+    private final CertifiedHead head;
+    private final BlockServer server;
+
+    StatusExchange(Context context, BlockTree tree, VoteJournal votes, CertifiedHead head, BlockServer server) {
+        this.context = context;
+        this.tree = tree;
+        this.votes = votes;
+        this.head = head;
+        this.server = server;
+    }
+
+    Status createStatus() {
+        return new Status(
+                context.config.bootId(),
+                context.getEpoch(),
+                votes.getTerm(),
+                votes.getElection() != null,
+                head.getHeight(),
+                tree.getRootHeight());
+    }
+
+    /** Sends this node's status to a peer that seems to be ahead, at most once per interval. */
+    void probe(int member) {
+        Peers.Peer peer = context.peers.get(member);
+        if (context.getTimeMillis() - peer.probedMillis >= INTERVAL_MILLIS) {
+            peer.probedMillis = context.getTimeMillis();
+            context.send(member, createStatus());
+        }
+    }
+
+    void recordStatus(int sender, Status status) {
+        Peers.Peer peer = context.peers.get(sender);
+        peer.bootId = status.bootId();
+        peer.committedHeight = status.committedHeight();
+    }
+
+    void onStatus(int sender, Status status) {
+        recordStatus(sender, status);
+        if (!context.peers.tryServe(sender, REPLY_BYTES)) {
+            return;
+        }
+        CertifiedHeader newest = head.get();
+        if (newest != null && status.certifiedHeight() < head.getHeight()) {
+            CertifiedRange recent = status.certifiedHeight() < tree.getRootHeight()
+                    ? server.findRecentRange(status.committedHeight() + 1)
+                    : null;
+            context.send(sender, new RangeReply(recent != null ? recent : new CertifiedRange(List.of(), newest)));
+        }
+        TermProof proof = votes.get().proof();
+        if (proof != null
+                && status.epoch() == context.getEpoch()
+                && (status.term() < votes.getTerm()
+                        || (status.term() == votes.getTerm()
+                                && !status.hasElection()
+                                && votes.getElection() != null))) {
+            context.send(sender, new TermAnnouncement(proof));
+        }
+        if (votes.isBehind(status.epoch(), status.term())
+                || status.epoch() < context.getEpoch()
+                || status.committedHeight() < tree.getRootHeight()) {
+            probe(sender);
+        }
+    }
+}

@@ -1,0 +1,23 @@
+package org.balvane.auditlog.consensus;
+
+import org.balvane.auditlog.format.FormatException;
+
+/**
+ * Settings that affect only speed. Nodes of one shard need not agree on them.
+ *
+ * @param blockIntervalMillis the shortest time between blocks; 0 derives it from the member count
+ * @param dataChunkPercent the share of the live followers whose chunks rebuild a payload. More saves bandwidth and
+ *     waits for slower peers
+ * @param sendWholeBlocks makes the leader send every block uncoded. It saves one hop, and is off because the leader then
+ *     sends n - 1 bytes per entry byte; turn it on only to compare (journal/dissemination.md)
+ * @param snapshotLagBlocks how far behind a node must be to continue from a snapshot
+ */
+public record Tuning(int blockIntervalMillis, int dataChunkPercent, boolean sendWholeBlocks, int snapshotLagBlocks) {
+    public static final Tuning DEFAULT = new Tuning(0, 64, false, 10_000);
+
+    public Tuning {
+        FormatException.checkRange("blockIntervalMillis", blockIntervalMillis, 0, 250);
+        FormatException.checkRange("dataChunkPercent", dataChunkPercent, 1, 100);
+        FormatException.checkRange("snapshotLagBlocks", snapshotLagBlocks, 1, Integer.MAX_VALUE);
+    }
+}

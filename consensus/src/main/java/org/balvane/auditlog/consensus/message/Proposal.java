@@ -1,0 +1,27 @@
+package org.balvane.auditlog.consensus.message;
+
+import org.balvane.auditlog.format.Bytes;
+import org.balvane.auditlog.format.Decoder;
+import org.balvane.auditlog.format.Encoder;
+import org.balvane.auditlog.format.Limits;
+import org.balvane.auditlog.format.SignedHeader;
+
+/** A whole block from its leader. A term-start block follows its election on the same ordered connection. */
+public record Proposal(SignedHeader header, Bytes payload) implements Message {
+
+    static Proposal readFrom(Decoder decoder) {
+        return new Proposal(SignedHeader.readFrom(decoder), decoder.readBytes("payload", Limits.MAX_PAYLOAD_BYTES));
+    }
+
+    @Override
+    public Delivery getDelivery() {
+        return header.header().isTermStart()
+                ? Delivery.CONTROL
+                : payload.length() <= 128 * 1024 ? Delivery.FORWARD : Delivery.BULK;
+    }
+
+    @Override
+    public void writeTo(Encoder encoder) {
+        encoder.write(header).write(payload);
+    }
+}

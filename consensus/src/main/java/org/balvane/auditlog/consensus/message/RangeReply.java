@@ -1,0 +1,18 @@
+package org.balvane.auditlog.consensus.message;
+
+import org.balvane.auditlog.format.CertifiedRange;
+import org.balvane.auditlog.format.Decoder;
+import org.balvane.auditlog.format.Encoder;
+
+/** Committed headers, in answer to a {@link RangeRequest} or to an outdated {@link Status}. */
+public record RangeReply(CertifiedRange range) implements Message {
+
+    static RangeReply readFrom(Decoder decoder) {
+        return new RangeReply(CertifiedRange.readFrom(decoder));
+    }
+
+    @Override
+    public void writeTo(Encoder encoder) {
+        encoder.write(range);
+    }
+}

@@ -1,0 +1,17 @@
+package org.balvane.auditlog.consensus.message;
+
+import org.balvane.auditlog.format.Decoder;
+import org.balvane.auditlog.format.Encoder;
+
+/** The proof of the sender's term. */
+public record TermAnnouncement(TermProof proof) implements Message {
+
+    static TermAnnouncement readFrom(Decoder decoder) {
+        return new TermAnnouncement(TermProof.CODEC.readFrom(decoder));
+    }
+
+    @Override
+    public void writeTo(Encoder encoder) {
+        encoder.write(TermProof.CODEC.tag(proof));
+    }
+}
