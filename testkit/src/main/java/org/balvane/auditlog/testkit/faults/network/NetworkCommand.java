@@ -14,7 +14,7 @@ import picocli.CommandLine.Parameters;
         name = "network",
         description = {
             "Run COMMAND beside a private network with delay and packet loss. Requires root.",
-            "Member M has the address 10.77.0.(M+1); 'ip netns exec member-M ...' runs a program there."
+            "Member M has the address 198.18.0.(M+1); 'ip netns exec member-M ...' runs a program there."
         })
 public final class NetworkCommand implements Callable<Integer> {
     @Option(names = "--members", required = true, description = "Number of namespaces.")

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class VirtualNetwork {
     private static final Path NAMESPACE_DIRECTORY = Path.of("/run/netns");
-    private static final int SUBNET = 10 << 24 | 77 << 16;
+    private static final int SUBNET = 198 << 24 | 18 << 16;
     private static final int PORTS_PER_THREAD = 6;
 
     /**
@@ -69,7 +69,7 @@ public final class VirtualNetwork {
     }
 
     public static String getAddress(int member) {
-        return "10.77.0." + (member + 1);
+        return "198.18.0." + (member + 1);
     }
 
     /** Returns the words that run a command in the namespace of {@code member}. */
