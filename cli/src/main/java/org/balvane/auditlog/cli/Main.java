@@ -1,5 +1,7 @@
 package org.balvane.auditlog.cli;
 
+import org.balvane.auditlog.cli.cluster.ClusterCommand;
+import org.balvane.auditlog.cli.cluster.DemoCommand;
 import org.balvane.auditlog.cli.verify.AuditCommand;
 import org.balvane.auditlog.cli.verify.VerifyCommand;
 import picocli.CommandLine;
@@ -18,6 +20,10 @@ import picocli.CommandLine.ScopeType;
         subcommands = {
             VerifyCommand.class,
             AuditCommand.class,
+            DemoCommand.class,
+            ClusterCommand.class,
+            NodeCommand.class,
+            HandoverCommand.class,
             CommandLine.HelpCommand.class,
         })
 public final class Main {

@@ -1,0 +1,233 @@
+package org.balvane.auditlog.cli.cluster;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.TimeoutException;
+import org.balvane.auditlog.cli.CommandException;
+import org.balvane.auditlog.cli.ExitCode;
+import org.balvane.auditlog.format.FormatException;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** The {@code cluster} commands. */
+@Command(name = "cluster", description = "Runs a test cluster, one process per node.")
+public final class ClusterCommand {
+    private static final int DEFAULT_MEMBER_COUNT = 4;
+    private static final int DEFAULT_MULTI_HOST_BASE_PORT = 7000;
+    private static final int PROGRESS_NODE_COUNT = 45;
+
+    static final class DirectoryOption {
+        @Option(names = "--directory", required = true, paramLabel = "D", description = "The cluster directory.")
+        Path path;
+
+        LocalCluster open() throws IOException {
+            return LocalCluster.open(path, LaunchHooks.NONE);
+        }
+    }
+
+    static final class LayoutOptions {
+        @Option(names = "--members", paramLabel = "N", description = "Members of a new cluster, 4 to 100 (default 4).")
+        @Nullable
+        Integer memberCount;
+
+        @Option(names = "--shards", paramLabel = "S", description = "Shards of a new cluster (default 1).")
+        @Nullable
+        Integer shardCount;
+
+        @Option(
+                names = "--base-port",
+                paramLabel = "P",
+                description = "First port of a new cluster; each node on a host takes two (default: a free range "
+                        + "below 16384, or 7000 with --hosts).")
+        @Nullable
+        Integer basePort;
+
+        @Option(
+                names = "--set",
+                paramLabel = "NAME=VALUE",
+                description = "A TOML line for every node.toml. Repeatable.")
+        List<String> settings = new ArrayList<>();
+
+        @Option(
+                names = "--jvm-option",
+                paramLabel = "OPTION",
+                description = "A JVM option of every node, kept for later starts: --jvm-option=-Xmx2g. Repeatable.")
+        List<String> jvmOptions = new ArrayList<>();
+
+        void generate(Path directory, @Nullable Path hostsFile) throws IOException {
+            int members = Objects.requireNonNullElse(memberCount, DEFAULT_MEMBER_COUNT);
+            int shards = Objects.requireNonNullElse(shardCount, 1);
+            HostAssignment hosts = hostsFile == null
+                    ? HostAssignment.createLoopback(members, shards)
+                    : HostAssignment.read(hostsFile, members, shards);
+            int port = Objects.requireNonNullElseGet(
+                    basePort,
+                    () -> hostsFile == null ? ClusterGenerator.findFreeBasePort(hosts) : DEFAULT_MULTI_HOST_BASE_PORT);
+            ClusterGenerator.generate(directory, hosts, port, settings, jvmOptions);
+        }
+
+        void checkMatches(NodeId lastNode) {
+            if ((memberCount != null && memberCount != lastNode.member() + 1)
+                    || (shardCount != null && shardCount != lastNode.shard() + 1)) {
+                throw new FormatException("the existing cluster has --members " + (lastNode.member() + 1) + " --shards "
+                        + (lastNode.shard() + 1) + "; these counts are fixed at genesis");
+            }
+        }
+    }
+
+    static final class NodeSelection {
+        @Option(names = "--member", required = true, paramLabel = "M", description = "The member number.")
+        int member;
+
+        @Option(names = "--shard", paramLabel = "S", description = "One shard (default: all of the member's nodes).")
+        @Nullable
+        Integer shard;
+
+        List<NodeId> select(LocalCluster cluster) {
+            NodeId lastNode = cluster.getNodes().getLast();
+            FormatException.checkRange("--member", member, 0, lastNode.member());
+            if (shard == null) {
+                return cluster.selectNodes(node -> node.member() == member);
+            }
+            return List.of(new NodeId(member, FormatException.checkRange("--shard", shard, 0, lastNode.shard())));
+        }
+    }
+
+    @Command(name = "generate", description = "Writes keys and settings for a new cluster and starts nothing.")
+    void generateCluster(
+            @Mixin DirectoryOption directory,
+            @Mixin LayoutOptions layout,
+            @Option(
+                            names = "--hosts",
+                            paramLabel = "FILE",
+                            description = "Lines of 'HOST' or 'HOST MEMBERS', such as 'node1 0-8' (default: loopback).")
+                    @Nullable
+                    Path hostsFile)
+            throws IOException {
+        layout.generate(directory.path, hostsFile);
+        LocalCluster cluster = directory.open();
+        System.out.println("Generated " + cluster.getNodes().size() + " nodes on " + countHosts(cluster) + " hosts in "
+                + directory.path);
+    }
+
+    @Command(name = "up", description = "Creates or restarts a cluster, and returns once every shard takes appends.")
+    void startCluster(
+            @Mixin DirectoryOption directory,
+            @Mixin LayoutOptions layout,
+            @Option(
+                            names = "--host",
+                            paramLabel = "H",
+                            description = "Starts only the nodes of this host, and returns once they listen.")
+                    @Nullable
+                    String host,
+            @Option(names = "--wait", description = "With --host, also waits until the nodes take appends.")
+                    boolean waitsForAppends,
+            @Option(
+                            names = "--timeout",
+                            paramLabel = "SECONDS",
+                            defaultValue = "120",
+                            description = "How long to wait for appends once the nodes listen.")
+                    int timeoutSeconds)
+            throws IOException, InterruptedException, TimeoutException {
+        if (host == null && !new ClusterDirectory(directory.path).isGenerated()) {
+            layout.generate(directory.path, null);
+        } else {
+            layout.checkMatches(directory.open().getNodes().getLast());
+            ClusterGenerator.updateOptions(directory.path, layout.settings, layout.jvmOptions);
+        }
+        LocalCluster cluster = directory.open();
+        List<NodeId> nodes = selectHostNodes(cluster, host);
+        startNodes(cluster, nodes);
+        if (host == null || waitsForAppends) {
+            cluster.waitUntilReady(nodes, Duration.ofSeconds(timeoutSeconds))
+                    .forEach((node, reason) -> System.err.println(node + " is not ready: " + reason));
+        }
+        Path clientFile =
+                cluster.getDirectory().getMember(nodes.getFirst().member()).getClientFile();
+        System.out.println(nodes.size() + " nodes are up. Try: auditlog status --client " + clientFile);
+    }
+
+    @Command(name = "down", description = "Stops the nodes on this machine and keeps their data.")
+    void stopCluster(@Mixin DirectoryOption directory) throws IOException, InterruptedException {
+        LocalCluster cluster = directory.open();
+        cluster.stop(cluster.getNodes());
+    }
+
+    @Command(name = "start", description = "Starts a member's nodes and returns once they listen.")
+    void startMember(@Mixin DirectoryOption directory, @Mixin NodeSelection selection)
+            throws IOException, InterruptedException, TimeoutException {
+        LocalCluster cluster = directory.open();
+        cluster.start(selection.select(cluster));
+    }
+
+    @Command(name = "stop", description = "Stops a member's nodes with SIGTERM; a leader hands over first.")
+    void stopMember(@Mixin DirectoryOption directory, @Mixin NodeSelection selection)
+            throws IOException, InterruptedException {
+        LocalCluster cluster = directory.open();
+        cluster.stop(selection.select(cluster));
+    }
+
+    @Command(name = "kill", description = "Kills a member's nodes with SIGKILL.")
+    void killMember(@Mixin DirectoryOption directory, @Mixin NodeSelection selection)
+            throws IOException, InterruptedException {
+        LocalCluster cluster = directory.open();
+        cluster.kill(selection.select(cluster));
+    }
+
+    @Command(name = "pause", description = "Freezes a member's nodes with SIGSTOP.")
+    void pauseMember(@Mixin DirectoryOption directory, @Mixin NodeSelection selection)
+            throws IOException, InterruptedException {
+        LocalCluster cluster = directory.open();
+        cluster.pause(selection.select(cluster));
+    }
+
+    @Command(name = "resume", description = "Resumes a member's nodes with SIGCONT.")
+    void resumeMember(@Mixin DirectoryOption directory, @Mixin NodeSelection selection)
+            throws IOException, InterruptedException {
+        LocalCluster cluster = directory.open();
+        cluster.resume(selection.select(cluster));
+    }
+
+    /** Starts {@code nodes}; after a failure it kills those that it started. */
+    private static void startNodes(LocalCluster cluster, List<NodeId> nodes)
+            throws IOException, InterruptedException, TimeoutException {
+        List<NodeId> stoppedNodes = new ArrayList<>();
+        for (NodeId node : nodes) {
+            if (cluster.findPid(node).isEmpty()) {
+                stoppedNodes.add(node);
+            }
+        }
+        try {
+            cluster.start(nodes, startedCount -> {
+                if (startedCount % PROGRESS_NODE_COUNT == 0) {
+                    System.err.println("Started " + startedCount + " of " + nodes.size() + " nodes");
+                }
+            });
+        } catch (IOException | TimeoutException | FormatException e) {
+            cluster.kill(stoppedNodes);
+            throw e;
+        }
+    }
+
+    private static List<NodeId> selectHostNodes(LocalCluster cluster, @Nullable String host) {
+        if (host == null && countHosts(cluster) > 1) {
+            throw new CommandException(
+                    ExitCode.BAD_INPUT, "the cluster has " + countHosts(cluster) + " hosts; name this one with --host");
+        }
+        List<NodeId> nodes = cluster.selectNodes(node -> host == null || host.equals(cluster.getHost(node)));
+        if (nodes.isEmpty()) {
+            throw new CommandException(ExitCode.BAD_INPUT, "cluster.json places no node on --host " + host);
+        }
+        return nodes;
+    }
+
+    private static long countHosts(LocalCluster cluster) {
+        return cluster.getNodes().stream().map(cluster::getHost).distinct().count();
+    }
+}

@@ -1,0 +1,184 @@
+package org.balvane.auditlog.cli.cluster;
+
+import java.io.IOException;
+import java.net.DatagramSocket;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.balvane.auditlog.cli.CommandException;
+import org.balvane.auditlog.cli.ExitCode;
+import org.balvane.auditlog.cli.cluster.ClusterDirectory.Manifest;
+import org.balvane.auditlog.cli.cluster.ClusterDirectory.Placement;
+import org.balvane.auditlog.format.Bytes;
+import org.balvane.auditlog.format.ClientId;
+import org.balvane.auditlog.format.Configuration;
+import org.balvane.auditlog.format.ConfigurationChain;
+import org.balvane.auditlog.format.FormatException;
+import org.balvane.auditlog.format.Hash;
+import org.balvane.auditlog.format.Member;
+import org.balvane.auditlog.format.json.GenesisFile;
+import org.balvane.auditlog.node.NodeSettings;
+import org.balvane.auditlog.storage.LogStore;
+
+/** Writes a test cluster's directory, which holds the private keys of all members. */
+public final class ClusterGenerator {
+    /** A node listens on its port with TCP and UDP, and serves HTTP on the next. */
+    private static final int PORTS_PER_NODE = 2;
+
+    // Below the ephemeral ports, so that no outgoing connection takes the port of a stopped node.
+    private static final int FIRST_AUTOMATIC_PORT = 10_000;
+    private static final int END_AUTOMATIC_PORT = 16_384;
+    private static final int PORT_ATTEMPT_COUNT = 100;
+
+    private static final Random RANDOM = new SecureRandom();
+
+    private record PlannedNode(NodeId id, String host, int port) {}
+
+    private ClusterGenerator() {}
+
+    /**
+     * Fills an empty or missing directory. After a failure the directory is empty.
+     *
+     * @param settings TOML lines for every node.toml
+     */
+    public static void generate(
+            Path path, HostAssignment hosts, int basePort, List<String> settings, List<String> jvmOptions)
+            throws IOException {
+        List<PlannedNode> nodes = planNodes(hosts, basePort);
+        try (Stream<Path> entries = Files.list(Files.createDirectories(path))) {
+            if (entries.findAny().isPresent()) {
+                throw new FormatException(path + " is not empty; a new cluster needs an empty directory");
+            }
+        }
+        ClusterDirectory directory = new ClusterDirectory(path);
+        try {
+            writeFiles(directory, hosts, nodes, settings);
+            directory.writeManifest(
+                    jvmOptions,
+                    nodes.stream()
+                            .map(node -> new Placement(node.id(), node.host()))
+                            .toList());
+        } catch (IOException | FormatException e) {
+            deleteTree(path.resolve("members"));
+            Files.deleteIfExists(directory.getGenesisFile());
+            throw e;
+        }
+    }
+
+    /** Applies {@code settings} to every node.toml, and replaces the JVM options unless {@code jvmOptions} is empty. */
+    static void updateOptions(Path path, List<String> settings, List<String> jvmOptions) throws IOException {
+        ClusterDirectory directory = new ClusterDirectory(path);
+        Manifest manifest = directory.readManifest();
+        if (!settings.isEmpty()) {
+            for (Placement placement : manifest.placements()) {
+                directory
+                        .getMember(placement.node().member())
+                        .updateNodeSettings(placement.node().shard(), settings);
+            }
+        }
+        if (!jvmOptions.isEmpty()) {
+            directory.writeManifest(jvmOptions, manifest.placements());
+        }
+    }
+
+    /** Returns the start of a range of loopback ports that is free now and fits all nodes of {@code hosts}. */
+    public static int findFreeBasePort(HostAssignment hosts) {
+        int portCount = hosts.getMemberCount() * hosts.getShardCount() * PORTS_PER_NODE;
+        int choiceCount = END_AUTOMATIC_PORT - FIRST_AUTOMATIC_PORT - portCount;
+        for (int attempt = 0; choiceCount > 0 && attempt < PORT_ATTEMPT_COUNT; attempt++) {
+            int basePort = FIRST_AUTOMATIC_PORT + RANDOM.nextInt(choiceCount);
+            if (IntStream.range(basePort, basePort + portCount).allMatch(ClusterGenerator::isPortFree)) {
+                return basePort;
+            }
+        }
+        throw new CommandException(
+                ExitCode.UNAVAILABLE,
+                "found no " + portCount + " consecutive free ports; choose them with --base-port");
+    }
+
+    /** Deletes {@code root}, if it exists, and everything below it. */
+    public static void deleteTree(Path root) throws IOException {
+        if (Files.exists(root)) {
+            try (Stream<Path> paths = Files.walk(root)) {
+                for (Path path : paths.sorted(Comparator.reverseOrder()).toList()) {
+                    Files.delete(path);
+                }
+            }
+        }
+    }
+
+    private static boolean isPortFree(int port) {
+        try (ServerSocket _ = new ServerSocket(port, 1, InetAddress.getLoopbackAddress());
+                DatagramSocket _ = new DatagramSocket(port, InetAddress.getLoopbackAddress())) {
+            return true;
+        } catch (IOException e) {
+            return false;
+        }
+    }
+
+    /** Returns the nodes by shard and then member. */
+    private static List<PlannedNode> planNodes(HostAssignment hosts, int basePort) {
+        FormatException.checkRange("base port", basePort, 1, 65535);
+        List<PlannedNode> nodes = new ArrayList<>();
+        Map<String, Integer> nodeCountsByHost = new HashMap<>();
+        for (int shard = 0; shard < hosts.getShardCount(); shard++) {
+            for (int member = 0; member < hosts.getMemberCount(); member++) {
+                NodeId id = new NodeId(member, shard);
+                String host = hosts.getHost(id);
+                int endPort = basePort + nodeCountsByHost.merge(host, 1, Integer::sum) * PORTS_PER_NODE;
+                FormatException.checkRange("last port on " + host, endPort - 1, 1, 65535);
+                nodes.add(new PlannedNode(id, host, endPort - PORTS_PER_NODE));
+            }
+        }
+        return nodes;
+    }
+
+    private static void writeFiles(
+            ClusterDirectory directory, HostAssignment hosts, List<PlannedNode> nodes, List<String> settings)
+            throws IOException {
+        List<Member> members = new ArrayList<>();
+        for (int member = 0; member < hosts.getMemberCount(); member++) {
+            members.add(directory.getMember(member).createKeys("member-" + member, listAddresses(nodes, member)));
+        }
+        byte[] nonce = new byte[Hash.LENGTH];
+        RANDOM.nextBytes(nonce);
+        ConfigurationChain chain = ConfigurationChain.fromGenesis(new Configuration(
+                0, Hash.compute(Bytes.wrap(nonce)), hosts.getShardCount(), members, List.of(), List.of()));
+        Path genesisFile = directory.getGenesisFile();
+        GenesisFile.write(genesisFile, chain);
+
+        for (int number = 0; number < members.size(); number++) {
+            MemberDirectory member = directory.getMember(number);
+            member.createClient(member.getClientFile(), genesisFile, chain.getGenesisHash(), new ClientId(number, 0));
+            member.createOperator(genesisFile);
+        }
+        for (PlannedNode node : nodes) {
+            NodeId id = node.id();
+            MemberDirectory member = directory.getMember(id.member());
+            List<String> overrides = new ArrayList<>(settings);
+            if (!node.host().startsWith("127.") && !node.host().equals("localhost")) {
+                // On the host itself, its name or public address may resolve to loopback or to no local interface.
+                overrides.addFirst("listen_host = '" + NodeSettings.ALL_INTERFACES + "'");
+            }
+            member.createNode(genesisFile, id, node.port() + 1, overrides);
+            LogStore.initialize(member.getDataDirectory(id.shard()), chain.getOrigin(id.shard()), id.member());
+        }
+    }
+
+    private static List<String> listAddresses(List<PlannedNode> nodes, int member) {
+        return nodes.stream()
+                .filter(node -> node.id().member() == member)
+                .map(node -> node.host() + ":" + node.port())
+                .toList();
+    }
+}

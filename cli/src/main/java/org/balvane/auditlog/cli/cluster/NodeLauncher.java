@@ -1,0 +1,50 @@
+package org.balvane.auditlog.cli.cluster;
+
+import java.io.File;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** Builds the java command of a node from this process's JDK and class path, and runs it. */
+final class NodeLauncher {
+    private final ClusterDirectory directory;
+    private final LaunchHooks hooks;
+
+    NodeLauncher(ClusterDirectory directory, LaunchHooks hooks) {
+        this.directory = directory;
+        this.hooks = hooks;
+    }
+
+    /** @param hostNodeCount the number of nodes that share this machine's cores */
+    NodeProcess launch(NodeId node, int hostNodeCount, List<String> jvmOptions) throws IOException {
+        Path root = Path.of(Objects.requireNonNull(System.getProperty("auditlog.root"), "auditlog.root is not set"))
+                .toAbsolutePath();
+        MemberDirectory member = directory.getMember(node.member());
+
+        List<String> launcher = new ArrayList<>(hooks.getCommandPrefix(node));
+        launcher.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+
+        List<String> arguments = new ArrayList<>();
+        arguments.add("@" + root.resolve("conf/common.jvm.options"));
+        arguments.add("@" + root.resolve("conf/node.jvm.options"));
+        arguments.add(
+                "-XX:ActiveProcessorCount=" + Math.max(1, Runtime.getRuntime().availableProcessors() / hostNodeCount));
+        arguments.addAll(jvmOptions);
+        arguments.addAll(hooks.getJvmOptions(node));
+        arguments.addAll(List.of("-cp", getClassPath(), hooks.getMainClass(node)));
+        arguments.add(member.getNodeSettingsFile(node.shard()).toString());
+        return NodeProcess.start(
+                member.getNodeDirectory(node.shard()), member.getLogFile(node.shard()), launcher, arguments);
+    }
+
+    private static String getClassPath() {
+        return Stream.of(System.getProperty("java.class.path").split(File.pathSeparator))
+                .map(entry -> Path.of(entry).toAbsolutePath().toString())
+                .sorted()
+                .collect(Collectors.joining(File.pathSeparator));
+    }
+}

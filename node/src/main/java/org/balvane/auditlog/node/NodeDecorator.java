@@ -1,0 +1,23 @@
+package org.balvane.auditlog.node;
+
+import org.balvane.auditlog.consensus.ReplicaConfig;
+import org.balvane.auditlog.consensus.ReplicaHost;
+import org.balvane.auditlog.consensus.message.Message;
+
+/**
+ * Lets a program that embeds a node stand between the replica and its network and clock. No setting selects one: it
+ * takes another main class. Both methods run on the replica's thread.
+ */
+public interface NodeDecorator {
+    NodeDecorator NONE = new NodeDecorator() {};
+
+    /** Called for each new replica, before it is constructed. */
+    default ReplicaHost decorateHost(ReplicaConfig config, ReplicaHost host) {
+        return host;
+    }
+
+    /** Returns whether the replica receives {@code message}. */
+    default boolean shouldDeliver(int sender, Message message) {
+        return true;
+    }
+}

@@ -1,0 +1,72 @@
+package org.balvane.auditlog.node;
+
+import io.prometheus.metrics.model.snapshots.MetricSnapshots;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeoutException;
+import org.balvane.auditlog.consensus.ReplicaStatus;
+import org.balvane.auditlog.format.Configuration;
+import org.balvane.auditlog.node.monitoring.Health;
+import org.balvane.auditlog.node.monitoring.MonitoringServer;
+import org.jspecify.annotations.Nullable;
+
+/** Reads a node's health and gauges from its event loop. */
+record NodeMonitor(NodeContext context, Dispatcher dispatcher) implements MonitoringServer.Source {
+    @Override
+    public Health readHealth() throws InterruptedException, ExecutionException, TimeoutException {
+        return context.threads().queryEventLoop(this::computeHealth);
+    }
+
+    @Override
+    public MetricSnapshots readMetrics() throws InterruptedException, ExecutionException, TimeoutException {
+        long freeDiskBytes = context.files().getDataDirectory().toFile().getUsableSpace();
+        context.threads().queryEventLoop(() -> {
+            ReplicaSession session = dispatcher.findRunningSession();
+            context.metrics()
+                    .updateNode(
+                            computeHealth(),
+                            session == null && dispatcher.getOutage().isStorageFailure(),
+                            freeDiskBytes,
+                            context.files().getCredentials().getExpiry());
+            if (session != null) {
+                context.metrics()
+                        .updateReplica(
+                                session.getReplica().getStatus(),
+                                session.getReplica().getCheckpointedState(),
+                                session.countMissingBlocks());
+            }
+            return true;
+        });
+        return context.metrics().scrape();
+    }
+
+    private Health computeHealth() {
+        NodeSettings settings = context.files().getSettings();
+        ReplicaSession session = dispatcher.findRunningSession();
+        String problem = session == null ? dispatcher.getOutage().reason() : findProblem(session);
+        return new Health(
+                ProcessHandle.current().pid(),
+                settings.member(),
+                settings.shard(),
+                dispatcher.getLeader(),
+                problem == null,
+                problem == null ? "the node takes appends" : problem);
+    }
+
+    private @Nullable String findProblem(ReplicaSession session) {
+        ReplicaStatus status = session.getReplica().getStatus();
+        Configuration active =
+                session.getReplica().getCheckpointedState().getConfigurations().getNewest();
+        String peers = "; " + status.reachablePeers().size() + " peers are reachable, and a quorum is "
+                + active.getQuorum() + " nodes";
+        if (!context.files().hasSigningKey(active)) {
+            return "signing_key_directory lacks the key of epoch " + active.epoch();
+        }
+        if (!status.recovered()) {
+            return "the node is recovering" + peers;
+        }
+        if (!status.available()) {
+            return "the node does not reach a quorum" + peers;
+        }
+        return status.leader() < 0 ? "term " + status.term() + " has no leader yet" : null;
+    }
+}

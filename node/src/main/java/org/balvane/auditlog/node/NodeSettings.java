@@ -1,0 +1,62 @@
+package org.balvane.auditlog.node;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import org.balvane.auditlog.consensus.Tuning;
+import org.balvane.auditlog.format.FormatException;
+import org.balvane.auditlog.format.Limits;
+import org.balvane.auditlog.format.json.Json;
+import org.balvane.auditlog.format.json.Toml;
+import org.balvane.auditlog.storage.LogStore;
+import org.balvane.auditlog.transport.mesh.MeshSettings;
+
+/**
+ * The content of node.toml, which docs/operations.md describes. Paths are relative to that file.
+ *
+ * @param listenHost empty for the host of the node's address in the configuration
+ */
+public record NodeSettings(
+        int version,
+        int member,
+        int shard,
+        String genesisFile,
+        String signingKeyDirectory,
+        String tlsFile,
+        String dataDirectory,
+        String listenHost,
+        String httpHost,
+        int httpPort,
+        int segmentBytes,
+        boolean useDatagrams,
+        Tuning tuning) {
+    public static final String ALL_INTERFACES = "0.0.0.0";
+    public static final String DEFAULT_DATA_DIRECTORY = "data";
+
+    private static final Map<String, ?> DEFAULTS = Map.ofEntries(
+            Map.entry("data_directory", DEFAULT_DATA_DIRECTORY),
+            Map.entry("listen_host", ""),
+            Map.entry("http_host", "127.0.0.1"),
+            Map.entry("segment_bytes", Math.toIntExact(LogStore.DEFAULT_SEGMENT_BYTES)),
+            Map.entry("use_datagrams", MeshSettings.DEFAULT.useDatagrams()),
+            Map.entry("tuning", Tuning.DEFAULT));
+
+    public NodeSettings {
+        Json.checkVersion(version);
+        FormatException.checkRange("member", member, 0, Limits.MAX_MEMBER_COUNT - 1);
+        FormatException.checkRange("shard", shard, 0, Limits.MAX_SHARD_COUNT - 1);
+        FormatException.checkRange("http_port", httpPort, 1, 65535);
+        FormatException.checkRange(
+                "segment_bytes", segmentBytes, LogStore.MIN_SEGMENT_BYTES, LogStore.MAX_SEGMENT_BYTES);
+    }
+
+    public static NodeSettings read(Path file) throws IOException {
+        return parse(file.toString(), Files.readAllBytes(file));
+    }
+
+    /** Parses {@code content}; {@code source} names it in error messages. */
+    public static NodeSettings parse(String source, byte[] content) {
+        return Toml.parse(source, content, NodeSettings.class, DEFAULTS);
+    }
+}

@@ -1,0 +1,72 @@
+package org.balvane.auditlog.node;
+
+import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executor;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import org.balvane.auditlog.transport.Sockets;
+
+/**
+ * The threads of a node, sized by {@link Runtime#availableProcessors}. The task queues are unbounded because their
+ * callers bound the work that they have outstanding.
+ */
+final class NodeThreads implements AutoCloseable {
+    private static final int MAX_COMPUTE_THREAD_COUNT = 4;
+    private static final int QUERY_TIMEOUT_SECONDS = 5;
+
+    private final EventLoopGroup eventLoops = Sockets.createEventLoops("replica", 1);
+    private final EventLoop eventLoop = eventLoops.next();
+    private final Executor computeExecutor;
+    private final Executor blockingExecutor;
+
+    NodeThreads() {
+        int coreCount = Runtime.getRuntime().availableProcessors();
+        // Without a spare core, another thread would only add context switches.
+        computeExecutor =
+                coreCount == 1 ? eventLoop : createPool("compute-", Math.min(coreCount - 1, MAX_COMPUTE_THREAD_COUNT));
+        blockingExecutor = createPool("read-", Math.clamp(coreCount, 2, 4));
+    }
+
+    /** Returns the thread of the sockets and the replica. */
+    EventLoop getEventLoop() {
+        return eventLoop;
+    }
+
+    /** Returns the executor of signature checks, hashing and coding. */
+    Executor getComputeExecutor() {
+        return computeExecutor;
+    }
+
+    /** Returns the executor of tasks that wait for the disk. */
+    Executor getBlockingExecutor() {
+        return blockingExecutor;
+    }
+
+    /** Runs {@code query} on the event loop and waits for its result. */
+    <T> T queryEventLoop(Callable<T> query) throws InterruptedException, ExecutionException, TimeoutException {
+        return eventLoop.submit(query).get(QUERY_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+    }
+
+    @Override
+    public void close() {
+        eventLoops.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
+    }
+
+    /** The threads are daemons that start on demand and end when idle, so the pool needs no shutdown. */
+    private static Executor createPool(String namePrefix, int threadCount) {
+        ThreadPoolExecutor pool = new ThreadPoolExecutor(
+                threadCount,
+                threadCount,
+                30,
+                TimeUnit.SECONDS,
+                new LinkedBlockingQueue<>(),
+                Thread.ofPlatform().name(namePrefix, 0).daemon().factory());
+        pool.allowCoreThreadTimeOut(true);
+        return pool;
+    }
+}

@@ -1,0 +1,228 @@
+package org.balvane.auditlog.node;
+
+import java.io.IOException;
+import java.security.SecureRandom;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.Consumer;
+import org.balvane.auditlog.consensus.Replica;
+import org.balvane.auditlog.consensus.ReplicaConfig;
+import org.balvane.auditlog.consensus.ReplicaListener;
+import org.balvane.auditlog.consensus.TermChange;
+import org.balvane.auditlog.consensus.Warning;
+import org.balvane.auditlog.consensus.message.Message;
+import org.balvane.auditlog.format.Block;
+import org.balvane.auditlog.format.Bytes;
+import org.balvane.auditlog.format.CertifiedHeader;
+import org.balvane.auditlog.format.ConfigurationChain;
+import org.balvane.auditlog.format.Evidence;
+import org.balvane.auditlog.format.FormatException;
+import org.balvane.auditlog.format.Handover;
+import org.balvane.auditlog.ledger.LedgerState;
+import org.balvane.auditlog.node.history.DiskReplicaStore;
+import org.balvane.auditlog.node.history.HistoryNetwork;
+import org.balvane.auditlog.node.history.HistoryService;
+import org.balvane.auditlog.node.monitoring.MeasuredStore;
+import org.balvane.auditlog.node.monitoring.NodeMetrics;
+import org.balvane.auditlog.storage.LogStore;
+import org.balvane.auditlog.storage.StoreListener;
+import org.balvane.auditlog.transport.Connection;
+import org.balvane.auditlog.transport.ConnectionHandler;
+import org.balvane.auditlog.transport.RejectedConnectionException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One replica with its boot id, its open store and its client service. A failure ends the session, not the process. */
+final class ReplicaSession implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(ReplicaSession.class);
+    private static final int HISTORY_CHANNEL = 1;
+
+    private final NodeContext context;
+    private final Dispatcher dispatcher;
+    private final EventLoopHost host;
+    private final LogStore store;
+    private final Replica replica;
+    private final HistoryService history;
+    private int leader = -1;
+
+    /** Runs on the event loop. */
+    private ReplicaSession(NodeContext context, Dispatcher dispatcher, EventLoopHost host, LogStore store) {
+        this.context = context;
+        this.dispatcher = dispatcher;
+        this.host = host;
+        this.store = store;
+        NodeSettings settings = context.files().getSettings();
+        ReplicaConfig config = new ReplicaConfig(
+                ConfigurationChain.fromGenesis(
+                        context.endpoint().getConfigurations().getConfiguration(0)),
+                settings.shard(),
+                settings.member(),
+                context.files().getSigningKeys().getSigners(),
+                new SecureRandom().nextLong(),
+                settings.tuning());
+        DiskReplicaStore disk =
+                new DiskReplicaStore(store, host, context.threads().getBlockingExecutor());
+        replica = new Replica(
+                config,
+                context.decorator().decorateHost(config, host),
+                new MeasuredStore(disk, context.metrics()),
+                new Listener(),
+                disk.takeStoredState());
+        history = new HistoryService(
+                store,
+                settings.shard(),
+                context.endpoint()::getConfigurations,
+                HistoryNetwork.create(
+                        dispatcher.getMesh(), HISTORY_CHANNEL, context.threads().getEventLoop()),
+                HistoryService.DEFAULT_SCRUB_BYTES_PER_SECOND);
+    }
+
+    /** Opens the store, starts a replica and hands it to {@code dispatcher}. Any thread may call {@code onFailure}. */
+    static ReplicaSession start(NodeContext context, Dispatcher dispatcher, Consumer<Throwable> onFailure)
+            throws IOException {
+        EventLoopHost host = new EventLoopHost(context.threads(), dispatcher.getMesh(), onFailure);
+        LogStore store = openStore(context, host);
+        try {
+            return CompletableFuture.supplyAsync(
+                            () -> {
+                                ReplicaSession session = new ReplicaSession(context, dispatcher, host, store);
+                                dispatcher.setSession(session);
+                                host.runGuarded(() -> {
+                                    session.replica.start();
+                                    dispatcher.getMesh().getConnectedPeers().forEach(session::onPeerConnected);
+                                });
+                                return session;
+                            },
+                            context.threads().getEventLoop())
+                    .join();
+        } catch (CompletionException e) {
+            store.close();
+            LOG.error("Cannot create the replica", e.getCause());
+            throw new IOException(
+                    "cannot restore the replica from " + context.files().getDataDirectory() + ": " + e.getCause(), e);
+        }
+    }
+
+    boolean isActive() {
+        return host.isActive();
+    }
+
+    Replica getReplica() {
+        return replica;
+    }
+
+    long countMissingBlocks() {
+        return history.countMissingBlocks();
+    }
+
+    void runGuarded(Runnable task) {
+        host.runGuarded(task);
+    }
+
+    /** @throws FormatException if the message is malformed; the mesh counts it */
+    void deliverMessage(int sender, int channel, Bytes encoded) {
+        if (FormatException.checkRange("channel", channel, EventLoopHost.CHANNEL, HISTORY_CHANNEL) == HISTORY_CHANNEL) {
+            history.onMessage(sender, encoded);
+            return;
+        }
+        Message message = Message.CODEC.decode(encoded);
+        host.runGuarded(() -> {
+            if (context.decorator().shouldDeliver(sender, message)) {
+                replica.onMessage(sender, message);
+            }
+        });
+    }
+
+    void onPeerConnected(int member) {
+        replica.onPeerConnected(member);
+    }
+
+    ConnectionHandler acceptClient(Connection connection) throws RejectedConnectionException {
+        throw new RejectedConnectionException("this node serves no clients");
+    }
+
+    /** Blocks, so it must not run on the event loop. */
+    @Override
+    public void close() {
+        host.deactivate();
+        // Waiting for the loop also waits for a call into the replica that began before the deactivation.
+        context.threads().getEventLoop().submit(() -> {}).awaitUninterruptibly();
+        history.close();
+        try {
+            store.close();
+        } catch (IOException e) {
+            LOG.warn("Cannot close the store: {}", e.toString());
+        }
+    }
+
+    private static LogStore openStore(NodeContext context, EventLoopHost host) throws IOException {
+        NodeSettings settings = context.files().getSettings();
+        return LogStore.open(
+                context.files().getDataDirectory(),
+                context.endpoint().getConfigurations().getOrigin(settings.shard()),
+                settings.member(),
+                settings.segmentBytes(),
+                new StoreListener() {
+                    @Override
+                    public void onFailure(IOException cause) {
+                        host.fail(cause);
+                    }
+
+                    @Override
+                    public void onDamage(String description) {
+                        context.metrics().recordDamage();
+                        LOG.warn("Damaged data: {}", description);
+                    }
+                });
+    }
+
+    private final class Listener implements ReplicaListener {
+        @Override
+        public void onCheckpoint(List<Block> blocks, CertifiedHeader certified, LedgerState state) {
+            dispatcher.getRelay().onCheckpoint(blocks, certified);
+            context.metrics().recordCheckpoint(blocks);
+            if (certified.header().leader() != leader) {
+                leader = certified.header().leader();
+                LOG.info(
+                        "Member {} leads term {}, at height {}",
+                        leader,
+                        certified.header().term(),
+                        certified.header().height());
+            }
+        }
+
+        @Override
+        public void onEvidence(Evidence evidence) {
+            LOG.warn(
+                    "Member {} signed conflicting headers in {}",
+                    evidence.getAccused(),
+                    evidence.first().header().origin());
+        }
+
+        @Override
+        public void onConfigurations(ConfigurationChain configurations) {
+            if (configurations.getEpoch()
+                    > context.endpoint().getConfigurations().getEpoch()) {
+                LOG.info("Activated the configuration of epoch {}", configurations.getEpoch());
+                context.endpoint().updateConfigurations(configurations);
+            }
+        }
+
+        @Override
+        public void onTermChange(TermChange change) {
+            context.metrics().recordTermChange(change);
+            LOG.info(
+                    "Entered term {}; term {} (leader {}) ended by {}",
+                    change.term(),
+                    change.previousTerm(),
+                    change.previousLeader(),
+                    change.handover() == Handover.NONE ? change.cause() : change.cause() + " " + change.handover());
+        }
+
+        @Override
+        public void onWarning(Warning warning, int member, String detail) {
+            context.warnings().report(NodeMetrics.formatLabel(warning), member, detail);
+        }
+    }
+}

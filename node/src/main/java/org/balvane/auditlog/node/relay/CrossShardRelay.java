@@ -1,0 +1,171 @@
+package org.balvane.auditlog.node.relay;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.balvane.auditlog.format.Anchor;
+import org.balvane.auditlog.format.Block;
+import org.balvane.auditlog.format.BlockHeader;
+import org.balvane.auditlog.format.CertifiedHeader;
+import org.balvane.auditlog.format.Checkpoint;
+import org.balvane.auditlog.format.ConfigurationChain;
+import org.balvane.auditlog.format.ControlRecord;
+import org.balvane.auditlog.format.Evidence;
+import org.balvane.auditlog.format.FormatException;
+import org.balvane.auditlog.format.SignedConfiguration;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Spreads evidence and configurations to a member's nodes in other shards (siblings), and anchors their checkpoints.
+ * Nothing is acknowledged: each round offers a sibling whatever its newest checkpoint shows to be missing. One thread
+ * calls every method.
+ */
+public final class CrossShardRelay {
+    public static final long ROUND_MILLIS = 1000;
+
+    /** The leader anchors a shard at most once in this many rounds. */
+    static final int ANCHOR_ROUND_COUNT = 5;
+
+    /** Each follower waits this many rounds longer than the one before it, in case the leader's sibling is down. */
+    static final int FOLLOWER_ROUND_COUNT = 3;
+
+    /** The node around the relay. */
+    public interface Host {
+        void sendToSibling(int shard, SiblingMessage message);
+
+        /** Offers {@code record} to this node's own shard, which verifies it. */
+        void submitRecord(ControlRecord record);
+
+        /** Returns the leader of this node's shard, or -1. */
+        int getLeader();
+
+        /** Returns the newest known configurations, which this shard may not have activated yet. */
+        ConfigurationChain getConfigurations();
+
+        /** Returns the proofs against current members that this node holds. */
+        List<Evidence> getEvidence();
+    }
+
+    private static final class Sibling {
+        @Nullable
+        CertifiedHeader received;
+
+        @Nullable
+        BlockHeader sent;
+
+        @Nullable
+        Checkpoint anchored;
+
+        int unanchoredRoundCount;
+    }
+
+    private final int member;
+    private final Host host;
+    private final Map<Integer, Sibling> siblings = new HashMap<>();
+    private @Nullable CertifiedHeader checkpoint;
+
+    public CrossShardRelay(int member, int shard, Host host) {
+        this.member = member;
+        this.host = host;
+        for (int other = 0; other < host.getConfigurations().getNewest().shardCount(); other++) {
+            if (other != shard) {
+                siblings.put(other, new Sibling());
+            }
+        }
+    }
+
+    public void onCheckpoint(List<Block> blocks, CertifiedHeader certified) {
+        checkpoint = certified;
+        for (Block block : blocks) {
+            for (ControlRecord record : block.payload().records()) {
+                if (record instanceof Anchor anchor) {
+                    Checkpoint anchored = anchor.certified().checkpoint();
+                    Sibling sibling = getSibling(anchored.origin().shard());
+                    sibling.anchored = anchored;
+                    sibling.unanchoredRoundCount = 0;
+                }
+            }
+        }
+    }
+
+    public void onSiblingConnected(int shard) {
+        getSibling(shard).sent = null;
+    }
+
+    public void onSiblingMessage(int shard, SiblingMessage message) {
+        switch (message) {
+            case SiblingMessage.Progress progress -> getSibling(shard).received = progress.checkpoint();
+            case SiblingMessage.Offer offer -> {
+                if (offer.record() instanceof Evidence || offer.record() instanceof SignedConfiguration) {
+                    host.submitRecord(offer.record());
+                }
+            }
+        }
+    }
+
+    /** Is called every {@link #ROUND_MILLIS}. */
+    public void runRound() {
+        CertifiedHeader own = checkpoint;
+        if (own != null) {
+            offerMissingRecords(own.header(), host::submitRecord);
+        }
+        siblings.forEach((shard, sibling) -> {
+            if (own != null && (sibling.sent == null || hasAdvanced(sibling.sent, own.header()))) {
+                sibling.sent = own.header();
+                host.sendToSibling(shard, new SiblingMessage.Progress(own));
+            }
+            CertifiedHeader received = sibling.received;
+            if (received != null) {
+                offerMissingRecords(
+                        received.header(), record -> host.sendToSibling(shard, new SiblingMessage.Offer(record)));
+                anchorIfDue(sibling, received);
+            }
+        });
+    }
+
+    /** Ignores empty blocks, so that an idle cluster exchanges nothing. */
+    private static boolean hasAdvanced(BlockHeader previous, BlockHeader next) {
+        return next.treeSize() != previous.treeSize()
+                || next.epoch() != previous.epoch()
+                || !next.summary().banned().equals(previous.summary().banned());
+    }
+
+    private void offerMissingRecords(BlockHeader header, Consumer<ControlRecord> recipient) {
+        ConfigurationChain chain = host.getConfigurations();
+        if (header.epoch() < chain.getEpoch()) {
+            recipient.accept(chain.getSuccessors().get(header.epoch()));
+        }
+        for (Evidence evidence : host.getEvidence()) {
+            if (!header.summary().banned().contains(evidence.getAccused())) {
+                recipient.accept(evidence);
+            }
+        }
+    }
+
+    private void anchorIfDue(Sibling sibling, CertifiedHeader received) {
+        Checkpoint anchored = sibling.anchored;
+        BlockHeader header = received.header();
+        int leader = host.getLeader();
+        if (leader < 0
+                || (anchored != null
+                        && header.treeSize() <= anchored.treeSize()
+                        && header.epoch() <= anchored.epoch())) {
+            return;
+        }
+        int rank = Math.floorMod(
+                member - leader, host.getConfigurations().getNewest().getMemberCount());
+        if (++sibling.unanchoredRoundCount >= ANCHOR_ROUND_COUNT + rank * FOLLOWER_ROUND_COUNT) {
+            sibling.unanchoredRoundCount = 0;
+            host.submitRecord(new Anchor(received.toCertifiedCheckpoint()));
+        }
+    }
+
+    private Sibling getSibling(int shard) {
+        Sibling sibling = siblings.get(shard);
+        if (sibling == null) {
+            throw new FormatException("shard is " + shard + "; expected another shard of this cluster");
+        }
+        return sibling;
+    }
+}
