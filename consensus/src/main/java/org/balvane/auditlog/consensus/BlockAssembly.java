@@ -106,7 +106,7 @@ record BlockAssembly(
             }
         }
         Map<ClientId, PublicKey> newKeys = new HashMap<>();
-        Map<BundlePool.Run, Bundle> verified = new IdentityHashMap<>();
+        IdentityHashMap<BundlePool.Run, Bundle> verified = new IdentityHashMap<>();
         for (BundlePool.Run run : runs) {
             Bundle bundle = Bundle.concatenate(run.bundles());
             ClientId client = bundle.getProducer().getClientId();

@@ -55,8 +55,15 @@ final class BundlePool {
     /** One member's part of a selection in progress. */
     private static final class Share {
         final Deque<Run> runs = new ArrayDeque<>();
+        /** Breaks ties in favor of the longest wait, so that a large bundle eventually goes first and fits. */
+        final int rank;
+
         int takenCount;
         long cost;
+
+        Share(int rank) {
+            this.rank = rank;
+        }
     }
 
     private final Context context;
@@ -159,7 +166,8 @@ final class BundlePool {
      */
     List<Run> select(LedgerState tip, long byteLimit) {
         Map<Integer, Share> shares = collectShares(tip, byteLimit);
-        PriorityQueue<Share> waiting = new PriorityQueue<>(Comparator.comparingLong(share -> share.cost));
+        PriorityQueue<Share> waiting = new PriorityQueue<>(
+                Comparator.<Share>comparingLong(share -> share.cost).thenComparingInt(share -> share.rank));
         waiting.addAll(shares.values());
         List<Run> selected = new ArrayList<>();
         long byteCount = 0;
@@ -207,7 +215,8 @@ final class BundlePool {
                 .forEach(entry -> {
                     Run run = findLongestRun(entry.getValue(), tip.getProducerState(entry.getKey()), byteLimit);
                     if (run != null) {
-                        Share share = shares.computeIfAbsent(entry.getKey().member(), unused -> new Share());
+                        Share share =
+                                shares.computeIfAbsent(entry.getKey().member(), unused -> new Share(shares.size()));
                         if (share.runs.size() < MAX_RUNS_PER_MEMBER) {
                             share.runs.add(run);
                         } else {

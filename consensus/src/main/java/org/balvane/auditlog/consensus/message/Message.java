@@ -32,6 +32,7 @@ public sealed interface Message extends Encodable
                 HistoryMissing,
                 SnapshotRequest,
                 SnapshotReply {
+    @SuppressWarnings("ClassInitializationDeadlock") // Class literals and method references initialize no subclass.
     TaggedCodec<Message> CODEC = new TaggedCodec<Message>("message")
             .register(0, Chunk.class, Chunk::readFrom)
             .register(1, Proposal.class, Proposal::readFrom)
