@@ -20,6 +20,7 @@ import org.balvane.auditlog.format.Encoder;
 import org.balvane.auditlog.format.Evidence;
 import org.balvane.auditlog.format.VerificationException;
 import org.balvane.auditlog.storage.SegmentFile;
+import org.balvane.auditlog.storage.SegmentRange;
 
 /** Verifies segments in parallel, each by itself, and then against each other, the anchors and the receipts. */
 public final class Audit implements Closeable {
@@ -56,6 +57,25 @@ public final class Audit implements Closeable {
                 audit.checkReceipts(file);
             }
             return audit.createReport(inventory.getPrunedHeight());
+        }
+    }
+
+    /** Verifies one sealed segment of {@code shard} by itself, and that it holds what its file name says. */
+    public static void verifySegment(ConfigurationChain genesis, int shard, SegmentFile file)
+            throws VerificationException {
+        SegmentResult result = SegmentVerifier.verify(genesis, file, false);
+        if (result instanceof SegmentResult.Invalid invalid) {
+            throw new VerificationException(invalid.finding().toString());
+        }
+        if (!(result instanceof SegmentResult.Valid valid)
+                || valid.start().origin().shard() != shard
+                || !new SegmentRange(
+                                valid.start().height() + 1,
+                                valid.end().getHeader().height(),
+                                valid.start().treeSize(),
+                                valid.end().getHeader().treeSize())
+                        .equals(file.range())) {
+            throw new VerificationException(file.path() + " does not hold " + file.range() + " of shard " + shard);
         }
     }
 

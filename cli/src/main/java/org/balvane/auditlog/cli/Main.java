@@ -1,5 +1,8 @@
 package org.balvane.auditlog.cli;
 
+import org.balvane.auditlog.cli.archive.ArchiveCommand;
+import org.balvane.auditlog.cli.archive.DownloadCommand;
+import org.balvane.auditlog.cli.archive.PruneCommand;
 import org.balvane.auditlog.cli.cluster.ClusterCommand;
 import org.balvane.auditlog.cli.cluster.DemoCommand;
 import org.balvane.auditlog.cli.verify.AuditCommand;
@@ -24,6 +27,9 @@ import picocli.CommandLine.ScopeType;
             ClusterCommand.class,
             NodeCommand.class,
             HandoverCommand.class,
+            ArchiveCommand.class,
+            PruneCommand.class,
+            DownloadCommand.class,
             CommandLine.HelpCommand.class,
         })
 public final class Main {

@@ -4,9 +4,16 @@ import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
 import org.balvane.auditlog.format.Bytes;
+import org.balvane.auditlog.format.CertifiedHeader;
+import org.balvane.auditlog.format.FormatException;
 import org.balvane.auditlog.format.Origin;
 
 /** Operator actions on a data directory from another process. They are safe while its node runs. */
@@ -34,9 +41,49 @@ public final class DataDirectory {
         return origin;
     }
 
-    /** Asks the node to seal its open segment. */
-    public void requestSeal() throws IOException {
-        Files.write(layout.getSealRequestFile(), new byte[0]);
+    /** Lists the sealed segments that are not pruned, by first height. */
+    public List<SegmentFile> listSealedSegments() throws IOException {
+        Path directory = layout.getSegmentDirectory();
+        return Files.isDirectory(directory) ? SegmentFiles.list(directory) : List.of();
+    }
+
+    /** Returns the log time of a sealed segment's last block. */
+    public Instant readEndTime(SegmentRange range) throws IOException {
+        try {
+            return Instant.ofEpochMilli(IndexFile.open(layout.getIndex(range), origin, range)
+                    .end()
+                    .header()
+                    .summary()
+                    .timeMillis());
+        } catch (IndexFile.DamagedIndexException e) {
+            throw createIndexException(range);
+        }
+    }
+
+    /** Asks the node to seal every entry that it has committed. Returns false if it does not within {@code timeout}. */
+    public boolean sealEntries(Duration timeout) throws IOException, InterruptedException {
+        Map.Entry<Long, Path> newest = layout.listOpenSegments().lastEntry();
+        if (newest == null) {
+            return true;
+        }
+        boolean holdsEntries = holdsEntries(newest.getValue());
+        long deadlineNanos = System.nanoTime() + timeout.toNanos();
+        try {
+            if (holdsEntries) {
+                Files.write(layout.getSealRequestFile(), new byte[0]);
+            }
+            while (!layout.listOpenSegments()
+                    .headMap(newest.getKey(), holdsEntries)
+                    .isEmpty()) {
+                if (System.nanoTime() - deadlineNanos > 0) {
+                    return false;
+                }
+                Thread.sleep(50);
+            }
+            return true;
+        } finally {
+            disk.delete(layout.getSealRequestFile());
+        }
     }
 
     /**
@@ -46,7 +93,7 @@ public final class DataDirectory {
      */
     public void prune(SegmentRange range, String archiveLocation) throws IOException {
         if (!IndexFile.isIntact(layout.getIndex(range), origin, range)) {
-            throw new IOException("the index of " + range + " is damaged; retry once the node has rebuilt it");
+            throw createIndexException(range);
         }
         Path marker = layout.getPruneMarker(range);
         try (FileChannel channel = disk.open(
@@ -60,5 +107,21 @@ public final class DataDirectory {
         }
         disk.syncDirectory(Disk.getParent(marker));
         disk.delete(layout.getSegment(range));
+    }
+
+    private static boolean holdsEntries(Path openSegment) throws IOException {
+        try (FileChannel channel = FileChannel.open(openSegment)) {
+            SegmentScan scan = new SegmentScan(channel, Long.MAX_VALUE);
+            CertifiedHeader end = scan.readCheckpoint(scan.getCommittedHeight());
+            return end != null
+                    && end.header().treeSize() > scan.getStart().getFrontier().size();
+        } catch (NoSuchFileException | FormatException e) {
+            // The node is sealing it, or will find the damage when it does.
+            return true;
+        }
+    }
+
+    private static IOException createIndexException(SegmentRange range) {
+        return new IOException("the index of " + range + " is damaged; retry once the node has rebuilt it");
     }
 }

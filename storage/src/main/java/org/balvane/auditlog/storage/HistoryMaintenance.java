@@ -102,7 +102,7 @@ public final class HistoryMaintenance {
         return ranges;
     }
 
-    /** Seals the open segment if {@link DataDirectory#requestSeal} asked for it. */
+    /** Seals the open segment if {@link DataDirectory#sealEntries} asked for it. */
     public void pollSealRequest() throws IOException {
         if (Files.deleteIfExists(catalog.getLayout().getSealRequestFile())) {
             requestSeal.run();

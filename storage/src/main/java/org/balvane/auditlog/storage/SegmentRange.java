@@ -18,7 +18,12 @@ public record SegmentRange(long firstHeight, long lastHeight, long firstIndex, l
     private static final int BUCKET_HEIGHT_BITS = 18;
 
     static @Nullable SegmentRange parse(Path file) {
-        Matcher matcher = FILE_NAME.matcher(String.valueOf(file.getFileName()));
+        return parse(String.valueOf(file.getFileName()));
+    }
+
+    /** Returns null if {@code fileName} is not that of a sealed segment or of a file that belongs to one. */
+    public static @Nullable SegmentRange parse(String fileName) {
+        Matcher matcher = FILE_NAME.matcher(fileName);
         return matcher.matches()
                 ? new SegmentRange(
                         Long.parseLong(matcher.group(1)),
@@ -37,7 +42,7 @@ public record SegmentRange(long firstHeight, long lastHeight, long firstIndex, l
     }
 
     /** Returns the segment's path below a data directory's {@code segments} or below a shard of an archive. */
-    public String getRelativePath() {
+    String getRelativePath() {
         return getRelativePath("segment");
     }
 
