@@ -102,9 +102,9 @@ final class BundlePool {
             return;
         }
         ProducerQueue queue = producers
-                .computeIfAbsent(bundle.getProducer(), unused -> new Producer())
+                .computeIfAbsent(bundle.getProducer(), _ -> new Producer())
                 .queues
-                .computeIfAbsent(sender, unused -> new ProducerQueue(queued -> addWeight(sender, -queued.getWeight())));
+                .computeIfAbsent(sender, _ -> new ProducerQueue(queued -> addWeight(sender, -queued.getWeight())));
         queue.certificate = forward.certificate() != null ? forward.certificate() : queue.certificate;
         // Hashing now keeps it off the path from the cut to the proposal.
         bundle.getLeafHashes();
@@ -215,8 +215,7 @@ final class BundlePool {
                 .forEach(entry -> {
                     Run run = findLongestRun(entry.getValue(), tip.getProducerState(entry.getKey()), byteLimit);
                     if (run != null) {
-                        Share share =
-                                shares.computeIfAbsent(entry.getKey().member(), unused -> new Share(shares.size()));
+                        Share share = shares.computeIfAbsent(entry.getKey().member(), _ -> new Share(shares.size()));
                         if (share.runs.size() < MAX_RUNS_PER_MEMBER) {
                             share.runs.add(run);
                         } else {

@@ -71,7 +71,7 @@ final class Forwarder {
         if (isFull(producer.member()) && !isNextInSequence(queue, bundle)) {
             return Admission.OVERLOADED;
         }
-        queue = queues.computeIfAbsent(producer, unused -> new ProducerQueue(this::release));
+        queue = queues.computeIfAbsent(producer, _ -> new ProducerQueue(this::release));
         queue.certificate = certificate;
         QueuedBundle queued = new QueuedBundle(bundle, context.getTimeMillis());
         queue.add(queued);
@@ -182,9 +182,8 @@ final class Forwarder {
 
     private boolean isSameElection() {
         Election current = votes.getElection();
-        return current == null || election == null
-                ? current == null && election == null
-                : current.candidacy().equals(election.candidacy());
+        return Objects.equals(
+                current == null ? null : current.candidacy(), election == null ? null : election.candidacy());
     }
 
     private boolean isFull(int member) {

@@ -87,7 +87,7 @@ final class FreshnessCheck {
         for (Map.Entry<Long, Round> entry : List.copyOf(roundsByNonce.entrySet())) {
             Round round = entry.getValue();
             if (context.isRecovered()) {
-                round.locks.computeIfAbsent(context.self, unused -> getOwnLock());
+                round.locks.computeIfAbsent(context.self, _ -> getOwnLock());
             }
             boolean confirmed = context.isRecovered()
                     && round.locks.values().stream()

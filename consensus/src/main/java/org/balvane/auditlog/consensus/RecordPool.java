@@ -33,9 +33,9 @@ final class RecordPool {
                 case Report report -> new Slot(1, report.observation().window(), report.observer());
                 case Anchor anchor ->
                     new Slot(2, 0, anchor.certified().checkpoint().origin().shard());
-                case SignedConfiguration unused -> new Slot(3, 0, 0);
-                case Election unused -> null;
-                case ClientCertificate unused -> null;
+                case SignedConfiguration _ -> new Slot(3, 0, 0);
+                case Election _ -> null;
+                case ClientCertificate _ -> null;
             };
         }
     }

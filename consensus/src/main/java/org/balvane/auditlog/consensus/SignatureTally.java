@@ -48,7 +48,7 @@ final class SignatureTally<K> {
      */
     @Nullable
     Votes add(int voter, long height, K subject, Signature signature) {
-        Map<K, Votes> subjects = votesByHeight.computeIfAbsent(height, unused -> new LinkedHashMap<>());
+        Map<K, Votes> subjects = votesByHeight.computeIfAbsent(height, _ -> new LinkedHashMap<>());
         for (Votes other : subjects.values()) {
             if (other.voters.contains(voter)) {
                 return null;
