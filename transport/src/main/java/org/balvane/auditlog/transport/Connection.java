@@ -45,6 +45,7 @@ public final class Connection {
     static final int HELLO = 128;
     static final int HEARTBEAT = 129;
     static final int CLOSE = 130;
+    static final int REJECT = 131;
 
     private static final int MAX_HANDSHAKE_FRAME_BYTES = 1024;
     private static final int MAX_REASON_LENGTH = 300;
@@ -169,7 +170,9 @@ public final class Connection {
 
     void close(IOException cause) {
         if (isOpen && handshake.isAuthenticated()) {
-            sendFrame(CLOSE, Bytes.fromUtf8(sanitizeText(String.valueOf(cause.getMessage()))));
+            sendFrame(
+                    cause instanceof RejectedConnectionException ? REJECT : CLOSE,
+                    Bytes.fromUtf8(sanitizeText(String.valueOf(cause.getMessage()))));
             writeFrames();
         }
         abort(cause);
@@ -282,7 +285,7 @@ public final class Connection {
             }
         } catch (FormatException e) {
             endpoint.getCounters().add(Counter.MALFORMED_MESSAGES, 1);
-            close("malformed input: " + e.getMessage());
+            close(new RejectedConnectionException("malformed input: " + e.getMessage()));
         } catch (RuntimeException e) {
             LOGGER.error("The handler of the connection with {} failed", channel.remoteAddress(), e);
             close("internal error");
@@ -307,10 +310,11 @@ public final class Connection {
         if (++tickFrameCount == maxFramesPerTick) {
             endpoint.getCounters().add(Counter.THROTTLED_READS, 1);
         }
-        if (type == CLOSE) {
-            String reason = sanitizeText(body.slice(0, Math.min(body.length(), MAX_HANDSHAKE_FRAME_BYTES))
-                    .toUtf8());
-            abort(new RejectedConnectionException("closed by the peer: " + reason));
+        if (type == CLOSE || type == REJECT) {
+            String reason = "closed by the peer: "
+                    + sanitizeText(body.slice(0, Math.min(body.length(), MAX_HANDSHAKE_FRAME_BYTES))
+                            .toUtf8());
+            abort(type == REJECT ? new RejectedConnectionException(reason) : new IOException(reason));
         } else if (handler == null) {
             FormatException.checkRange("type of the first frame", type, HELLO, HELLO);
             handshake.readHello(this, Decoder.decode(body, Hello::readFrom));

@@ -111,10 +111,7 @@ final class Server {
                                 MAX_FOREIGN_CLIENT_COUNT,
                                 new ReassemblyBudget(8L * Connection.MAX_REQUEST_BYTES)));
         group.connections().removeIf(connection -> !connection.isOpen());
-        if (group.connections().size() >= group.maxCount()) {
-            throw new RejectedConnectionException(
-                    "the owner of " + peer + " has reached its limit of " + group.maxCount() + " connections");
-        }
+
         return group;
     }
 
@@ -131,6 +128,11 @@ final class Server {
             Origin origin = endpoint.getConfigurations().getOrigin(self.shard());
             checkOrigin(hello.origin(), origin);
             ClientGroup group = hello.purpose() == Purpose.CLIENT ? findClientGroup(getPeer()) : null;
+            if (group != null && group.connections().size() >= group.maxCount()) {
+                connection.close(
+                        "the owner of " + getPeer() + " has reached its limit of " + group.maxCount() + " connections");
+                return;
+            }
             // The reply precedes whatever the acceptor sends, and is withdrawn if the acceptor rejects the connection.
             connection.sendFrame(Connection.HELLO, new Hello(origin, hello.purpose(), endpoint.getBootId()).encode());
             try {

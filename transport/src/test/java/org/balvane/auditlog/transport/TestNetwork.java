@@ -45,8 +45,12 @@ public final class TestNetwork implements AutoCloseable {
     private final List<Endpoint> endpoints = new ArrayList<>();
 
     public TestNetwork(int memberCount, int shardCount) {
+        this(memberCount, shardCount, findFreeAddresses(memberCount * shardCount));
+    }
+
+    public TestNetwork(int memberCount, int shardCount, List<String> nodeAddresses) {
         keys = new TestCluster(memberCount, shardCount);
-        Iterator<String> addresses = findFreeAddresses(memberCount * shardCount).iterator();
+        Iterator<String> addresses = nodeAddresses.iterator();
         List<Member> members = new ArrayList<>();
         for (Member member : keys.chain.getNewest().members()) {
             authorities.add(CertificateAuthority.create(member.name()));
