@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Predicate;
@@ -90,6 +91,21 @@ public final class LogHistory implements SubtreeSource {
             throw new HistoryUnavailableException(Reason.GAP, "no checkpoint ends the epoch of height " + firstHeight);
         }
         return range;
+    }
+
+    /** Reads the parent header of the stored block at {@code height}, above 1, even if the parent's segment is missing. */
+    public BlockHeader readParentHeader(long height) {
+        return segments.query(height, (segment, index) -> {
+            if (height == segment.range().firstHeight()) {
+                return Objects.requireNonNull(index.start()).header();
+            }
+            long offset = index.getBlockOffset(height - 1);
+            return segments.readFile(segment, offset, channel -> {
+                BlockHeader header = BlockRecord.readHeader(channel, DiskRecord.Frame.read(channel, offset));
+                index.checkHeader(height - 1, header);
+                return header;
+            });
+        });
     }
 
     /** Returns the first stored checkpoint at or above {@code height}. */

@@ -1,0 +1,264 @@
+package org.balvane.auditlog.node.service;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import org.balvane.auditlog.format.Block;
+import org.balvane.auditlog.format.Bundle;
+import org.balvane.auditlog.format.Bytes;
+import org.balvane.auditlog.format.CertifiedCheckpoint;
+import org.balvane.auditlog.format.CertifiedHeader;
+import org.balvane.auditlog.format.ConfigurationChain;
+import org.balvane.auditlog.format.ProducerId;
+import org.balvane.auditlog.format.SignedConfiguration;
+import org.balvane.auditlog.format.VerificationException;
+import org.balvane.auditlog.node.service.ReceiptTracker.LoggedBundle;
+import org.balvane.auditlog.storage.HistoryUnavailableException;
+import org.balvane.auditlog.storage.LogHistory;
+import org.balvane.auditlog.transport.Acceptor;
+import org.balvane.auditlog.transport.Connection;
+import org.balvane.auditlog.transport.ConnectionHandler;
+import org.balvane.auditlog.transport.api.Envelope;
+import org.balvane.auditlog.transport.api.Freshness;
+import org.balvane.auditlog.transport.api.RefusalReason;
+import org.balvane.auditlog.transport.api.Request;
+import org.balvane.auditlog.transport.api.Response;
+import org.balvane.auditlog.transport.tls.Identity;
+
+/** Serves the clients of one node: appends, reads, proofs, status and operator requests. Confined to the event loop. */
+public final class ClientService implements Acceptor, AutoCloseable {
+    static final long TICK_MILLIS = 250;
+
+    /** Several times what a client sends; it bounds the signature checks that one connection can cause. */
+    private static final int MAX_REQUESTS_PER_SECOND = 2_000;
+
+    private final ServiceContext context;
+    private final ServiceHost host;
+    private final FreshnessGate gate;
+    private final PageServer pages;
+    private final WorkQueue proofs;
+    private final Set<ClientSession> sessions = new HashSet<>();
+    private final Map<ClientSession, BundleAdmission> producers = new LinkedHashMap<>();
+    private final Future<?> ticker;
+
+    public ClientService(ServedReplica replica, LogHistory history, ServiceHost host) {
+        this.context = new ServiceContext(replica, history, host);
+        this.host = host;
+        this.gate = new FreshnessGate(context);
+        this.pages = new PageServer(history, host);
+        this.proofs = new WorkQueue(host.loop(), host.blockingExecutor(), 1);
+        this.ticker = host.loop()
+                .scheduleWithFixedDelay(this::checkTimeouts, TICK_MILLIS, TICK_MILLIS, TimeUnit.MILLISECONDS);
+    }
+
+    @Override
+    public ConnectionHandler accept(Connection connection) {
+        connection.limitFrameRate(MAX_REQUESTS_PER_SECOND);
+        ClientSession session = new ClientSession(connection, host.configurations());
+        sessions.add(session);
+        return new ConnectionHandler() {
+            @Override
+            public void onMessage(Connection source, int channel, Bytes frame) {
+                handleFrame(session, frame);
+            }
+
+            @Override
+            public void onWritable(Connection source) {
+                session.updateFlowControl();
+            }
+
+            @Override
+            public void onClosed(Connection source, String reason) {
+                removeSession(session);
+            }
+        };
+    }
+
+    /** Sends the receipts and releases the reads that {@code certified} covers. The store has committed {@code blocks}. */
+    public void onCheckpoint(List<Block> blocks, CertifiedHeader certified) {
+        if (!producers.isEmpty()) {
+            sendReceipts(blocks, certified);
+        }
+        gate.releaseWaiters();
+    }
+
+    /** Disconnects every client. */
+    @Override
+    public void close() {
+        ticker.cancel(false);
+        sessions.forEach(session -> session.close("the node is stopping or restarting"));
+    }
+
+    private void sendReceipts(List<Block> blocks, CertifiedHeader certified) {
+        Map<ProducerId, List<LoggedBundle>> bundlesByProducer = new HashMap<>();
+        for (Block block : blocks) {
+            long index = block.getFirstIndex();
+            for (Bundle bundle : block.payload().bundles()) {
+                bundlesByProducer
+                        .computeIfAbsent(bundle.getProducer(), _ -> new ArrayList<>())
+                        .add(new LoggedBundle(bundle, index));
+                index += bundle.getEntries().size();
+            }
+        }
+        CertifiedCheckpoint checkpoint = certified.toCertifiedCheckpoint();
+        producers.forEach((session, admission) -> {
+            ReceiptTracker tracker = admission.getReceiptTracker();
+            try {
+                tracker.onCheckpoint(bundlesByProducer.getOrDefault(tracker.getProducer(), List.of()), checkpoint);
+            } catch (HistoryUnavailableException e) {
+                session.close("the node cannot build receipts: " + e.getMessage());
+            }
+        });
+    }
+
+    private void checkTimeouts() {
+        gate.releaseWaiters();
+        pages.checkSends();
+        producers.values().forEach(admission -> admission.getReceiptTracker().removeExpired());
+    }
+
+    private void removeSession(ClientSession session) {
+        sessions.remove(session);
+        pages.removeSession(session);
+        BundleAdmission admission = producers.remove(session);
+        if (admission != null) {
+            admission.close();
+        }
+    }
+
+    /** A malformed frame throws {@link FormatException}, on which the transport closes the connection with the cause. */
+    private void handleFrame(ClientSession session, Bytes frame) {
+        Envelope<Request> envelope = Envelope.decode(frame, Request.CODEC);
+        session.beginRequest();
+        try {
+            handleRequest(session, envelope.requestId(), envelope.message());
+        } catch (RefusalException e) {
+            session.respond(envelope.requestId(), e.toRefusal());
+        }
+        session.updateFlowControl();
+    }
+
+    private void handleRequest(ClientSession session, long requestId, Request request) {
+        ServedReplica replica = context.replica();
+        switch (request) {
+            case Request.WatchConfigurations(int knownEpoch) -> {
+                session.watchConfigurations(knownEpoch);
+                session.respond(requestId, new Response.Accepted());
+            }
+            case Request.Append append -> {
+                BundleAdmission admission =
+                        findAdmission(session, append.bundle().getProducer());
+                session.endRequest();
+                admission.submit(requestId, append);
+            }
+            case Request.GetProducerState(ProducerId producer) ->
+                gate.admit(
+                        session,
+                        requestId,
+                        new Freshness(0, true),
+                        0,
+                        _ -> session.respond(
+                                requestId,
+                                new Response.ProducerEnd(replica.getState().getProducerState(producer))));
+            case Request.Read read ->
+                gate.admit(
+                        session,
+                        requestId,
+                        read.freshness(),
+                        read.awaitEntries() ? read.firstIndex() + 1 : 0,
+                        checkpoint -> pages.serve(session, requestId, read, checkpoint));
+            case Request.GetCheckpoint(Freshness freshness) ->
+                serveProof(
+                        session,
+                        requestId,
+                        freshness,
+                        checkpoint -> PageBuilder.buildHead(context.history(), checkpoint, freshness.knownTreeSize()));
+            case Request.ProveInclusion(Freshness freshness, long index) ->
+                serveProof(
+                        session,
+                        requestId,
+                        freshness,
+                        checkpoint -> PageBuilder.buildInclusion(
+                                context.history(), checkpoint, freshness.knownTreeSize(), index));
+            case Request.GetStatus _ -> session.respond(requestId, replica.getStatus());
+            case Request.GetEvidence _ -> session.respond(requestId, new Response.EvidenceList(replica.getEvidence()));
+            case Request.HandOver _ -> handOver(session, requestId);
+            case Request.SubmitConfiguration(SignedConfiguration configuration) ->
+                submitConfiguration(session, requestId, configuration);
+        }
+    }
+
+    private BundleAdmission findAdmission(ClientSession session, ProducerId producer) {
+        if (!session.getPeer().equals(new Identity.Client(producer.getClientId()))) {
+            throw new RefusalException(
+                    RefusalReason.FORBIDDEN, session.getPeer() + " cannot append as producer " + producer);
+        }
+        return producers.computeIfAbsent(session, _ -> new BundleAdmission(context, session, producer));
+    }
+
+    private void serveProof(
+            ClientSession session,
+            long requestId,
+            Freshness freshness,
+            Function<CertifiedHeader, Response> buildProof) {
+        gate.admit(
+                session,
+                requestId,
+                freshness,
+                0,
+                checkpoint -> proofs.submit(
+                        session,
+                        () -> buildProof.apply(checkpoint),
+                        proof -> session.respond(requestId, proof),
+                        refusal -> session.respond(requestId, refusal)));
+    }
+
+    private void handOver(ClientSession session, long requestId) {
+        if (!session.getPeer().equals(new Identity.Operator(host.member()))) {
+            throw new RefusalException(
+                    RefusalReason.FORBIDDEN,
+                    "only an operator of member " + host.member() + " may request its handover; the caller is "
+                            + session.getPeer());
+        }
+        if (!context.replica().requestHandover()) {
+            throw new RefusalException(
+                    RefusalReason.NOT_LEADER,
+                    "member " + host.member() + " does not lead shard "
+                            + context.origin().shard());
+        }
+        session.respond(requestId, new Response.Accepted());
+    }
+
+    private void submitConfiguration(ClientSession session, long requestId, SignedConfiguration configuration) {
+        context.requireCheckpoint();
+        ConfigurationChain active = context.replica().getState().getConfigurations();
+        context.verifications()
+                .submit(
+                        session,
+                        () -> {
+                            try {
+                                return active.extendAll(List.of(configuration));
+                            } catch (VerificationException e) {
+                                boolean skipsEpoch =
+                                        configuration.configuration().epoch() > active.getEpoch() + 1;
+                                throw new RefusalException(
+                                        skipsEpoch ? RefusalReason.BEHIND : RefusalReason.INVALID,
+                                        String.valueOf(e.getMessage()));
+                            }
+                        },
+                        extended -> {
+                            if (extended.getEpoch() > active.getEpoch()) {
+                                context.replica().submitConfiguration(configuration);
+                            }
+                            session.respond(requestId, new Response.Accepted());
+                        },
+                        refusal -> session.respond(requestId, refusal));
+    }
+}

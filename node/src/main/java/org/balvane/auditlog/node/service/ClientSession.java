@@ -1,0 +1,101 @@
+package org.balvane.auditlog.node.service;
+
+import java.util.function.Supplier;
+import org.balvane.auditlog.format.Bytes;
+import org.balvane.auditlog.format.ConfigurationChain;
+import org.balvane.auditlog.transport.Connection;
+import org.balvane.auditlog.transport.api.Envelope;
+import org.balvane.auditlog.transport.api.Response;
+import org.balvane.auditlog.transport.tls.Identity;
+
+/**
+ * One client's connection. It stops reading requests while the client has too many outstanding or does not read its
+ * responses, which bounds the memory that one connection can take. Confined to the event loop.
+ */
+final class ClientSession {
+    private static final int MAX_OPEN_REQUEST_COUNT = 4;
+
+    private final Connection connection;
+    private final Supplier<ConfigurationChain> configurations;
+    private int knownEpoch = Integer.MAX_VALUE;
+    private int openRequestCount;
+    private boolean appendQueueFull;
+
+    ClientSession(Connection connection, Supplier<ConfigurationChain> configurations) {
+        this.connection = connection;
+        this.configurations = configurations;
+    }
+
+    Identity getPeer() {
+        return connection.getPeer();
+    }
+
+    boolean isOpen() {
+        return connection.isOpen();
+    }
+
+    /** Returns whether responses wait in this process because the socket's buffer is full. */
+    boolean hasQueuedResponses() {
+        return connection.getQueuedBytes() > 0;
+    }
+
+    void watchConfigurations(int clientEpoch) {
+        knownEpoch = clientEpoch;
+    }
+
+    /** Counts a request until {@link #respond} or {@link #endRequest} is called for it. */
+    void beginRequest() {
+        openRequestCount++;
+    }
+
+    /** Ends a request that has no direct response. */
+    void endRequest() {
+        openRequestCount--;
+    }
+
+    void respond(long requestId, Response response) {
+        respond(encode(requestId, response));
+    }
+
+    void respond(Bytes frame) {
+        endRequest();
+        send(frame);
+    }
+
+    /** Sends a message about appends, which are not counted as requests. */
+    void notifyClient(long requestId, Response response) {
+        send(encode(requestId, response));
+    }
+
+    void setAppendQueueFull(boolean full) {
+        appendQueueFull = full;
+        updateFlowControl();
+    }
+
+    void updateFlowControl() {
+        if (appendQueueFull || openRequestCount >= MAX_OPEN_REQUEST_COUNT || !connection.isWritable()) {
+            connection.pauseReading();
+        } else {
+            connection.resumeReading();
+        }
+    }
+
+    void close(String reason) {
+        connection.close(reason);
+    }
+
+    static Bytes encode(long requestId, Response response) {
+        return new Envelope<>(requestId, response).encode(Response.CODEC);
+    }
+
+    private void send(Bytes frame) {
+        ConfigurationChain chain = configurations.get();
+        for (; knownEpoch < chain.getEpoch(); knownEpoch++) {
+            connection.send(encode(
+                    Envelope.NO_REQUEST,
+                    new Response.NewConfiguration(chain.getSuccessors().get(knownEpoch))));
+        }
+        connection.send(frame);
+        updateFlowControl();
+    }
+}

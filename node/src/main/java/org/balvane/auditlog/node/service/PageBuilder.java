@@ -1,0 +1,120 @@
+package org.balvane.auditlog.node.service;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.balvane.auditlog.format.Block;
+import org.balvane.auditlog.format.BlockHeader;
+import org.balvane.auditlog.format.Bundle;
+import org.balvane.auditlog.format.CertifiedHeader;
+import org.balvane.auditlog.format.CertifiedRange;
+import org.balvane.auditlog.format.Entry;
+import org.balvane.auditlog.format.ProducerState;
+import org.balvane.auditlog.format.merkle.MerkleProofs;
+import org.balvane.auditlog.format.merkle.RangeProof;
+import org.balvane.auditlog.format.merkle.SubtreeSource;
+import org.balvane.auditlog.storage.LogHistory;
+import org.balvane.auditlog.transport.api.LogExcerpt;
+import org.balvane.auditlog.transport.api.RefusalReason;
+import org.balvane.auditlog.transport.api.Response;
+
+/** Builds answers to readers from the stored log. Blocks on the disk. */
+final class PageBuilder {
+    private PageBuilder() {}
+
+    static Response.Head buildHead(LogHistory history, CertifiedHeader checkpoint, long knownTreeSize) {
+        return new Response.Head(
+                checkpoint.toCertifiedCheckpoint(),
+                knownTreeSize == 0
+                        ? List.of()
+                        : MerkleProofs.buildConsistencyProof(
+                                history, knownTreeSize, checkpoint.header().treeSize()));
+    }
+
+    static Response.Inclusion buildInclusion(
+            LogHistory history, CertifiedHeader checkpoint, long knownTreeSize, long index) {
+        long treeSize = checkpoint.header().treeSize();
+        if (index >= treeSize) {
+            throw new RefusalException(
+                    RefusalReason.INVALID, "index is " + index + "; expected less than the tree size " + treeSize);
+        }
+        return new Response.Inclusion(
+                buildHead(history, checkpoint, knownTreeSize),
+                history.getSubtreeRoot(0, index),
+                MerkleProofs.buildInclusionProof(history, index, treeSize));
+    }
+
+    static Response.Page buildPage(
+            LogHistory history, CertifiedHeader checkpoint, long knownTreeSize, long firstIndex, int maxBytes) {
+        long treeSize = checkpoint.header().treeSize();
+        return new Response.Page(
+                buildHead(history, checkpoint, knownTreeSize),
+                firstIndex < treeSize ? buildExcerpt(history, treeSize, firstIndex, maxBytes) : null);
+    }
+
+    private static LogExcerpt buildExcerpt(LogHistory history, long treeSize, long firstIndex, int maxBytes) {
+        Block firstBlock = history.readBlockOfLeaf(firstIndex);
+        long firstHeight = firstBlock.header().height();
+        CertifiedRange headers = history.readHeaders(firstHeight);
+        RunCollector collector = new RunCollector(history, firstIndex, maxBytes);
+        for (BlockHeader header : headers.getHeaders()) {
+            if (collector.isFull() || header.treeSize() > treeSize) {
+                break;
+            }
+            if (header.treeSize() > collector.nextIndex) {
+                collector.addBlock(header.height() == firstHeight ? firstBlock : history.readBlock(header.height()));
+            }
+        }
+        List<BlockHeader> ancestors = new ArrayList<>(headers.ancestors());
+        ancestors.addFirst(history.readParentHeader(firstHeight));
+        return new LogExcerpt(
+                collector.runs,
+                RangeProof.build(history, firstIndex, collector.nextIndex, treeSize),
+                new CertifiedRange(ancestors, headers.last()));
+    }
+
+    /** Takes consecutive entries until they exceed a size; always at least one. */
+    private static final class RunCollector {
+        /** Bounds the hashing and the heap that a page of tiny entries costs its reader. */
+        private static final int MIN_ENTRY_COST_BYTES = 128;
+
+        final List<LogExcerpt.Run> runs = new ArrayList<>();
+        long nextIndex;
+        private final SubtreeSource tree;
+        private long remainingBytes;
+
+        RunCollector(SubtreeSource tree, long firstIndex, int maxBytes) {
+            this.tree = tree;
+            nextIndex = firstIndex;
+            remainingBytes = Math.max(1, maxBytes);
+        }
+
+        boolean isFull() {
+            return remainingBytes <= 0;
+        }
+
+        void addBlock(Block block) {
+            long bundleIndex = block.getFirstIndex();
+            for (Bundle bundle : block.payload().bundles()) {
+                List<Entry> entries = bundle.getEntries();
+                if (!isFull() && nextIndex < bundleIndex + entries.size()) {
+                    addEntries(bundle, (int) (nextIndex - bundleIndex));
+                }
+                bundleIndex += entries.size();
+            }
+        }
+
+        private void addEntries(Bundle bundle, int start) {
+            List<Entry> entries = bundle.getEntries();
+            int end = start;
+            while (end < entries.size() && !isFull()) {
+                remainingBytes -=
+                        Math.max(MIN_ENTRY_COST_BYTES, entries.get(end++).getEncodedLength());
+            }
+            ProducerState before = start == 0
+                    ? bundle.getStart()
+                    : new ProducerState(bundle.getFirstSequence() + start, tree.getSubtreeRoot(0, nextIndex - 1));
+            runs.add(new LogExcerpt.Run(bundle.getProducer(), before, entries.subList(start, end)));
+            nextIndex += end - start;
+        }
+    }
+}

@@ -1,0 +1,161 @@
+package org.balvane.auditlog.node.service;
+
+import io.netty.channel.EventLoop;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import org.balvane.auditlog.format.Bytes;
+import org.balvane.auditlog.format.CertifiedHeader;
+import org.balvane.auditlog.storage.LogHistory;
+import org.balvane.auditlog.transport.api.Request;
+
+/**
+ * Serves pages within one memory budget for all readers. A session gets its next page only after the previous one has
+ * left the process, and pages grow only for a reader that keeps up. While stalled readers hold the budget, the others
+ * get small pages instead of waiting. Confined to the event loop.
+ */
+final class PageServer {
+    private static final int MIN_PAGE_BYTES = 32 << 10;
+    private static final int FIRST_PAGE_BYTES = 128 << 10;
+    private static final int MAX_PAGE_BYTES = 4 << 20;
+    private static final long BUDGET_BYTES = 16 << 20;
+    private static final long RETRY_MILLIS = 5;
+
+    /** How long a reader may take to receive one page while others need the budget. */
+    private static final long CONTENDED_SEND_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+    private static final long SEND_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(60);
+
+    private record PageRequest(long requestId, Request.Read read, CertifiedHeader checkpoint) {}
+
+    private static final class Reader {
+        final Deque<PageRequest> requests = new ArrayDeque<>();
+        int pageBytes = FIRST_PAGE_BYTES;
+
+        /** The size of the page that is being built or sent. */
+        long heldBytes;
+
+        boolean building;
+        long sentNanos;
+    }
+
+    private final LogHistory history;
+    private final EventLoop loop;
+    private final WorkQueue builds;
+    private final Map<ClientSession, Reader> readers = new HashMap<>();
+    private final Set<ClientSession> sendingSessions = new LinkedHashSet<>();
+    private long heldBytes;
+    private boolean retryScheduled;
+
+    PageServer(LogHistory history, ServiceHost host) {
+        this.history = history;
+        this.loop = host.loop();
+        this.builds = new WorkQueue(loop, host.blockingExecutor(), 1);
+    }
+
+    void serve(ClientSession session, long requestId, Request.Read read, CertifiedHeader checkpoint) {
+        Reader reader = readers.computeIfAbsent(session, _ -> new Reader());
+        reader.requests.addLast(new PageRequest(requestId, read, checkpoint));
+        advanceReader(session, reader);
+    }
+
+    void removeSession(ClientSession session) {
+        Reader reader = readers.remove(session);
+        if (reader != null) {
+            sendingSessions.remove(session);
+            heldBytes -= reader.heldBytes;
+        }
+    }
+
+    /** Releases the budget of pages that were sent, and disconnects readers that do not take theirs. */
+    void checkSends() {
+        long timeoutNanos = heldBytes >= BUDGET_BYTES ? CONTENDED_SEND_TIMEOUT_NANOS : SEND_TIMEOUT_NANOS;
+        long now = System.nanoTime();
+        for (ClientSession session : List.copyOf(sendingSessions)) {
+            Reader reader = Objects.requireNonNull(readers.get(session));
+            if (session.hasQueuedResponses() && now - reader.sentNanos > timeoutNanos) {
+                session.close(
+                        "the client did not read a page within " + TimeUnit.NANOSECONDS.toSeconds(timeoutNanos) + " s");
+            } else {
+                advanceReader(session, reader);
+            }
+        }
+    }
+
+    private void advanceReader(ClientSession session, Reader reader) {
+        if (reader.building) {
+            return;
+        }
+        if (sendingSessions.contains(session)) {
+            if (session.hasQueuedResponses()) {
+                if (!reader.requests.isEmpty()
+                        && System.nanoTime() - reader.sentNanos
+                                < TimeUnit.MILLISECONDS.toNanos(ClientService.TICK_MILLIS)) {
+                    scheduleRetry();
+                }
+                return;
+            }
+            sendingSessions.remove(session);
+            holdBytes(reader, 0);
+        }
+        PageRequest request = reader.requests.pollFirst();
+        if (request != null) {
+            buildPage(session, reader, request);
+        }
+    }
+
+    private void buildPage(ClientSession session, Reader reader, PageRequest request) {
+        int maxBytes = Math.min(
+                request.read().maxBytes(), Math.clamp(BUDGET_BYTES - heldBytes, MIN_PAGE_BYTES, reader.pageBytes));
+        reader.pageBytes = Math.min(4 * reader.pageBytes, MAX_PAGE_BYTES);
+        reader.building = true;
+        holdBytes(reader, maxBytes);
+        Request.Read read = request.read();
+        builds.submit(
+                session,
+                () -> ClientSession.encode(
+                        request.requestId(),
+                        PageBuilder.buildPage(
+                                history,
+                                request.checkpoint(),
+                                read.freshness().knownTreeSize(),
+                                read.firstIndex(),
+                                maxBytes)),
+                frame -> sendPage(session, reader, frame),
+                refusal -> sendPage(session, reader, ClientSession.encode(request.requestId(), refusal)));
+    }
+
+    private void sendPage(ClientSession session, Reader reader, Bytes frame) {
+        session.respond(frame);
+        reader.building = false;
+        reader.sentNanos = System.nanoTime();
+        holdBytes(reader, frame.length());
+        sendingSessions.add(session);
+        scheduleRetry();
+    }
+
+    private void holdBytes(Reader reader, long byteCount) {
+        heldBytes += byteCount - reader.heldBytes;
+        reader.heldBytes = byteCount;
+    }
+
+    /** A connection has no event for an empty queue, so it is polled: soon after a send, and later on each tick. */
+    private void scheduleRetry() {
+        if (!retryScheduled) {
+            retryScheduled = true;
+            var _ = loop.schedule(
+                    () -> {
+                        retryScheduled = false;
+                        checkSends();
+                    },
+                    RETRY_MILLIS,
+                    TimeUnit.MILLISECONDS);
+        }
+    }
+}

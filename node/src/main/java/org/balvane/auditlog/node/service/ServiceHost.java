@@ -1,0 +1,21 @@
+package org.balvane.auditlog.node.service;
+
+import io.netty.channel.EventLoop;
+import java.util.concurrent.Executor;
+import java.util.function.Supplier;
+import org.balvane.auditlog.format.ConfigurationChain;
+
+/**
+ * The node around a {@link ClientService}.
+ *
+ * @param loop runs the connections and the replica
+ * @param computeExecutor runs hashing and signature checks
+ * @param blockingExecutor runs disk reads
+ * @param configurations supplies the newest known chain
+ */
+public record ServiceHost(
+        int member,
+        EventLoop loop,
+        Executor computeExecutor,
+        Executor blockingExecutor,
+        Supplier<ConfigurationChain> configurations) {}
