@@ -25,11 +25,13 @@ import org.balvane.auditlog.node.history.HistoryNetwork;
 import org.balvane.auditlog.node.history.HistoryService;
 import org.balvane.auditlog.node.monitoring.MeasuredStore;
 import org.balvane.auditlog.node.monitoring.NodeMetrics;
+import org.balvane.auditlog.node.service.ClientService;
+import org.balvane.auditlog.node.service.ReplicaAdapter;
+import org.balvane.auditlog.node.service.ServiceHost;
 import org.balvane.auditlog.storage.LogStore;
 import org.balvane.auditlog.storage.StoreListener;
 import org.balvane.auditlog.transport.Connection;
 import org.balvane.auditlog.transport.ConnectionHandler;
-import org.balvane.auditlog.transport.RejectedConnectionException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -43,6 +45,7 @@ final class ReplicaSession implements AutoCloseable {
     private final EventLoopHost host;
     private final LogStore store;
     private final Replica replica;
+    private final ClientService service;
     private final HistoryService history;
     private int leader = -1;
 
@@ -69,6 +72,15 @@ final class ReplicaSession implements AutoCloseable {
                 new MeasuredStore(disk, context.metrics()),
                 new Listener(),
                 disk.takeStoredState());
+        service = new ClientService(
+                new ReplicaAdapter(replica, host::runGuarded),
+                store.getHistory(),
+                new ServiceHost(
+                        settings.member(),
+                        context.threads().getEventLoop(),
+                        context.threads().getComputeExecutor(),
+                        context.threads().getBlockingExecutor(),
+                        context.endpoint()::getConfigurations));
         history = new HistoryService(
                 store,
                 settings.shard(),
@@ -138,8 +150,8 @@ final class ReplicaSession implements AutoCloseable {
         replica.onPeerConnected(member);
     }
 
-    ConnectionHandler acceptClient(Connection connection) throws RejectedConnectionException {
-        throw new RejectedConnectionException("this node serves no clients");
+    ConnectionHandler acceptClient(Connection connection) {
+        return service.accept(connection);
     }
 
     /** Blocks, so it must not run on the event loop. */
@@ -147,7 +159,7 @@ final class ReplicaSession implements AutoCloseable {
     public void close() {
         host.deactivate();
         // Waiting for the loop also waits for a call into the replica that began before the deactivation.
-        context.threads().getEventLoop().submit(() -> {}).awaitUninterruptibly();
+        context.threads().getEventLoop().submit(service::close).awaitUninterruptibly();
         history.close();
         try {
             store.close();
@@ -180,6 +192,7 @@ final class ReplicaSession implements AutoCloseable {
     private final class Listener implements ReplicaListener {
         @Override
         public void onCheckpoint(List<Block> blocks, CertifiedHeader certified, LedgerState state) {
+            service.onCheckpoint(blocks, certified);
             dispatcher.getRelay().onCheckpoint(blocks, certified);
             context.metrics().recordCheckpoint(blocks);
             if (certified.header().leader() != leader) {
