@@ -3,6 +3,9 @@ package org.balvane.auditlog.cli;
 import org.balvane.auditlog.cli.archive.ArchiveCommand;
 import org.balvane.auditlog.cli.archive.DownloadCommand;
 import org.balvane.auditlog.cli.archive.PruneCommand;
+import org.balvane.auditlog.cli.client.AppendCommand;
+import org.balvane.auditlog.cli.client.ReadCommand;
+import org.balvane.auditlog.cli.client.StatusCommand;
 import org.balvane.auditlog.cli.cluster.ClusterCommand;
 import org.balvane.auditlog.cli.cluster.DemoCommand;
 import org.balvane.auditlog.cli.verify.AuditCommand;
@@ -21,6 +24,9 @@ import picocli.CommandLine.ScopeType;
         showDefaultValues = true,
         usageHelpAutoWidth = true,
         subcommands = {
+            AppendCommand.class,
+            ReadCommand.class,
+            StatusCommand.class,
             VerifyCommand.class,
             AuditCommand.class,
             DemoCommand.class,

@@ -21,11 +21,18 @@ public final class AppendException extends IOException {
 
     private final Reason reason;
     private final boolean mayBeSaved;
+    private final String detail;
 
     AppendException(Reason reason, boolean mayBeSaved, String detail) {
         super(detail + (mayBeSaved ? "; the entry may still be saved" : "; the entry is not saved"));
         this.reason = reason;
         this.mayBeSaved = mayBeSaved;
+        this.detail = detail;
+    }
+
+    /** Returns the message without the statement about whether the entry is saved. */
+    public String getDetail() {
+        return detail;
     }
 
     public Reason getReason() {

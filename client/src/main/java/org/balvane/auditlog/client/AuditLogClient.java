@@ -12,6 +12,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.CertifiedCheckpoint;
+import org.balvane.auditlog.format.ClientId;
 import org.balvane.auditlog.format.ConfigurationChain;
 import org.balvane.auditlog.format.Entry;
 import org.balvane.auditlog.format.Evidence;
@@ -88,6 +89,11 @@ public final class AuditLogClient implements AutoCloseable {
     /** Returns the verified configurations, which include the epoch of every receipt that this client has returned. */
     public ConfigurationChain getConfigurations() {
         return verified.getConfigurations();
+    }
+
+    /** Returns the identity under which this client appends; a {@link FormatException} if it has none. */
+    public ClientId getClientId() {
+        return config.getProducerCredential().certificate().client();
     }
 
     public int getShardCount() {

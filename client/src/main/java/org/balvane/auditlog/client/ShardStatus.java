@@ -1,6 +1,7 @@
 package org.balvane.auditlog.client;
 
 import java.util.List;
+import java.util.Locale;
 import org.balvane.auditlog.transport.api.NodeStatus;
 import org.jspecify.annotations.Nullable;
 
@@ -33,7 +34,12 @@ public record ShardStatus(
         /** Running, but it does not take appends: it lacks a quorum or a working disk. */
         UNAVAILABLE,
         /** It gave no valid answer. */
-        DOWN
+        DOWN;
+
+        @Override
+        public String toString() {
+            return name().toLowerCase(Locale.ROOT);
+        }
     }
 
     /**

@@ -1,0 +1,119 @@
+package org.balvane.auditlog.cli.client;
+
+import java.io.FileDescriptor;
+import java.io.FileInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.PrintWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
+import org.balvane.auditlog.cli.ExitCode;
+import org.balvane.auditlog.client.AuditLogClient;
+import org.balvane.auditlog.client.ClientOptions;
+import org.balvane.auditlog.format.Bytes;
+import org.balvane.auditlog.format.ClientId;
+import org.balvane.auditlog.format.FormatException;
+import org.balvane.auditlog.format.Limits;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+@Command(
+        name = "append",
+        description = "Appends each non-empty line of FILE as one entry and writes verified receipts.")
+public final class AppendCommand implements Callable<Integer> {
+    @Spec
+    CommandSpec command;
+
+    @Mixin
+    ClientMixin clientOptions;
+
+    @Option(
+            names = "--key",
+            required = true,
+            paramLabel = "K",
+            description = "The routing key, which selects the shard; at most 256 bytes.")
+    String key;
+
+    @Option(
+            names = "--receipts",
+            required = true,
+            paramLabel = "R",
+            description = "The JSON Lines file to write. If an append to it was interrupted, that append continues.")
+    Path receiptsFile;
+
+    @Parameters(paramLabel = "FILE", description = "The input; - is standard input.")
+    Path inputFile;
+
+    @Override
+    public Integer call() throws IOException, InterruptedException, ExecutionException {
+        Bytes keyBytes = Bytes.fromUtf8(key);
+        FormatException.checkRange("the length of --key in bytes", keyBytes.length(), 0, Limits.MAX_KEY_BYTES);
+        boolean isStandardInput = inputFile.toString().equals("-");
+        long totalBytes = isStandardInput ? 0 : checkInputFile();
+        try (InputStream input =
+                        isStandardInput ? new FileInputStream(FileDescriptor.in) : Files.newInputStream(inputFile);
+                AuditLogClient client = clientOptions.openClient(
+                        ClientOptions.DEFAULT.withMaxBufferedBytes(AppendJob.MAX_PENDING_BYTES))) {
+            appendLines(
+                    client,
+                    new LineReader(input, isStandardInput ? "standard input" : inputFile.toString()),
+                    keyBytes,
+                    totalBytes);
+        }
+        return ExitCode.SUCCESS;
+    }
+
+    /** Rejects a file with an oversized line before any of it is appended. Returns its size, or 0 for a pipe. */
+    private long checkInputFile() throws IOException {
+        if (Files.isDirectory(inputFile)) {
+            throw new FormatException(inputFile + " is a directory; expected a file");
+        }
+        if (!Files.isRegularFile(inputFile)) {
+            return 0;
+        }
+        if (Files.exists(receiptsFile) && Files.isSameFile(inputFile, receiptsFile)) {
+            throw new FormatException("--receipts names the input file " + inputFile);
+        }
+        try (InputStream input = Files.newInputStream(inputFile)) {
+            LineReader lines = new LineReader(input, inputFile.toString());
+            while (lines.readLine() != null) {}
+            return lines.getPosition();
+        } catch (FormatException e) {
+            throw new FormatException(e.getMessage() + "; nothing was appended", e);
+        }
+    }
+
+    private void appendLines(AuditLogClient client, LineReader lines, Bytes keyBytes, long totalBytes)
+            throws IOException, InterruptedException, ExecutionException {
+        PrintWriter errors = command.commandLine().getErr();
+        int shard = client.computeShard(keyBytes);
+        ClientId clientId = client.getClientId();
+        EntrySource input = new EntrySource(lines, keyBytes);
+        try (ReceiptFile receipts =
+                new ReceiptFile(receiptsFile, client.getConfigurations().getOrigin(shard), client::getConfigurations)) {
+            ReceiptFile.Continuation continuation = receipts.recover(input, clientId, errors);
+            if (input.peek() != null) {
+                AppendJob job = new AppendJob(
+                        continuation == null
+                                ? client.lockFreeStream()
+                                : client.lockStream(continuation.producer().stream()),
+                        shard,
+                        continuation == null ? null : continuation.state(),
+                        receipts,
+                        clientOptions.getTimeout(ClientOptions.DEFAULT.timeout()));
+                job.run(input, new AppendProgress(errors, input.getPosition(), totalBytes));
+            }
+            receipts.finish();
+            errors.println("saved " + receipts.getReceiptCount() + " entries in shard " + shard
+                    + (lines.getEmptyLineCount() == 0
+                            ? ""
+                            : "; skipped " + lines.getEmptyLineCount() + " empty lines"));
+        }
+    }
+}

@@ -1,0 +1,168 @@
+package org.balvane.auditlog.cli.client;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.function.LongConsumer;
+import org.balvane.auditlog.cli.CommandException;
+import org.balvane.auditlog.cli.ExitCode;
+import org.balvane.auditlog.client.AppendException;
+import org.balvane.auditlog.client.Producer;
+import org.balvane.auditlog.client.ProducerStream;
+import org.balvane.auditlog.client.SavedEntry;
+import org.balvane.auditlog.format.Entry;
+import org.balvane.auditlog.format.ProducerState;
+import org.jspecify.annotations.Nullable;
+
+/** Streams entries into one shard on a background thread, while the caller's thread writes their receipts in order. */
+final class AppendJob {
+    /** Bounds the entries between the input and the receipts file. */
+    static final int MAX_PENDING_BYTES = 32 << 20;
+
+    private static final int ENTRY_OVERHEAD_BYTES = 512;
+
+    private sealed interface Event {}
+
+    private static final class Submitted implements Event {
+        final Entry entry;
+        final long lineNumber;
+        final long inputPosition;
+        CompletableFuture<SavedEntry> result;
+
+        Submitted(Entry entry, long lineNumber, long inputPosition, CompletableFuture<SavedEntry> result) {
+            this.entry = entry;
+            this.lineNumber = lineNumber;
+            this.inputPosition = inputPosition;
+            this.result = result;
+        }
+    }
+
+    private record InputEnded(@Nullable Exception error) implements Event {}
+
+    private final ProducerStream stream;
+    private final int shard;
+    private final ReceiptFile receipts;
+    private final Duration timeout;
+    private final Semaphore pendingBytes = new Semaphore(MAX_PENDING_BYTES);
+    private final BlockingQueue<Event> events = new LinkedBlockingQueue<>();
+    private volatile Producer producer;
+
+    /** Continues at {@code start}, or at the end of the stream's sequence if it is null. */
+    AppendJob(ProducerStream stream, int shard, @Nullable ProducerState start, ReceiptFile receipts, Duration timeout)
+            throws IOException, InterruptedException, ExecutionException {
+        this.stream = stream;
+        this.shard = shard;
+        this.receipts = receipts;
+        this.timeout = timeout;
+        this.producer = stream.openProducer(shard, start != null ? start : startNumbering());
+    }
+
+    /** Appends the rest of {@code input}; {@code onProgress} gets the input offset up to which entries are saved. */
+    void run(EntrySource input, LongConsumer onProgress) throws IOException, InterruptedException, ExecutionException {
+        // A daemon, because nothing can interrupt a read of standard input after a failure.
+        Thread.ofPlatform().name("append-input").daemon().start(() -> submitAll(input));
+        while (true) {
+            if (events.isEmpty()) {
+                receipts.flush();
+            }
+            switch (events.take()) {
+                case Submitted submitted -> {
+                    receipts.write(awaitSaved(submitted).getReceipt());
+                    pendingBytes.release(getPendingBytes(submitted.entry));
+                    onProgress.accept(submitted.inputPosition);
+                }
+                case InputEnded(Exception error) -> {
+                    if (error != null) {
+                        throw new CommandException(
+                                ExitCode.BAD_INPUT,
+                                error.getMessage() + "; the " + receipts.getReceiptCount()
+                                        + " entries before it are saved");
+                    }
+                    return;
+                }
+            }
+        }
+    }
+
+    private static int getPendingBytes(Entry entry) {
+        return entry.getEncodedLength() + ENTRY_OVERHEAD_BYTES;
+    }
+
+    private ProducerState startNumbering() throws IOException, InterruptedException, ExecutionException {
+        ProducerState state = stream.fetchState(shard).get();
+        receipts.markNumbering(stream.getId(), state);
+        return state;
+    }
+
+    private void submitAll(EntrySource input) {
+        try {
+            for (Entry entry = input.peek(); entry != null; entry = input.peek()) {
+                pendingBytes.acquire(getPendingBytes(entry));
+                synchronized (this) {
+                    events.add(new Submitted(entry, input.getLineNumber(), input.getPosition(), submit(entry)));
+                }
+                input.advance();
+            }
+            events.add(new InputEnded(null));
+        } catch (IOException | InterruptedException | RuntimeException e) {
+            events.add(new InputEnded(e));
+        }
+    }
+
+    private CompletableFuture<SavedEntry> submit(Entry entry) throws AppendException, InterruptedException {
+        return producer.append(producer.getNextSequence(), entry);
+    }
+
+    private SavedEntry awaitSaved(Submitted first) throws IOException, InterruptedException, ExecutionException {
+        while (true) {
+            if (!first.result.isDone()) {
+                receipts.flush();
+            }
+            try {
+                return first.result.get(timeout.toMillis(), TimeUnit.MILLISECONDS);
+            } catch (TimeoutException e) {
+                throw createFailure(
+                        ExitCode.UNAVAILABLE,
+                        first,
+                        "shard " + shard + " gave no receipt within " + timeout.toMillis() + " ms"
+                                + producer.describeLastProblem());
+            } catch (ExecutionException e) {
+                if (!(e.getCause() instanceof AppendException failure)) {
+                    throw e;
+                }
+                if (failure.getReason() != AppendException.Reason.CONFLICT) {
+                    throw createFailure(ExitCode.BAD_INPUT, first, failure.getDetail());
+                }
+                renumberFrom(first);
+            }
+        }
+    }
+
+    /** A conflict proves that no pending entry can be included under its sequence number, so all get new ones. */
+    private synchronized void renumberFrom(Submitted first)
+            throws IOException, InterruptedException, ExecutionException {
+        producer = stream.openProducer(shard, startNumbering());
+        first.result = submit(first.entry);
+        for (Event event : events) {
+            if (event instanceof Submitted later) {
+                later.result = submit(later.entry);
+            }
+        }
+    }
+
+    private CommandException createFailure(int exitCode, Submitted first, String cause) {
+        return new CommandException(
+                exitCode,
+                cause + "; " + receipts.getReceiptCount() + " entries have receipts, and those from line "
+                        + first.lineNumber + " on may or may not be saved"
+                        + (receipts.isResumable()
+                                ? ". Run the same command again to continue without duplicates"
+                                : ""));
+    }
+}

@@ -1,0 +1,117 @@
+package org.balvane.auditlog.cli.client;
+
+import java.io.FileDescriptor;
+import java.io.FileOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.Callable;
+import org.balvane.auditlog.cli.ExitCode;
+import org.balvane.auditlog.client.AuditLogClient;
+import org.balvane.auditlog.client.LogEntry;
+import org.balvane.auditlog.client.LogReader;
+import org.balvane.auditlog.client.ReadOptions;
+import org.balvane.auditlog.format.Bytes;
+import org.balvane.auditlog.format.FormatException;
+import org.balvane.auditlog.format.VerificationException;
+import org.balvane.auditlog.format.receipt.Receipt;
+import org.balvane.auditlog.format.receipt.ReceiptJson;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(name = "read", description = "Prints the verified entries of a shard as JSON Lines.")
+public final class ReadCommand implements Callable<Integer> {
+    @Mixin
+    ClientMixin clientOptions;
+
+    @Option(names = "--shard", required = true, paramLabel = "S", description = "The shard to read.")
+    int shard;
+
+    @Option(names = "--from", paramLabel = "I", description = "The first index.")
+    long firstIndex;
+
+    @Option(names = "--node", paramLabel = "M", description = "Ask only this member's node.")
+    @Nullable
+    Integer member;
+
+    @Option(
+            names = "--receipts",
+            paramLabel = "R",
+            description = "Receipts that the answer must cover. The node then answers even without a quorum.")
+    @Nullable
+    Path receiptsFile;
+
+    @Option(names = "--follow", description = "Keep printing new entries.")
+    boolean follow;
+
+    @Override
+    public Integer call() throws IOException, VerificationException, InterruptedException {
+        try (AuditLogClient client = clientOptions.openClient()) {
+            FormatException.checkRange("--shard", shard, 0, client.getShardCount() - 1);
+            Receipt receipt = receiptsFile == null ? null : loadLargestReceipt(client, receiptsFile);
+            try (LogReader reader = client.read(
+                    shard, new ReadOptions(firstIndex, follow, member, receipt == null ? null : receipt.certified()))) {
+                printEntries(reader);
+            }
+        }
+        return ExitCode.SUCCESS;
+    }
+
+    private static void printEntries(LogReader reader) throws IOException, VerificationException, InterruptedException {
+        EntryPrinter printer = new EntryPrinter(new FileOutputStream(FileDescriptor.out));
+        for (List<LogEntry> entries = reader.readNext(); !entries.isEmpty(); entries = reader.readNext()) {
+            try {
+                printer.print(entries);
+            } catch (IOException e) {
+                // As with other filters, a consumer such as head may stop reading.
+                if ("Broken pipe".equals(e.getMessage())) {
+                    return;
+                }
+                throw new IOException("cannot write to standard output: " + e.getMessage(), e);
+            }
+        }
+    }
+
+    private @Nullable Receipt loadLargestReceipt(AuditLogClient client, Path file)
+            throws IOException, VerificationException, InterruptedException {
+        ReceiptJson json = new ReceiptJson();
+        Receipt largest = null;
+        try (InputStream input = Files.newInputStream(file)) {
+            LineReader lines = new LineReader(input, file.toString());
+            for (Bytes line = lines.readLine(); line != null; line = lines.readLine()) {
+                Receipt receipt = parseReceipt(client, json, line, file + ": line " + lines.getLineNumber());
+                if (receipt.getShard() == shard && (largest == null || getTreeSize(receipt) > getTreeSize(largest))) {
+                    largest = receipt;
+                }
+            }
+        }
+        if (largest != null) {
+            largest.verify(client.getConfigurations());
+        }
+        return largest;
+    }
+
+    private Receipt parseReceipt(AuditLogClient client, ReceiptJson json, Bytes line, String location)
+            throws IOException, VerificationException, InterruptedException {
+        try {
+            try {
+                return json.parse(line, client.getConfigurations());
+            } catch (VerificationException _) {
+                // The receipt may be of an epoch that this client has not learned yet.
+                return json.parse(line, client.fetchConfigurations(shard));
+            }
+        } catch (FormatException e) {
+            throw new FormatException(location + ": " + e.getMessage(), e);
+        } catch (VerificationException e) {
+            throw new VerificationException(location + ": " + e.getMessage(), e);
+        }
+    }
+
+    private static long getTreeSize(Receipt receipt) {
+        return receipt.certified().checkpoint().treeSize();
+    }
+}

@@ -1,0 +1,60 @@
+package org.balvane.auditlog.cli.client;
+
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.balvane.auditlog.cli.CommandException;
+import org.balvane.auditlog.cli.ExitCode;
+import org.balvane.auditlog.client.AuditLogClient;
+import org.balvane.auditlog.client.ClientOptions;
+import org.balvane.auditlog.client.ShardStatus;
+import org.balvane.auditlog.format.json.Json;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+@Command(name = "status", description = "Shows each shard's leader, size and nodes, and why recent terms ended.")
+public final class StatusCommand implements Callable<Integer> {
+    private static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(5);
+
+    record Report(List<ShardStatus> shards) {}
+
+    @Spec
+    CommandSpec command;
+
+    @Mixin
+    ClientMixin clientOptions;
+
+    @Option(names = "--json", description = "Print JSON.")
+    boolean json;
+
+    @Override
+    public Integer call() throws IOException {
+        List<ShardStatus> shards;
+        try (AuditLogClient client = clientOptions.openClient(ClientOptions.DEFAULT.withTimeout(DEFAULT_TIMEOUT))) {
+            List<CompletableFuture<ShardStatus>> queries = IntStream.range(0, client.getShardCount())
+                    .mapToObj(client::fetchStatus)
+                    .toList();
+            shards = queries.stream().map(CompletableFuture::join).toList();
+        }
+        PrintWriter output = command.commandLine().getOut();
+        output.print(
+                json
+                        ? Json.format(new Report(shards))
+                        : shards.stream().map(StatusText::format).collect(Collectors.joining("\n")));
+        output.flush();
+        if (shards.stream()
+                .flatMap(shard -> shard.nodes().stream())
+                .allMatch(node -> node.state() == ShardStatus.State.DOWN)) {
+            throw new CommandException(ExitCode.UNAVAILABLE, "no node answered");
+        }
+        return ExitCode.SUCCESS;
+    }
+}
