@@ -1,5 +1,6 @@
 package org.balvane.auditlog.node;
 
+import java.io.IOException;
 import java.security.cert.CertificateException;
 import java.util.List;
 import java.util.function.Consumer;
@@ -12,7 +13,6 @@ import org.balvane.auditlog.node.relay.SiblingMessage;
 import org.balvane.auditlog.transport.Acceptor;
 import org.balvane.auditlog.transport.Connection;
 import org.balvane.auditlog.transport.ConnectionHandler;
-import org.balvane.auditlog.transport.RejectedConnectionException;
 import org.balvane.auditlog.transport.mesh.Mesh;
 import org.balvane.auditlog.transport.mesh.MeshListener;
 import org.balvane.auditlog.transport.mesh.MeshSettings;
@@ -90,10 +90,10 @@ final class Dispatcher implements MeshListener, Acceptor, CrossShardRelay.Host {
     }
 
     @Override
-    public ConnectionHandler accept(Connection connection) throws RejectedConnectionException {
+    public ConnectionHandler accept(Connection connection) throws IOException {
         ReplicaSession current = findRunningSession();
         if (current == null) {
-            throw new RejectedConnectionException(outage.reason());
+            throw new IOException(outage.reason());
         }
         return current.acceptClient(connection);
     }

@@ -196,7 +196,13 @@ public final class Connection {
         } else if (!channel.eventLoop().isShuttingDown()) {
             channel.eventLoop().execute(() -> closedHandler.onClosed(this, String.valueOf(cause.getMessage())));
         }
-        channel.close();
+        // Frames delimit the stream, so TLS's close_notify adds nothing, and a stalled peer would delay it.
+        ChannelHandlerContext tlsContext = channel.pipeline().context(SslHandler.class);
+        if (closedHandler != null && tlsContext != null) {
+            tlsContext.close();
+        } else {
+            channel.close();
+        }
     }
 
     void sendFrame(int type, Bytes body) {

@@ -75,7 +75,7 @@ final class Dial extends Handshake {
     }
 
     @Override
-    void onHello(Connection connection, Hello reply) throws RejectedConnectionException {
+    void onHello(Connection connection, Hello reply) throws IOException {
         checkOrigin(reply.origin(), hello.origin());
         if (reply.purpose() != hello.purpose()) {
             throw new RejectedConnectionException("purpose is " + reply.purpose() + "; expected " + hello.purpose());

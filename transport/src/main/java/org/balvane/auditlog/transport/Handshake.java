@@ -27,7 +27,7 @@ abstract class Handshake {
     abstract void onAuthenticated(Connection connection) throws RejectedConnectionException;
 
     /** Checks the peer's hello and establishes the connection. */
-    abstract void onHello(Connection connection, Hello hello) throws RejectedConnectionException;
+    abstract void onHello(Connection connection, Hello hello) throws IOException;
 
     /** Runs if the connection closes before it is established. */
     abstract void fail(Connection connection, IOException cause);
@@ -40,7 +40,7 @@ abstract class Handshake {
             peer = endpoint.getTrustStore().authenticate(peerCertificate);
             onAuthenticated(connection);
         } catch (CertificateException | RejectedConnectionException e) {
-            reject(connection, e);
+            connection.close(new RejectedConnectionException(String.valueOf(e.getMessage())));
         }
     }
 
@@ -60,8 +60,8 @@ abstract class Handshake {
         peerHello = hello;
         try {
             onHello(connection, hello);
-        } catch (RejectedConnectionException e) {
-            reject(connection, e);
+        } catch (IOException e) {
+            connection.close(e);
         }
     }
 
@@ -90,9 +90,5 @@ abstract class Handshake {
                     "wrong " + (actual.genesisHash().equals(expected.genesisHash()) ? "shard" : "cluster")
                             + ": origin is " + actual + "; expected " + expected);
         }
-    }
-
-    private static void reject(Connection connection, Exception cause) {
-        connection.close(new RejectedConnectionException(String.valueOf(cause.getMessage())));
     }
 }

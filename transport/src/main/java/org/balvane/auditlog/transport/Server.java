@@ -124,14 +124,13 @@ final class Server {
         void onAuthenticated(Connection connection) {}
 
         @Override
-        void onHello(Connection connection, Hello hello) throws RejectedConnectionException {
+        void onHello(Connection connection, Hello hello) throws IOException {
             Origin origin = endpoint.getConfigurations().getOrigin(self.shard());
             checkOrigin(hello.origin(), origin);
             ClientGroup group = hello.purpose() == Purpose.CLIENT ? findClientGroup(getPeer()) : null;
             if (group != null && group.connections().size() >= group.maxCount()) {
-                connection.close(
+                throw new IOException(
                         "the owner of " + getPeer() + " has reached its limit of " + group.maxCount() + " connections");
-                return;
             }
             // The reply precedes whatever the acceptor sends, and is withdrawn if the acceptor rejects the connection.
             connection.sendFrame(Connection.HELLO, new Hello(origin, hello.purpose(), endpoint.getBootId()).encode());
@@ -144,7 +143,7 @@ final class Server {
                             clientAcceptor.accept(connection), Connection.MAX_REQUEST_BYTES, group.budget());
                     group.connections().add(connection);
                 }
-            } catch (RejectedConnectionException e) {
+            } catch (IOException e) {
                 connection.discardQueuedFrames();
                 throw e;
             }

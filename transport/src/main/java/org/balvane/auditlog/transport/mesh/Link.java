@@ -1,5 +1,6 @@
 package org.balvane.auditlog.transport.mesh;
 
+import java.io.IOException;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.transport.Acceptor;
 import org.balvane.auditlog.transport.Connection;
@@ -60,7 +61,7 @@ final class Link {
     }
 
     /** Makes {@code candidate} the link's connection. */
-    ConnectionHandler adoptConnection(Connection candidate) throws RejectedConnectionException {
+    ConnectionHandler adoptConnection(Connection candidate) throws IOException {
         ConnectionHandler handler = acceptor.accept(candidate);
         Connection replaced = getConnection();
         if (replaced != null) {

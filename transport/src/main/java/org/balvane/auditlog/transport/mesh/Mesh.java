@@ -35,8 +35,11 @@ public final class Mesh {
     private static final Logger LOGGER = LoggerFactory.getLogger(Mesh.class);
     private static final long SIBLING_QUEUE_BYTES = 256 * 1024;
 
-    /** With fewer live nodes than this above the quorum, a few lost votes or chunks delay a block. */
+    /** With fewer live nodes than this above the quorum, a few lost votes delay a block. */
     private static final int MIN_SPARE_NODE_COUNT = 6;
+
+    /** With fewer live peers than this, a block has too few spare chunks to cover lost ones. */
+    private static final int MIN_RELAY_COUNT = 16;
 
     private final Endpoint endpoint;
     private final Identity.Node self;
@@ -49,7 +52,7 @@ public final class Mesh {
     private final Peer[] peers;
     private final Link[] siblings;
 
-    private boolean isQuorumTight;
+    private int livePeerCount;
 
     /** Creates the mesh of the node that the endpoint's certificate names; nothing happens until {@link #start}. */
     public Mesh(Endpoint endpoint, MeshSettings settings, MeshListener listener) throws CertificateException {
@@ -151,14 +154,14 @@ public final class Mesh {
     private @Nullable Protection selectProtection(TrafficClass trafficClass) {
         return switch (trafficClass) {
             case CONTROL, BULK -> null;
-            case VOTE -> isQuorumTight ? Protection.STRONG : Protection.NONE;
-            case CHUNK -> isQuorumTight ? Protection.STRONG : Protection.LIGHT;
+            case VOTE -> livePeerCount + 1 - quorum < MIN_SPARE_NODE_COUNT ? Protection.STRONG : Protection.NONE;
+            case CHUNK -> livePeerCount < MIN_RELAY_COUNT ? Protection.STRONG : Protection.LIGHT;
             case FORWARD -> Protection.RELIABLE;
         };
     }
 
     private void maintainLinks() {
-        isQuorumTight = getConnectedPeers().size() + 1 - quorum < MIN_SPARE_NODE_COUNT;
+        livePeerCount = getConnectedPeers().size();
         for (int member = self.member() + 1; member < peers.length; member++) {
             peers[member].maintainLinks();
         }
@@ -167,7 +170,7 @@ public final class Mesh {
         }
     }
 
-    private ConnectionHandler acceptNode(Connection connection) throws RejectedConnectionException {
+    private ConnectionHandler acceptNode(Connection connection) throws IOException {
         if (connection.getPeer() instanceof Identity.Node node && !node.equals(self)) {
             boolean isSibling = connection.getPurpose() == Purpose.SIBLING;
             if (isSibling && node.member() == self.member()) {
