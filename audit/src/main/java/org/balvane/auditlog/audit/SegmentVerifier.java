@@ -112,7 +112,7 @@ final class SegmentVerifier {
         }
         checkpointDigests.add(CheckpointTable.computeDigest(start.toCheckpoint()));
         StoredBlock previous = null;
-        for (StoredBlock stored = reader.readNext(); stored != null; stored = reader.readNext()) {
+        for (StoredBlock stored = reader.readNextInPlace(); stored != null; stored = reader.readNextInPlace()) {
             if (previous != null && stored.getBlock().header().isTermStart()) {
                 verifyLeaderSignature(previous.getBlock(), state);
             }

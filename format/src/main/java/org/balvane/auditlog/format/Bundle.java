@@ -44,7 +44,7 @@ public final class Bundle implements Encodable {
     public static Bundle sign(
             Origin origin, ProducerId producer, ProducerState start, List<Entry> entries, Signer signer) {
         FormatException.checkRange("bundle entry count", entries.size(), 1, Limits.MAX_BLOCK_ENTRY_COUNT);
-        Bytes hashes = computeLeafHashes(producer, start, entries);
+        Bytes hashes = Leaf.computeChainHashes(producer, start, entries);
         Hash lastLeafHash = Hash.readFrom(hashes.array(), hashes.length() - Hash.LENGTH);
         return new Bundle(
                 producer, start, List.copyOf(entries), signer.sign(getSignedMessage(origin, lastLeafHash)), hashes);
@@ -121,7 +121,7 @@ public final class Bundle implements Encodable {
     public Bytes getLeafHashes() {
         Bytes hashes = leafHashes;
         if (hashes == null) {
-            hashes = computeLeafHashes(producer, start, entries);
+            hashes = Leaf.computeChainHashes(producer, start, entries);
             leafHashes = hashes;
         }
         return hashes;
@@ -195,16 +195,5 @@ public final class Bundle implements Encodable {
 
     private static Leaf createLeaf(ProducerId producer, long sequence, Hash previousLeafHash, Entry entry) {
         return new Leaf(producer, sequence, previousLeafHash, Hash.compute(entry.data()), entry.key());
-    }
-
-    private static Bytes computeLeafHashes(ProducerId producer, ProducerState start, List<Entry> entries) {
-        byte[] hashes = new byte[entries.size() * Hash.LENGTH];
-        Hash previous = start.lastLeafHash();
-        for (int i = 0; i < entries.size(); i++) {
-            previous = createLeaf(producer, start.nextSequence() + i, previous, entries.get(i))
-                    .computeHash();
-            previous.copyTo(hashes, i * Hash.LENGTH);
-        }
-        return Bytes.wrap(hashes);
     }
 }

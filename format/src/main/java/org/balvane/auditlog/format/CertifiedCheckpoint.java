@@ -16,6 +16,12 @@ public record CertifiedCheckpoint(Checkpoint checkpoint, MemberSignatures signat
         verify(chain.findCommittee(chain.getOrigin(shard), checkpoint.epoch()));
     }
 
+    /** Leaves out the signatures, which are 20 times as long as the checkpoint, because caches hash one per receipt. */
+    @Override
+    public int hashCode() {
+        return checkpoint.hashCode();
+    }
+
     @Override
     public void writeTo(Encoder encoder) {
         encoder.write(checkpoint).write(signatures);

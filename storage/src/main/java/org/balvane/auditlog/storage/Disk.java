@@ -45,7 +45,12 @@ class Disk {
 
     /** Reads exactly {@code length} bytes; throws {@link FormatException} if the file ends before them. */
     static Bytes read(FileChannel channel, long offset, int length) throws IOException {
-        ByteBuffer buffer = ByteBuffer.allocate(length);
+        return read(channel, offset, length, new byte[length]);
+    }
+
+    /** Reads into the start of {@code target}. */
+    static Bytes read(FileChannel channel, long offset, int length, byte[] target) throws IOException {
+        ByteBuffer buffer = ByteBuffer.wrap(target);
         while (buffer.position() < length) {
             // The JDK keeps a native buffer per thread that is as large as that thread's largest read.
             buffer.limit(Math.min(length, buffer.position() + 128 * 1024));
@@ -53,7 +58,7 @@ class Disk {
                 throw new FormatException("the file ends before offset " + (offset + length));
             }
         }
-        return Bytes.wrap(buffer.array());
+        return Bytes.wrap(target, 0, length);
     }
 
     /** Lists {@code directory} in name order; a missing directory is empty. */

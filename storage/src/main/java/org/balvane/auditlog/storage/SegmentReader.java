@@ -24,6 +24,7 @@ public final class SegmentReader implements Closeable {
     private final SegmentScan scan;
     private final @Nullable String damage;
     private final long lastHeight;
+    private byte[] buffer = new byte[0];
     private long height;
     private long treeSize;
     private @Nullable Hash hash;
@@ -70,6 +71,15 @@ public final class SegmentReader implements Closeable {
 
     /** Returns the next block, or null after the last checkpoint. */
     public @Nullable StoredBlock readNext() throws IOException, DamagedSegmentException {
+        try {
+            return readNextInPlace();
+        } finally {
+            buffer = new byte[0];
+        }
+    }
+
+    /** Like {@link #readNext}, but the block's entries are valid only until the next call, which reuses their memory. */
+    public @Nullable StoredBlock readNextInPlace() throws IOException, DamagedSegmentException {
         if (height >= lastHeight && damage == null) {
             checkUncommittedBlocks();
             return null;
@@ -78,7 +88,11 @@ public final class SegmentReader implements Closeable {
         if (location == null) {
             throw createException(0, damage != null ? damage : "the block is missing or does not link to its parent");
         }
-        Bytes body = location.frame().readBodyPrefix(channel, Integer.MAX_VALUE);
+        int length = location.frame().bodyLength();
+        if (buffer.length < length) {
+            buffer = new byte[length + length / 4];
+        }
+        Bytes body = Disk.read(channel, location.frame().offset() + DiskRecord.FRAME_BYTES, length, buffer);
         Block block;
         try {
             block = Decoder.decode(location.frame().checkBody(body), BlockRecord::decode);

@@ -2,6 +2,7 @@ package org.balvane.auditlog.format.receipt;
 
 import java.io.IOException;
 import java.io.OutputStream;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -24,9 +25,10 @@ import tools.jackson.core.io.JsonStringEncoder;
  */
 public final class ReceiptJson {
     private static final int CACHED_CHECKPOINT_COUNT = 64;
+    private static final String NOTE_PREFIX = ",\"checkpoint\":\"";
 
     private final Map<CertifiedCheckpoint, byte[]> escapedNotes = new LinkedHashMap<>();
-    private final Map<String, CertifiedCheckpoint> parsedNotes = new LinkedHashMap<>();
+    private final Map<String, CertifiedCheckpoint> checkpointsByEnding = new LinkedHashMap<>();
 
     record Line(int shard, long index, String leaf, List<String> proof, String checkpoint) {}
 
@@ -50,8 +52,8 @@ public final class ReceiptJson {
             note = JsonStringEncoder.getInstance().quoteAsUTF8(SignedNote.format(receipt.certified(), chain));
             putBounded(escapedNotes, receipt.certified(), note);
         }
-        output.write(
-                Bytes.fromUtf8(prefix.append("],\"checkpoint\":\"").toString()).array());
+        output.write(Bytes.fromUtf8(prefix.append(']').append(NOTE_PREFIX).toString())
+                .array());
         output.write(note);
         output.write(new byte[] {'"', '}', '\n'});
     }
@@ -62,12 +64,23 @@ public final class ReceiptJson {
      * @throws VerificationException if the checkpoint is not of the line's shard in {@code chain}, or repeats a signer
      */
     public Receipt parse(Bytes json, ConfigurationChain chain) throws VerificationException {
-        Line line = Json.parse(json, Line.class);
+        // The note is most of the line. If its raw text is cached, only the rest is parsed.
+        String text = new String(json.array(), json.offset(), json.length(), StandardCharsets.ISO_8859_1);
+        int noteStart = text.indexOf(NOTE_PREFIX);
+        String ending = text.substring(Math.max(noteStart, 0));
+        CertifiedCheckpoint certified = noteStart < 0 ? null : checkpointsByEnding.get(ending);
+        Line line = Json.parse(
+                certified == null ? json : encodeLatin1(text.substring(0, noteStart) + NOTE_PREFIX + "\"}"),
+                Line.class);
         FormatException.checkRange("proof hash count", line.proof().size(), 0, MerkleProofs.MAX_PROOF_LENGTH);
-        CertifiedCheckpoint certified = parsedNotes.get(line.checkpoint());
         if (certified == null) {
             certified = SignedNote.parse(line.checkpoint(), chain);
-            putBounded(parsedNotes, line.checkpoint(), certified);
+            if (noteStart >= 0
+                    && Json.parse(encodeLatin1("{" + ending.substring(1)), Map.class)
+                                    .size()
+                            == 1) {
+                putBounded(checkpointsByEnding, ending, certified);
+            }
         }
         if (certified.checkpoint().origin().shard() != line.shard()) {
             throw new VerificationException(
@@ -80,6 +93,10 @@ public final class ReceiptJson {
         }
         return new Receipt(
                 line.index(), Decoder.decode(Bytes.fromBase64(line.leaf()), Leaf::readFrom), proof, certified);
+    }
+
+    private static Bytes encodeLatin1(String text) {
+        return Bytes.wrap(text.getBytes(StandardCharsets.ISO_8859_1));
     }
 
     private static <K, V> void putBounded(Map<K, V> cache, K key, V value) {

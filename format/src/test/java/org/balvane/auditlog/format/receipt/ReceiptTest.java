@@ -94,11 +94,15 @@ class ReceiptTest {
         Receipt receipt = createReceipt(random.nextInt(LEAVES.size()), 0, 31);
         Bytes json = Bytes.fromUtf8(formatLine(receipt));
         Bytes proofFile = Bytes.fromUtf8(TlogProof.format(receipt, CLUSTER.chain));
+        ReceiptJson parser = new ReceiptJson();
+        assertThat(parser.parse(json, CLUSTER.chain))
+                .isEqualTo(parser.parse(json, CLUSTER.chain))
+                .isEqualTo(receipt);
         for (int i = 0; i < 200; i++) {
             Receipt parsed;
             try {
                 parsed = i % 2 == 0
-                        ? new ReceiptJson().parse(Mutations.mutate(json, random), CLUSTER.chain)
+                        ? parser.parse(Mutations.mutate(json, random), CLUSTER.chain)
                         : TlogProof.parse(Mutations.mutate(proofFile, random).toUtf8(), CLUSTER.chain);
                 parsed.verify(CLUSTER.chain);
             } catch (FormatException | VerificationException rejected) {
