@@ -3,6 +3,7 @@ package org.balvane.auditlog.consensus;
 import java.util.List;
 import java.util.stream.Stream;
 import org.balvane.auditlog.format.Block;
+import org.balvane.auditlog.format.BlockHeader;
 import org.balvane.auditlog.format.ConfigurationChain;
 import org.balvane.auditlog.format.ControlRecord;
 import org.balvane.auditlog.format.Evidence;
@@ -23,6 +24,11 @@ final class Convictions {
 
     boolean isConvicted(int member) {
         return tree.getRoot().getHeader().summary().banned().contains(member) || hasEvidence(member);
+    }
+
+    /** Also covers a ban that the block or one of its pending ancestors logs. */
+    boolean isLeaderConvicted(BlockHeader header) {
+        return header.summary().banned().contains(header.leader()) || isConvicted(header.leader());
     }
 
     /** Verifies evidence from {@code sender}, which may be this node. */

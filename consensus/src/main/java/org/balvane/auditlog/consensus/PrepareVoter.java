@@ -89,7 +89,7 @@ final class PrepareVoter {
                     && block.isInTerm(context.getEpoch(), votes.getTerm())
                     && block.getHeight() > head.getHeight() - MAX_VOTE_LAG_BLOCKS
                     && isOnPreparedChain(block)
-                    && !convictions.isConvicted(block.getHeader().leader())) {
+                    && !convictions.isLeaderConvicted(block.getHeader())) {
                 prepare(block);
             }
         }
