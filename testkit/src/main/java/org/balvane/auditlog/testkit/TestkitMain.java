@@ -2,6 +2,7 @@ package org.balvane.auditlog.testkit;
 
 import org.balvane.auditlog.cli.Main;
 import org.balvane.auditlog.testkit.faults.network.NetworkCommand;
+import org.balvane.auditlog.testkit.simulator.SimulateCommand;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ScopeType;
 
@@ -15,6 +16,7 @@ import picocli.CommandLine.ScopeType;
         usageHelpAutoWidth = true,
         subcommands = {
             NetworkCommand.class,
+            SimulateCommand.class,
         })
 public final class TestkitMain {
     private TestkitMain() {}

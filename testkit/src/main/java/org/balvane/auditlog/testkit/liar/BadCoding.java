@@ -1,0 +1,68 @@
+package org.balvane.auditlog.testkit.liar;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.balvane.auditlog.consensus.message.Chunk;
+import org.balvane.auditlog.consensus.message.Message;
+import org.balvane.auditlog.format.Block;
+import org.balvane.auditlog.format.Bytes;
+import org.balvane.auditlog.format.MemberSet;
+import org.balvane.auditlog.format.PayloadDescriptor;
+import org.balvane.auditlog.format.SignedHeader;
+import org.balvane.auditlog.format.coding.ReedSolomon;
+import org.balvane.auditlog.format.merkle.MemoryTree;
+import org.balvane.auditlog.format.merkle.MerkleHashes;
+import org.balvane.auditlog.format.merkle.MerkleProofs;
+
+/** See {@link Lie#BAD_CODING}. */
+final class BadCoding extends BlockReplacement {
+    BadCoding(Liar liar) {
+        super(liar);
+    }
+
+    @Override
+    public void send(MemberSet recipients, Message message, Outlet outlet) {
+        if (message instanceof Chunk chunk && liar.findOwnHeader(chunk) == null) {
+            outlet.send(
+                    recipients, new Chunk(chunk.header(), chunk.index(), chunk.proof(), liar.corrupt(chunk.data())));
+        } else {
+            super.send(recipients, message, outlet);
+        }
+    }
+
+    /** Corrupts some chunks before building their Merkle tree, so that the result depends on which ones a node decodes. */
+    @Override
+    boolean tryReplace(Block block, Outlet outlet) {
+        if (block.header().isTermStart()) {
+            return false;
+        }
+        int[] followers = liar.others.toArray();
+        int dataChunkCount = liar.getGenesis().getFaultLimit() + 1;
+        List<Bytes> chunks =
+                new ArrayList<>(ReedSolomon.encode(block.encodedPayload(), dataChunkCount, followers.length));
+        for (int count = 1 + liar.random.nextInt(followers.length); count > 0; count--) {
+            int index = liar.random.nextInt(followers.length);
+            chunks.set(index, liar.corrupt(chunks.get(index)));
+        }
+        MemoryTree tree =
+                new MemoryTree(chunks.stream().map(MerkleHashes::hashLeaf).toList());
+        PayloadDescriptor payload = block.header().payload();
+        SignedHeader header = signWithPayload(
+                block.header(),
+                new PayloadDescriptor(
+                        payload.hash(),
+                        payload.length(),
+                        dataChunkCount,
+                        MerkleProofs.computeRoot(tree, chunks.size())));
+        for (int index = 0; index < followers.length; index++) {
+            outlet.send(
+                    MemberSet.of(followers[index]),
+                    new Chunk(
+                            header,
+                            index,
+                            MerkleProofs.buildInclusionProof(tree, index, chunks.size()),
+                            chunks.get(index)));
+        }
+        return true;
+    }
+}

@@ -1,0 +1,39 @@
+package org.balvane.auditlog.testkit.liar;
+
+import java.time.Duration;
+import org.balvane.auditlog.consensus.message.Message;
+import org.balvane.auditlog.consensus.message.RecordOffer;
+import org.balvane.auditlog.format.MemberSet;
+import org.balvane.auditlog.format.Observation;
+import org.balvane.auditlog.format.Report;
+
+/** See {@link Lie#FALSE_REPORTS}. */
+final class FalseReports implements Behavior {
+    private static final long YEAR_MILLIS = Duration.ofDays(365).toMillis();
+
+    private final Liar liar;
+
+    FalseReports(Liar liar) {
+        this.liar = liar;
+    }
+
+    @Override
+    public void send(MemberSet recipients, Message message, Outlet outlet) {
+        if (message instanceof RecordOffer(Report report) && report.observer() == liar.self) {
+            Observation real = report.observation();
+            Observation observation = new Observation(
+                    real.epoch(),
+                    real.window(),
+                    real.clockMillis() + YEAR_MILLIS,
+                    liar.getConspiracy().getLiarSet(),
+                    liar.getHonestMembers(),
+                    real.term(),
+                    true,
+                    true);
+            outlet.send(
+                    recipients, new RecordOffer(Report.sign(liar.origin, liar.self, observation, liar.getSigner())));
+        } else {
+            outlet.send(recipients, message);
+        }
+    }
+}

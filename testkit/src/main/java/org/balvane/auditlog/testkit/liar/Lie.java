@@ -1,0 +1,67 @@
+package org.balvane.auditlog.testkit.liar;
+
+/** The lying behaviors. Several can be on at once; an outgoing message passes them in this order. */
+public enum Lie {
+    /** As leader, sends half of the honest members a second, valid chain. */
+    EQUIVOCATE,
+    /** As leader, sends chunks that verify and decode to garbage; as follower, relays corrupted chunks. */
+    BAD_CODING,
+    /** Proposes, forwards and escalates bundles that their producer did not sign. */
+    FORGE_BUNDLES,
+    /** Sends every peer a prepare, commit and checkpoint vote for whatever that peer voted for. */
+    VOTE_FOR_ALL,
+    /** Hides its lock in elections, and as candidate prefers the votes with the lowest locks. */
+    HIDE_LOCKS,
+    /** Sends locks, elections and term proofs without a quorum's signatures. */
+    FORGE_LOCKS,
+    /** Answers catch-up, recovery and read requests with stale or corrupted data, and overstates its height. */
+    FALSE_DATA,
+    /** Reports honest members as lagging, the leader as slow, itself as rolled back, and a wrong time. */
+    FALSE_REPORTS,
+    /** Suspects every term. */
+    FALSE_SUSPICIONS,
+    /** Escalates one bundle and gives the leader another with the same sequence number. */
+    CONFLICTING_ESCALATIONS,
+    /** Ignores the victim's bundles and reports, and all evidence. */
+    CENSOR,
+    /** As candidate, stays connected and never announces its election. */
+    STALL_BEFORE_ELECTION,
+    /** As candidate, announces its election late and proposes nothing. */
+    STALL_AFTER_ELECTION,
+    /** As candidate, proposes its term-start block late and nothing after it. */
+    STALL_AFTER_TERM_START,
+    /** Sends nothing but its status to a random half of the members, which changes every few seconds. */
+    WITHHOLD,
+    /** Sends nothing but its status. */
+    SILENCE,
+    /** Delays every message by just less than the progress timeout. */
+    DELAY,
+    /** Sends bursts of expensive requests, votes for unknown blocks and replays of old messages. */
+    FLOOD,
+    /** Also sends copies of its messages with random bytes changed and its own signatures renewed. */
+    MUTATE;
+
+    Behavior createBehavior(Liar liar) {
+        return switch (this) {
+            case EQUIVOCATE -> new Equivocation(liar);
+            case BAD_CODING -> new BadCoding(liar);
+            case FORGE_BUNDLES -> new BundleForgery(liar);
+            case VOTE_FOR_ALL -> new VoteEcho(liar);
+            case HIDE_LOCKS -> new LockHiding(liar);
+            case FORGE_LOCKS -> new LockForgery(liar);
+            case FALSE_DATA -> new FalseData(liar);
+            case FALSE_REPORTS -> new FalseReports(liar);
+            case FALSE_SUSPICIONS -> new FalseSuspicions(liar);
+            case CONFLICTING_ESCALATIONS -> new ConflictingEscalations(liar);
+            case CENSOR -> new Censorship(liar);
+            case STALL_BEFORE_ELECTION -> new Stalling(liar, Stalling.Stage.BEFORE_ELECTION);
+            case STALL_AFTER_ELECTION -> new Stalling(liar, Stalling.Stage.AFTER_ELECTION);
+            case STALL_AFTER_TERM_START -> new Stalling(liar, Stalling.Stage.AFTER_TERM_START);
+            case WITHHOLD -> new Withholding(liar, liar.memberCount / 2);
+            case SILENCE -> new Withholding(liar, liar.memberCount);
+            case DELAY -> new Delaying(liar);
+            case FLOOD -> new Flooding(liar);
+            case MUTATE -> new Mutation(liar);
+        };
+    }
+}

@@ -1,0 +1,57 @@
+package org.balvane.auditlog.testkit.liar;
+
+import org.balvane.auditlog.consensus.message.HeaderReply;
+import org.balvane.auditlog.consensus.message.Message;
+import org.balvane.auditlog.consensus.message.PayloadReply;
+import org.balvane.auditlog.consensus.message.RecoveryReply;
+import org.balvane.auditlog.consensus.message.Suspicion;
+import org.balvane.auditlog.consensus.message.TermAnnouncement;
+import org.balvane.auditlog.consensus.message.TermProof;
+import org.balvane.auditlog.format.BlockHeader;
+import org.balvane.auditlog.format.Election;
+import org.balvane.auditlog.format.MemberSet;
+
+/**
+ * Wastes as much of each of this member's terms as it can without being suspected early. It also never suspects an
+ * accomplice, so that ending a liar's term takes every honest member.
+ */
+final class Stalling implements Behavior {
+    enum Stage {
+        BEFORE_ELECTION,
+        AFTER_ELECTION,
+        AFTER_TERM_START
+    }
+
+    /** Chosen to arrive shortly before the followers' timeouts on a wide-area network. */
+    private static final int ELECTION_DELAY_MILLIS = 250;
+
+    private static final int TERM_START_DELAY_MILLIS = ELECTION_DELAY_MILLIS + 400;
+
+    private final Liar liar;
+    private final Stage stage;
+
+    Stalling(Liar liar, Stage stage) {
+        this.liar = liar;
+        this.stage = stage;
+    }
+
+    @Override
+    public void send(MemberSet recipients, Message message, Outlet outlet) {
+        BlockHeader header = liar.findOwnHeader(message);
+        if (message instanceof TermAnnouncement(TermProof.Elected(Election election))
+                && election.candidacy().candidate() == liar.self) {
+            if (stage != Stage.BEFORE_ELECTION) {
+                liar.host.schedule(ELECTION_DELAY_MILLIS, () -> outlet.send(recipients, message));
+            }
+        } else if (header != null) {
+            if (stage == Stage.AFTER_TERM_START && header.isTermStart()) {
+                liar.host.schedule(TERM_START_DELAY_MILLIS, () -> outlet.send(recipients, message));
+            }
+        } else if (!(message instanceof Suspicion
+                || message instanceof HeaderReply
+                || message instanceof PayloadReply
+                || message instanceof RecoveryReply)) {
+            outlet.send(recipients, message);
+        }
+    }
+}

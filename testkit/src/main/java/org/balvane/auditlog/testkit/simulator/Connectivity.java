@@ -1,0 +1,84 @@
+package org.balvane.auditlog.testkit.simulator;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import org.balvane.auditlog.format.MemberSet;
+
+/**
+ * Which processes of a shard can work together.
+ *
+ * @param core honest, responsive members with intact disks and no clone, among which no link is cut; found greedily
+ * @param minority the endpoints that no path of links, in either direction, joins to a quorum of members
+ */
+public record Connectivity(MemberSet core, MemberSet minority) {
+    static Connectivity compute(SimulatedShard shard) {
+        List<SimulatedNode> nodes = shard.getNodes();
+        return new Connectivity(findCore(shard, nodes), findMinority(shard, nodes));
+    }
+
+    private static MemberSet findCore(SimulatedShard shard, List<SimulatedNode> nodes) {
+        int memberCount = shard.getSettings().memberCount;
+        MemberSet core = MemberSet.EMPTY;
+        for (SimulatedNode node : nodes) {
+            if (node.isHonest()
+                    && node.isResponsive()
+                    && node.getDisk().isIntact()
+                    && shard.findNode(memberCount + node.getMember()) == null) {
+                core = core.with(node.getMember());
+            }
+        }
+        while (true) {
+            int[] members = core.toArray();
+            int worstMember = -1;
+            int worstCutCount = 0;
+            for (int member : members) {
+                int cutCount = 0;
+                for (int peer : members) {
+                    if (shard.getNetwork().isCut(member, peer)
+                            || shard.getNetwork().isCut(peer, member)) {
+                        cutCount++;
+                    }
+                }
+                if (cutCount > worstCutCount) {
+                    worstMember = member;
+                    worstCutCount = cutCount;
+                }
+            }
+            if (worstMember < 0) {
+                return core;
+            }
+            core = core.without(worstMember);
+        }
+    }
+
+    private static MemberSet findMinority(SimulatedShard shard, List<SimulatedNode> nodes) {
+        MemberSet minority = MemberSet.EMPTY;
+        MemberSet visited = MemberSet.EMPTY;
+        for (SimulatedNode root : nodes) {
+            if (visited.contains(root.getEndpoint())) {
+                continue;
+            }
+            MemberSet endpoints = MemberSet.of(root.getEndpoint());
+            MemberSet members = MemberSet.of(root.getMember());
+            Deque<SimulatedNode> unexpanded = new ArrayDeque<>(List.of(root));
+            while (!unexpanded.isEmpty()) {
+                int endpoint = unexpanded.remove().getEndpoint();
+                for (SimulatedNode peer : nodes) {
+                    if (!endpoints.contains(peer.getEndpoint())
+                            && !(shard.getNetwork().isCut(endpoint, peer.getEndpoint())
+                                    && shard.getNetwork().isCut(peer.getEndpoint(), endpoint))) {
+                        endpoints = endpoints.with(peer.getEndpoint());
+                        members = members.with(peer.getMember());
+                        unexpanded.add(peer);
+                    }
+                }
+            }
+            visited = visited.union(endpoints);
+            if (members.size() < shard.getSettings().getQuorum()) {
+                minority = minority.union(endpoints);
+            }
+        }
+        return minority;
+    }
+}

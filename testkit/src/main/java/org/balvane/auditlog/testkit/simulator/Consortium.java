@@ -1,0 +1,95 @@
+package org.balvane.auditlog.testkit.simulator;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
+import org.balvane.auditlog.format.Bytes;
+import org.balvane.auditlog.format.ClientCertificate;
+import org.balvane.auditlog.format.ClientId;
+import org.balvane.auditlog.format.Configuration;
+import org.balvane.auditlog.format.ConfigurationChain;
+import org.balvane.auditlog.format.Hash;
+import org.balvane.auditlog.format.Member;
+import org.balvane.auditlog.format.MemberSet;
+import org.balvane.auditlog.format.MemberSignatures;
+import org.balvane.auditlog.format.SignedConfiguration;
+import org.balvane.auditlog.format.Signer;
+import org.balvane.auditlog.format.VerificationException;
+
+/** The members' keys, and the configurations that they have signed. */
+public final class Consortium {
+    /** A replica receives its signers at start-up, so the keys of all rotations exist in advance. */
+    static final int MAX_EPOCH = 3;
+
+    private final List<Signer> adminKeys = new ArrayList<>();
+    private final List<List<Signer>> signingKeys = new ArrayList<>();
+    private final ConfigurationChain genesis;
+    private ConfigurationChain newest;
+
+    Consortium(int memberCount, int shardCount, RandomGenerator random) {
+        List<Member> members = new ArrayList<>();
+        for (int member = 0; member < memberCount; member++) {
+            adminKeys.add(new SimulatedKey(random));
+            signingKeys.add(Stream.<Signer>generate(() -> new SimulatedKey(random))
+                    .limit(MAX_EPOCH + 1)
+                    .toList());
+            members.add(createMember(member, 0, shardCount));
+        }
+        genesis = ConfigurationChain.fromGenesis(
+                new Configuration(0, Hash.ZERO, shardCount, members, List.of(), List.of()), SimulatedKey.VERIFIER);
+        newest = genesis;
+    }
+
+    public ConfigurationChain getGenesis() {
+        return genesis;
+    }
+
+    /** Returns every configuration signed so far, activated or not. */
+    public ConfigurationChain getNewest() {
+        return newest;
+    }
+
+    Signer getAdminKey(int member) {
+        return adminKeys.get(member);
+    }
+
+    List<Signer> getSigningKeys(int member) {
+        return signingKeys.get(member);
+    }
+
+    ClientCertificate issueCertificate(ClientId client, Signer key) {
+        return ClientCertificate.issue(
+                genesis.getGenesisHash(), client, key.getPublicKey(), adminKeys.get(client.member()));
+    }
+
+    /** Signs a successor configuration in which {@code rotated} have new signing keys. */
+    void rotateKeys(MemberSet rotated) {
+        Configuration previous = newest.getNewest();
+        List<Member> members = new ArrayList<>(previous.members());
+        for (int member : rotated) {
+            members.set(member, createMember(member, previous.epoch() + 1, previous.shardCount()));
+        }
+        Configuration next = new Configuration(
+                previous.epoch() + 1, newest.getNewestHash(), previous.shardCount(), members, List.of(), List.of());
+        Bytes message = next.getSignedMessage();
+        MemberSignatures signatures = new MemberSignatures(
+                MemberSet.ofAll(members.size()),
+                adminKeys.stream().map(key -> key.sign(message)).toList());
+        try {
+            newest = newest.extend(new SignedConfiguration(next, signatures));
+        } catch (VerificationException e) {
+            throw new IllegalStateException("the configuration of epoch " + next.epoch() + " is invalid", e);
+        }
+    }
+
+    private Member createMember(int member, int epoch, int shardCount) {
+        return new Member(
+                "member-" + member,
+                adminKeys.get(member).getPublicKey(),
+                signingKeys.get(member).get(epoch).getPublicKey(),
+                Bytes.EMPTY,
+                Collections.nCopies(shardCount, "simulated:1"));
+    }
+}

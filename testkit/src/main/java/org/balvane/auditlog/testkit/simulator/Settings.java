@@ -1,0 +1,77 @@
+package org.balvane.auditlog.testkit.simulator;
+
+import java.util.EnumSet;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.balvane.auditlog.consensus.Tuning;
+import org.balvane.auditlog.format.FormatException;
+import org.balvane.auditlog.format.Limits;
+import org.balvane.auditlog.format.MemberSet;
+import org.jspecify.annotations.Nullable;
+
+/** The fixed parameters of one simulation. Set the fields before creating the {@link Simulation}. */
+public final class Settings {
+    public final long seed;
+    public final int memberCount;
+    public int shardCount = 1;
+    public Tuning tuning = Tuning.DEFAULT;
+    public NetworkProfile network = NetworkProfile.LAN;
+
+    /** Whether every message passes through {@link Message#CODEC}; otherwise nodes share the immutable objects. */
+    public boolean encodesMessages;
+
+    public int maxReconnectMillis = 50;
+    public int maxComputeMillis = 1;
+    public int maxSyncMillis = 3;
+    public int diskBytesPerMillisecond = 500_000;
+    public int snapshotIntervalBlocks = 16;
+
+    /** A disk prunes blocks this far below its snapshot, so a peer that is further behind needs the snapshot. */
+    public int retainedBlockCount = 1000;
+
+    /** Producers per shard, spread evenly over the members. */
+    public int producerCount = 2;
+
+    /** The mean time between two bundles of one producer. */
+    public int bundleIntervalMillis = 200;
+
+    public int maxBundleEntryCount = 2;
+    public int maxEntryBytes = 32;
+
+    /** The mean time between two reads in one shard. */
+    public int readIntervalMillis = 200;
+
+    /** The members that may lie. The checkers hold every other member to the protocol. */
+    public MemberSet liars = MemberSet.EMPTY;
+
+    /** The properties whose checkers run. */
+    public Set<Property> properties = EnumSet.allOf(Property.class);
+
+    /** Receives a line for each fault and state change. */
+    public @Nullable Consumer<String> trace;
+
+    /** Whether the trace also has a line for each message. */
+    public boolean tracesMessages;
+
+    public Settings(long seed, int memberCount) {
+        this.seed = seed;
+        // A second process of member m has endpoint n + m, and a MemberSet holds 128 endpoints.
+        this.memberCount = FormatException.checkRange("memberCount", memberCount, Limits.MIN_MEMBER_COUNT, 64);
+    }
+
+    /** Returns q, computed independently of the code under test. */
+    public int getQuorum() {
+        return 2 * memberCount / 3 + 1;
+    }
+
+    /** Returns f. */
+    public int getFaultLimit() {
+        return (memberCount - 1) / 3;
+    }
+
+    @Override
+    public String toString() {
+        return "members=%d shards=%d liars=%s producers=%d bundleIntervalMillis=%d maxEntryBytes=%d %s"
+                .formatted(memberCount, shardCount, liars, producerCount, bundleIntervalMillis, maxEntryBytes, network);
+    }
+}

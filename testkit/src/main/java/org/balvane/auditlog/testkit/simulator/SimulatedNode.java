@@ -1,0 +1,244 @@
+package org.balvane.auditlog.testkit.simulator;
+
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.Deque;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+import org.balvane.auditlog.consensus.Replica;
+import org.balvane.auditlog.consensus.ReplicaConfig;
+import org.balvane.auditlog.consensus.ReplicaHost;
+import org.balvane.auditlog.consensus.ReplicaListener;
+import org.balvane.auditlog.consensus.TermChange;
+import org.balvane.auditlog.consensus.Warning;
+import org.balvane.auditlog.consensus.message.Message;
+import org.balvane.auditlog.format.Block;
+import org.balvane.auditlog.format.BlockHeader;
+import org.balvane.auditlog.format.CertifiedHeader;
+import org.balvane.auditlog.format.ConfigurationChain;
+import org.balvane.auditlog.format.Evidence;
+import org.balvane.auditlog.format.MemberSet;
+import org.balvane.auditlog.ledger.LedgerState;
+import org.balvane.auditlog.testkit.liar.Conspiracy;
+import org.balvane.auditlog.testkit.liar.Lie;
+import org.balvane.auditlog.testkit.liar.LyingHost;
+import org.jspecify.annotations.Nullable;
+
+/** One process: a production {@link Replica} with a simulated clock, processor, network and disk. */
+public final class SimulatedNode implements ReplicaHost {
+    private static final long WALL_CLOCK_START_MILLIS = 1_800_000_000_000L;
+
+    private final SimulatedShard shard;
+    private final Settings settings;
+    private final EventLoop loop;
+    private final RandomGenerator random;
+    private final int endpoint;
+    private final int member;
+    private final DiskImage disk;
+    private final SimulatedStore store;
+    private final @Nullable LyingHost lyingHost;
+    private final Replica replica;
+    private final SimulatedRelay relay;
+    private final long monotonicOffsetMillis;
+    private final Deque<Runnable> deferredActions = new ArrayDeque<>();
+    private long wallClockOffsetMillis;
+    private int pendingCallbackCount;
+    private boolean running = true;
+    private boolean paused;
+
+    SimulatedNode(SimulatedShard shard, int endpoint, DiskImage disk) {
+        Simulation simulation = shard.getSimulation();
+        this.shard = shard;
+        this.endpoint = endpoint;
+        this.disk = disk;
+        settings = simulation.getSettings();
+        loop = simulation.getLoop();
+        random = simulation.getRandom();
+        member = endpoint % settings.memberCount;
+        monotonicOffsetMillis = random.nextLong(-1L << 40, 1L << 40);
+        store = new SimulatedStore(this, disk, settings, random);
+        relay = new SimulatedRelay(this);
+        ReplicaConfig config = new ReplicaConfig(
+                simulation.getConsortium().getGenesis(),
+                shard.getIndex(),
+                member,
+                simulation.getConsortium().getSigningKeys(member),
+                random.nextLong(),
+                settings.tuning);
+        lyingHost = isHonest()
+                ? null
+                : new LyingHost(config, this, simulation.getConsortium().getAdminKey(member), random);
+        replica = new Replica(
+                config, lyingHost == null ? this : lyingHost, store, new Listener(), disk.open(random.nextInt(6)));
+    }
+
+    public SimulatedShard getShard() {
+        return shard;
+    }
+
+    public int getEndpoint() {
+        return endpoint;
+    }
+
+    public int getMember() {
+        return member;
+    }
+
+    public DiskImage getDisk() {
+        return disk;
+    }
+
+    public Replica getReplica() {
+        return replica;
+    }
+
+    public BlockHeader getCheckpointedHeader() {
+        return replica.getCheckpointedState().getHeader();
+    }
+
+    public boolean isHonest() {
+        return !settings.liars.contains(member);
+    }
+
+    public boolean isRunning() {
+        return running;
+    }
+
+    public boolean isPaused() {
+        return paused;
+    }
+
+    /** Returns whether this process runs, is not paused and has a disk of normal speed. */
+    public boolean isResponsive() {
+        return running && !paused && store.getExtraSyncMillis() == 0;
+    }
+
+    /** Returns the number of timers, computations and disk operations that have not completed. */
+    public int getPendingCallbackCount() {
+        return pendingCallbackCount;
+    }
+
+    /** Stops the process as SIGSTOP does: its clock runs on, and its input queues up. */
+    public void pause() {
+        paused = true;
+        shard.recordChange("pause " + this);
+    }
+
+    public void resume() {
+        paused = false;
+        shard.recordChange("resume " + this);
+        while (running && !deferredActions.isEmpty()) {
+            deferredActions.remove().run();
+        }
+    }
+
+    public void setExtraSyncMillis(int extraSyncMillis) {
+        store.setExtraSyncMillis(extraSyncMillis);
+        shard.recordChange("each sync of " + this + " takes " + extraSyncMillis + " ms extra");
+    }
+
+    public void setWallClockOffsetMillis(long offsetMillis) {
+        wallClockOffsetMillis = offsetMillis;
+        shard.trace("the wall clock of " + this + " is off by " + offsetMillis + " ms");
+    }
+
+    /** Runs {@code action} on this node's thread: now, after a pause, or never if the process has ended. */
+    public void execute(Runnable action) {
+        if (running && paused) {
+            deferredActions.add(action);
+        } else if (running) {
+            action.run();
+        }
+    }
+
+    @Override
+    public long getTimeMillis() {
+        return monotonicOffsetMillis + loop.getTimeMillis();
+    }
+
+    @Override
+    public long getWallClockMillis() {
+        return WALL_CLOCK_START_MILLIS + wallClockOffsetMillis + loop.getTimeMillis();
+    }
+
+    @Override
+    public void send(MemberSet recipients, Message message) {
+        shard.notifyCheckers(checker -> checker.onSend(this, message));
+        shard.getNetwork().send(this, recipients, message);
+    }
+
+    @Override
+    public void schedule(long delayMillis, Runnable callback) {
+        pendingCallbackCount++;
+        loop.schedule(delayMillis, () -> {
+            pendingCallbackCount--;
+            execute(callback);
+        });
+    }
+
+    @Override
+    public <T> void compute(Supplier<T> task, Consumer<T> callback) {
+        schedule(random.nextInt(settings.maxComputeMillis + 1), () -> callback.accept(task.get()));
+    }
+
+    @Override
+    public String toString() {
+        return "node " + member + (endpoint == member ? "" : "'");
+    }
+
+    SimulatedRelay getRelay() {
+        return relay;
+    }
+
+    void setLies(Set<Lie> lies) {
+        Objects.requireNonNull(lyingHost, () -> this + " is not in Settings.liars")
+                .setConspiracy(new Conspiracy(
+                        lies, Arrays.stream(settings.liars.toArray()).boxed().toList(), shard.getVictim()));
+    }
+
+    void receive(int sender, Message message) {
+        execute(() -> {
+            if (lyingHost == null || lyingHost.shouldDeliver(sender, message)) {
+                replica.onMessage(sender, message);
+            }
+        });
+    }
+
+    void losePower() {
+        running = false;
+        store.losePower();
+    }
+
+    private final class Listener implements ReplicaListener {
+        @Override
+        public void onCheckpoint(List<Block> blocks, CertifiedHeader certified, LedgerState state) {
+            relay.onCheckpoint(blocks, certified, state);
+            shard.onCheckpoint(SimulatedNode.this, blocks, certified, state);
+        }
+
+        @Override
+        public void onEvidence(Evidence evidence) {
+            shard.trace(SimulatedNode.this + " holds evidence against member " + evidence.getAccused());
+            shard.notifyCheckers(checker -> checker.onEvidence(SimulatedNode.this, evidence));
+        }
+
+        @Override
+        public void onConfigurations(ConfigurationChain newestKnown) {
+            shard.trace(SimulatedNode.this + " knows epoch " + newestKnown.getEpoch());
+        }
+
+        @Override
+        public void onTermChange(TermChange change) {
+            shard.trace(SimulatedNode.this + " " + change);
+        }
+
+        @Override
+        public void onWarning(Warning kind, int peer, String detail) {
+            shard.trace(SimulatedNode.this + " warns " + kind + " about member " + peer + ": " + detail);
+        }
+    }
+}

@@ -1,0 +1,80 @@
+package org.balvane.auditlog.testkit.simulator.checkers;
+
+import java.util.List;
+import java.util.function.Supplier;
+import org.balvane.auditlog.format.Block;
+import org.balvane.auditlog.format.BlockHeader;
+import org.balvane.auditlog.format.CertifiedHeader;
+import org.balvane.auditlog.ledger.LedgerState;
+import org.balvane.auditlog.testkit.simulator.Property;
+import org.balvane.auditlog.testkit.simulator.SimulatedNode;
+import org.balvane.auditlog.testkit.simulator.SimulatedProducer;
+import org.balvane.auditlog.testkit.simulator.SimulatedShard;
+import org.balvane.auditlog.testkit.simulator.Violation;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * P2: a receipted entry would survive a power loss on every honest signer of its receipt, every later checkpoint
+ * extends it, and every honest node holds it after healing.
+ */
+final class DurabilityChecker extends Checker {
+    private SimulatedProducer.@Nullable Acknowledgement newestReceipt;
+    private long treeSizeBeforeLastChange;
+
+    DurabilityChecker(SimulatedShard shard) {
+        super(shard, Property.P2_DURABILITY);
+    }
+
+    @Override
+    public void onReceipt(SimulatedNode node, SimulatedProducer.Acknowledgement acknowledgement) {
+        BlockHeader header = acknowledgement.certified().header();
+        if (newestReceipt == null
+                || header.height() > newestReceipt.certified().header().height()) {
+            newestReceipt = acknowledgement;
+            for (int signer : acknowledgement
+                    .certified()
+                    .signatures()
+                    .signers()
+                    .subtract(settings.liars)
+                    .toArray()) {
+                require(
+                        shard.hasReplacedDisk(signer) || shard.getDisk(signer).holdsDurably(header),
+                        () -> "member " + signer + " signed a receipt at height " + header.height()
+                                + ", which is not durable on its disk");
+            }
+        }
+    }
+
+    @Override
+    public void onCheckpoint(SimulatedNode node, List<Block> blocks, CertifiedHeader certified, LedgerState state) {
+        SimulatedProducer.Acknowledgement receipt = newestReceipt;
+        if (receipt != null
+                && certified.header().height() >= receipt.certified().header().height()) {
+            require(
+                    certified.header().treeSize()
+                                    >= receipt.certified().header().treeSize()
+                            && state.getProducerState(receipt.producer()).nextSequence()
+                                    >= receipt.end().nextSequence(),
+                    () -> node + " checkpoints height " + certified.header().height()
+                            + " without receipted entries of producer " + receipt.producer());
+        }
+    }
+
+    @Override
+    public void collectUnmetObligations(List<Supplier<Violation>> unmet) {
+        long treeSize = treeSizeBeforeLastChange;
+        for (SimulatedNode node : shard.getHonestNodes()) {
+            expect(
+                    unmet,
+                    node.getCheckpointedHeader().treeSize() >= treeSize,
+                    () -> node + " holds " + node.getCheckpointedHeader().treeSize() + " entries; " + treeSize
+                            + " have receipts");
+        }
+    }
+
+    @Override
+    public void onFaultChange() {
+        treeSizeBeforeLastChange =
+                newestReceipt == null ? 0 : newestReceipt.certified().header().treeSize();
+    }
+}

@@ -1,0 +1,80 @@
+package org.balvane.auditlog.testkit.simulator.checkers;
+
+import java.util.List;
+import org.balvane.auditlog.format.Block;
+import org.balvane.auditlog.format.BlockHeader;
+import org.balvane.auditlog.format.CertifiedHeader;
+import org.balvane.auditlog.format.Handover;
+import org.balvane.auditlog.format.MemberSet;
+import org.balvane.auditlog.ledger.LedgerState;
+import org.balvane.auditlog.testkit.simulator.Property;
+import org.balvane.auditlog.testkit.simulator.SimulatedNode;
+import org.balvane.auditlog.testkit.simulator.SimulatedShard;
+
+/** A leader keeps its term while it and one fixed quorum stay honest, responsive and connected by a timely network. */
+final class StableLeaderChecker extends Checker {
+    /** Suspicions from an earlier fault may still end a term within this time. */
+    private static final int SUSPICION_DELAY_MILLIS = 2000;
+
+    /** Reports from an earlier fault may still cause a handover within this time. */
+    private static final int VERDICT_DELAY_MILLIS = 20_000;
+
+    /** The members that have been in the core ever since {@link #healthySinceMillis}. */
+    private MemberSet healthyMembers = MemberSet.EMPTY;
+
+    private long healthySinceMillis;
+    private BlockHeader newest;
+
+    /** Whether {@link #newest} was checkpointed long enough after {@link #healthySinceMillis}. */
+    private boolean established;
+
+    StableLeaderChecker(SimulatedShard shard) {
+        super(shard, Property.STABLE_LEADER);
+        newest = shard.getNewestHeader();
+    }
+
+    @Override
+    public void onFaultChange() {
+        MemberSet core = shard.getNetwork().isTimely() ? shard.getConnectivity().core() : MemberSet.EMPTY;
+        healthyMembers = healthyMembers.intersect(core);
+        if (!isLeaderHealthy()) {
+            healthyMembers = core;
+            healthySinceMillis = shard.getTimeMillis();
+            established = false;
+        }
+    }
+
+    @Override
+    public void onCheckpoint(SimulatedNode node, List<Block> blocks, CertifiedHeader certified, LedgerState state) {
+        for (Block block : blocks) {
+            if (block.header().height() > newest.height()) {
+                check(node, block.header());
+            }
+        }
+    }
+
+    private void check(SimulatedNode node, BlockHeader header) {
+
+        if (header.term() != newest.term()) {
+            require(
+                    !established || newest.handover() != Handover.NONE,
+                    () -> "leader " + newest.leader() + " lost term " + newest.term() + " while healthy since "
+                            + healthySinceMillis + " ms");
+            healthySinceMillis = shard.getTimeMillis();
+        }
+        newest = header;
+        long healthyMillis = shard.getTimeMillis() - healthySinceMillis;
+        established = isLeaderHealthy()
+                && healthyMillis > SUSPICION_DELAY_MILLIS
+                && (established || node.getReplica().getStatus().term() == header.term());
+        require(
+                !established
+                        || healthyMillis < VERDICT_DELAY_MILLIS
+                        || (header.handover() != Handover.VERDICT && header.handover() != Handover.DEGRADED),
+                () -> "healthy leader " + header.leader() + " hands over with cause " + header.handover());
+    }
+
+    private boolean isLeaderHealthy() {
+        return healthyMembers.size() >= settings.getQuorum() && healthyMembers.contains(newest.leader());
+    }
+}
