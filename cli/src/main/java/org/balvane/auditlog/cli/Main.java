@@ -3,6 +3,7 @@ package org.balvane.auditlog.cli;
 import org.balvane.auditlog.cli.archive.ArchiveCommand;
 import org.balvane.auditlog.cli.archive.DownloadCommand;
 import org.balvane.auditlog.cli.archive.PruneCommand;
+import org.balvane.auditlog.cli.bench.BenchCommand;
 import org.balvane.auditlog.cli.client.AppendCommand;
 import org.balvane.auditlog.cli.client.ReadCommand;
 import org.balvane.auditlog.cli.client.StatusCommand;
@@ -36,6 +37,7 @@ import picocli.CommandLine.ScopeType;
             ArchiveCommand.class,
             PruneCommand.class,
             DownloadCommand.class,
+            BenchCommand.class,
             CommandLine.HelpCommand.class,
         })
 public final class Main {

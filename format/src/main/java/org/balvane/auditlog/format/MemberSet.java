@@ -4,11 +4,15 @@ import java.util.Arrays;
 import java.util.Iterator;
 import java.util.Objects;
 import java.util.function.IntPredicate;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 
 /** An immutable set of member numbers from 0 to 127. Iteration is in ascending order. */
 public record MemberSet(long low, long high) implements Encodable, Iterable<Integer> {
     public static final MemberSet EMPTY = new MemberSet(0, 0);
+
+    private static final Pattern RANGE = Pattern.compile("([0-9]{1,3})(?:-([0-9]{1,3}))?");
 
     public static MemberSet of(int... members) {
         MemberSet set = EMPTY;
@@ -25,6 +29,23 @@ public record MemberSet(long low, long high) implements Encodable, Iterable<Inte
 
     public static MemberSet ofAll(int memberCount) {
         return select(memberCount, member -> true);
+    }
+
+    /** Parses a list such as {@code 0-8,12}. */
+    public static MemberSet parse(String list, int memberCount) {
+        MemberSet members = EMPTY;
+        for (String range : list.split(",", -1)) {
+            Matcher matcher = RANGE.matcher(range.strip());
+            if (!matcher.matches()) {
+                throw new FormatException("member list is '" + list + "'; expected a list such as 0-8,12");
+            }
+            int first = FormatException.checkRange("member", Integer.parseInt(matcher.group(1)), 0, memberCount - 1);
+            int last = matcher.group(2) == null
+                    ? first
+                    : FormatException.checkRange("member", Integer.parseInt(matcher.group(2)), first, memberCount - 1);
+            members = members.union(select(last + 1, member -> member >= first));
+        }
+        return members;
     }
 
     public static MemberSet readFrom(Decoder decoder) {

@@ -8,8 +8,6 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import org.balvane.auditlog.format.FormatException;
 import org.balvane.auditlog.format.Limits;
 import org.balvane.auditlog.format.MemberSet;
@@ -21,8 +19,6 @@ import org.balvane.auditlog.format.MemberSet;
  */
 public final class HostAssignment {
     public static final String LOOPBACK_HOST = "127.0.0.1";
-
-    private static final Pattern RANGE = Pattern.compile("([0-9]{1,3})(?:-([0-9]{1,3}))?");
 
     private final int memberCount;
     private final int shardCount;
@@ -79,28 +75,12 @@ public final class HostAssignment {
             return;
         }
         String[] fields = line.split("\\s+", 2);
-        MemberSet members = fields.length == 1 ? MemberSet.ofAll(memberCount) : parseMembers(fields[1]);
+        MemberSet members = fields.length == 1 ? MemberSet.ofAll(memberCount) : MemberSet.parse(fields[1], memberCount);
         MemberSet overlap = members.intersect(getAssignedMembers());
         if (!hostsByMembers.containsKey(members) && !overlap.isEmpty()) {
             throw new FormatException("members " + overlap + " are in a different list on an earlier line");
         }
         hostsByMembers.computeIfAbsent(members, _ -> new ArrayList<>()).add(fields[0]);
-    }
-
-    private MemberSet parseMembers(String list) {
-        MemberSet members = MemberSet.EMPTY;
-        for (String range : list.split(",", -1)) {
-            Matcher matcher = RANGE.matcher(range.strip());
-            if (!matcher.matches()) {
-                throw new FormatException("member list is '" + list + "'; expected a list such as 0-8,12");
-            }
-            int first = FormatException.checkRange("member", Integer.parseInt(matcher.group(1)), 0, memberCount - 1);
-            int last = matcher.group(2) == null
-                    ? first
-                    : FormatException.checkRange("member", Integer.parseInt(matcher.group(2)), first, memberCount - 1);
-            members = members.union(MemberSet.select(last + 1, member -> member >= first));
-        }
-        return members;
     }
 
     private MemberSet getAssignedMembers() {

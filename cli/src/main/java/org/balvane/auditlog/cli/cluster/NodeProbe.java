@@ -5,7 +5,9 @@ import java.io.InputStream;
 import java.net.HttpURLConnection;
 import java.net.Proxy;
 import java.net.URI;
+import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Collectors;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.FormatException;
 import org.balvane.auditlog.format.json.Json;
@@ -28,6 +30,17 @@ public record NodeProbe(String address) {
     /** Returns the Prometheus text format. */
     public String readMetrics() throws IOException {
         return readResponse("/metrics").toUtf8();
+    }
+
+    /** Returns each sample by its name, which includes any labels as they are printed. */
+    public Map<String, Double> readMetricValues() throws IOException {
+        return readMetrics()
+                .lines()
+                .filter(line -> !line.startsWith("#") && line.contains(" "))
+                .collect(Collectors.toMap(
+                        line -> line.substring(0, line.lastIndexOf(' ')),
+                        line -> Double.valueOf(
+                                line.substring(line.lastIndexOf(' ') + 1).replace("Inf", "Infinity"))));
     }
 
     private Bytes readResponse(String path) throws IOException {

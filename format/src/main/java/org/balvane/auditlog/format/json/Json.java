@@ -55,6 +55,11 @@ public final class Json {
         return MAPPER.writerWithDefaultPrettyPrinter().writeValueAsString(value) + "\n";
     }
 
+    /** Returns UTF-8 JSON without any line break. */
+    public static byte[] formatLine(Object value) {
+        return MAPPER.writeValueAsBytes(value);
+    }
+
     /** Replaces {@code file} atomically and durably. */
     public static void write(Path file, Object value) throws IOException {
         AtomicFiles.write(file, format(value));

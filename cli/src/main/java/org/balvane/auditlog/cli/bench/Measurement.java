@@ -1,0 +1,96 @@
+package org.balvane.auditlog.cli.bench;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import org.balvane.auditlog.cli.CommandException;
+import org.balvane.auditlog.cli.ExitCode;
+import org.balvane.auditlog.cli.bench.history.HistoryWriter;
+import org.balvane.auditlog.cli.bench.result.RunResult;
+import org.balvane.auditlog.cli.bench.result.Tallies;
+import org.balvane.auditlog.cli.bench.workload.Workload;
+import org.balvane.auditlog.cli.cluster.LocalCluster;
+import org.balvane.auditlog.client.AuditLogClient;
+import org.balvane.auditlog.client.ShardStatus;
+import org.balvane.auditlog.format.Configuration;
+import org.balvane.auditlog.format.Domain;
+import org.balvane.auditlog.format.MemberSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One generator's part of a run: the load, and the terms and resource use at both ends of the measured period.
+ *
+ * @param observer the client that asks for the terms
+ * @param startTime when the warm-up starts, or null for as soon as possible
+ */
+record Measurement(
+        LocalCluster cluster,
+        ClientPool clients,
+        AuditLogClient observer,
+        MemberSet senders,
+        @Nullable Instant startTime,
+        Duration warmup,
+        Duration duration) {
+    RunResult run(Workload workload, @Nullable HistoryWriter history)
+            throws IOException, InterruptedException, ExecutionException {
+        Configuration configuration = observer.getConfigurations().getNewest();
+        Tallies tallies = new Tallies(configuration.shardCount(), configuration.getMemberCount(), duration);
+        LoadGenerator generator = new LoadGenerator(clients, tallies, history);
+        // A node's first scrape loads classes, which must not count as the cost of the load.
+        var _ = new UsageMeter(cluster);
+        List<Long> startTerms = fetchTerms();
+
+        Instant now = Instant.now();
+        long nowNanos = System.nanoTime();
+        Instant start = startTime == null ? now.plusMillis(100) : startTime;
+        if (start.isBefore(now)) {
+            throw new CommandException(
+                    ExitCode.BAD_INPUT,
+                    "--start-at was " + Duration.between(start, now).toMillis()
+                            + " ms in the past once the clients had connected");
+        }
+        Duration delay = Duration.between(now, start);
+        ScheduledExecutorService timer = Executors.newScheduledThreadPool(2);
+        try {
+            long firstNanos = delay.plus(warmup).toNanos();
+            Future<UsageMeter> first = timer.schedule(() -> new UsageMeter(cluster), firstNanos, TimeUnit.NANOSECONDS);
+            Future<UsageMeter> last = timer.schedule(
+                    () -> new UsageMeter(cluster), firstNanos + duration.toNanos(), TimeUnit.NANOSECONDS);
+            generator.run(workload, nowNanos + delay.toNanos(), warmup);
+            UsageMeter end = last.get();
+            List<Long> endTerms = fetchTerms();
+            return new RunResult(
+                    Domain.FORMAT_VERSION,
+                    observer.getConfigurations().getGenesisHash().toString(),
+                    start.plus(warmup).toEpochMilli(),
+                    duration.toNanos() / 1000,
+                    IntStream.of(senders.toArray()).boxed().toList(),
+                    tallies.encode(),
+                    IntStream.range(0, endTerms.size())
+                            .mapToObj(shard -> Math.max(0, endTerms.get(shard) - startTerms.get(shard)))
+                            .toList(),
+                    end.getNodeUsageSince(first.get()),
+                    end.getOwnCpuSecondsSince(first.get()),
+                    generator.getMaxSendLagMillis(),
+                    generator.getErrorCounts(),
+                    generator.finishRuns());
+        } finally {
+            timer.shutdownNow();
+        }
+    }
+
+    private List<Long> fetchTerms() {
+        List<CompletableFuture<ShardStatus>> statuses = IntStream.range(0, observer.getShardCount())
+                .mapToObj(observer::fetchStatus)
+                .toList();
+        return statuses.stream().map(status -> status.join().term()).toList();
+    }
+}
