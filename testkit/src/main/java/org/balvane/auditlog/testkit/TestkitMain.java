@@ -1,8 +1,10 @@
 package org.balvane.auditlog.testkit;
 
 import org.balvane.auditlog.cli.Main;
+import org.balvane.auditlog.testkit.faults.FaultsCommand;
 import org.balvane.auditlog.testkit.faults.network.NetworkCommand;
 import org.balvane.auditlog.testkit.simulator.SimulateCommand;
+import org.balvane.auditlog.testkit.history.CheckCommand;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ScopeType;
 
@@ -15,6 +17,8 @@ import picocli.CommandLine.ScopeType;
         showDefaultValues = true,
         usageHelpAutoWidth = true,
         subcommands = {
+            FaultsCommand.class,
+            CheckCommand.class,
             NetworkCommand.class,
             SimulateCommand.class,
         })

@@ -72,8 +72,8 @@ final class Forwarder implements Runnable {
     }
 
     private void routePacket(Port source, Packet packet) {
-        Port destination = packet.isIpv4() ? network.findPort(packet.getDestinationAddress()) : null;
-        if (destination == null || source.blockedDestinations.contains(destination.index)) {
+        Port destination = packet.isIpv4() ? network.findRoute(source, packet.getDestinationAddress()) : null;
+        if (destination == null) {
             return;
         }
         if (network.isHub(source) || network.isHub(destination)) {

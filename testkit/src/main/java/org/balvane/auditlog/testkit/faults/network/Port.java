@@ -18,7 +18,9 @@ final class Port {
     /** TUN_F_CSUM and TUN_F_TSO4. UDP segmentation offload needs Linux 6.2 and adds TUN_F_USO4 and TUN_F_USO6. */
     private static final long OFFLOAD_FLAGS = 0x63;
 
+    /** The member number, or that of the hub or the clone. */
     final int index;
+
     final int descriptor;
     final RateLimiter egress = new RateLimiter();
     final RateLimiter ingress = new RateLimiter();

@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.stream.Stream;
 import org.HdrHistogram.Histogram;
 import org.HdrHistogram.Recorder;
 import org.balvane.auditlog.format.MemberSet;
@@ -23,6 +24,10 @@ public final class VirtualNetwork {
     private static final Path NAMESPACE_DIRECTORY = Path.of("/run/netns");
     private static final int SUBNET = 198 << 24 | 18 << 16;
     private static final int PORTS_PER_THREAD = 6;
+    private static final String CLONE_NAME = "clone";
+    private static final Clone NO_CLONE = new Clone(0, MemberSet.EMPTY);
+
+    private record Clone(int member, MemberSet peers) {}
 
     /**
      * Counts of segments between members, and how late the switch delivered them. Lateness of more than a few
@@ -38,11 +43,12 @@ public final class VirtualNetwork {
     private final LinkProfile profile;
     private final int memberCount;
     private final int nodesPerMember;
-    /** The members' ports, then the hub's. */
+    /** The members' ports, the hub's and the clone's. */
     private final List<Port> ports = new ArrayList<>();
 
     private final List<Recorder> latenessRecorders = new ArrayList<>();
     private volatile double lossRate;
+    private volatile Clone clone = NO_CLONE;
 
     private VirtualNetwork(LinkProfile profile, int memberCount, int nodesPerMember) {
         this.profile = profile;
@@ -57,14 +63,18 @@ public final class VirtualNetwork {
         }
         runProgram("mount", "-t", "tmpfs", "namespaces", Files.createDirectories(NAMESPACE_DIRECTORY));
         VirtualNetwork network = new VirtualNetwork(profile, memberCount, nodesPerMember);
-        for (int index = 0; index <= memberCount; index++) {
-            network.addPort(index);
+        for (int index = 0; index < memberCount; index++) {
+            network.addNamespace(getName(index));
+            assignAddress(getCommandPrefix(index), getName(index), index);
         }
+        network.ports.add(new Port(memberCount, "hub"));
+        assignAddress(List.of(), "hub", memberCount);
+        network.addNamespace(CLONE_NAME);
         network.healLinks();
         for (int first = 0; first < memberCount; first += PORTS_PER_THREAD) {
             network.startForwarder(first, Math.min(memberCount, first + PORTS_PER_THREAD));
         }
-        network.startForwarder(memberCount, memberCount + 1);
+        network.startForwarder(memberCount, memberCount + 2);
         return network;
     }
 
@@ -74,7 +84,21 @@ public final class VirtualNetwork {
 
     /** Returns the words that run a command in the namespace of {@code member}. */
     public static List<String> getCommandPrefix(int member) {
-        return List.of("nsenter", "--net=" + NAMESPACE_DIRECTORY.resolve(getName(member)));
+        return getEntryCommand(getName(member));
+    }
+
+    public static List<String> getCloneCommandPrefix() {
+        return getEntryCommand(CLONE_NAME);
+    }
+
+    /** Gives a spare namespace the address of {@code member}. Only {@code peers} reach it, and they lose the original. */
+    public void attachClone(int member, MemberSet peers) throws IOException {
+        assignAddress(getCloneCommandPrefix(), CLONE_NAME, member);
+        clone = new Clone(member, peers);
+    }
+
+    public void detachClone() {
+        clone = NO_CLONE;
     }
 
     /** Drops every packet from a member of {@code sources} to a member of {@code destinations}. */
@@ -120,41 +144,60 @@ public final class VirtualNetwork {
     }
 
     long getDelayNanos(Port source, Port destination) {
-        return profile.getDelayNanos(source.index, destination.index)
-                + source.extraDelayNanos
-                + destination.extraDelayNanos;
+        Port from = findOriginal(source, clone);
+        Port to = findOriginal(destination, clone);
+        return profile.getDelayNanos(from.index, to.index) + from.extraDelayNanos + to.extraDelayNanos;
     }
 
     boolean isHub(Port port) {
         return port.index == memberCount;
     }
 
+    /** Returns the port at which a packet from {@code source} to {@code address} arrives, or null if it is dropped. */
     @Nullable
-    Port findPort(int address) {
+    Port findRoute(Port source, int address) {
         int index = address - SUBNET - 1;
-        return index >= 0 && index < ports.size() ? ports.get(index) : null;
+        Clone current = clone;
+        Port original = findOriginal(source, current);
+        if (index < 0 || index > memberCount || original.blockedDestinations.contains(index)) {
+            return null;
+        }
+        boolean isFromClone = source.index > memberCount;
+        if (isFromClone
+                != (original.index == current.member() && current.peers().contains(index))) {
+            return null;
+        }
+        return index == current.member() && current.peers().contains(source.index) ? ports.getLast() : ports.get(index);
+    }
+
+    private Port findOriginal(Port port, Clone current) {
+        return port.index > memberCount ? ports.get(current.member()) : port;
     }
 
     private static String getName(int member) {
         return "member-" + member;
     }
 
-    private void addPort(int index) throws IOException {
-        String name = index == memberCount ? "hub" : getName(index);
-        ports.add(new Port(index, name));
-        List<String> ip = new ArrayList<>(List.of("ip"));
-        if (index < memberCount) {
-            runProgram("ip", "netns", "add", name);
-            runProgram("ip", "link", "set", name, "netns", name);
-            ip.addAll(0, getCommandPrefix(index));
-        }
+    private static List<String> getEntryCommand(String namespace) {
+        return List.of("nsenter", "--net=" + NAMESPACE_DIRECTORY.resolve(namespace));
+    }
+
+    /** Creates a namespace that holds a TUN device of the same name. */
+    private void addNamespace(String name) throws IOException {
+        ports.add(new Port(ports.size(), name));
+        runProgram("ip", "netns", "add", name);
+        runProgram("ip", "link", "set", name, "netns", name);
+    }
+
+    private static void assignAddress(List<String> commandPrefix, String device, int index) throws IOException {
         Path batch = Files.writeString(NAMESPACE_DIRECTORY.resolve(".batch"), """
                 link set lo up
-                address add %s/24 dev %s
+                address flush dev %2$s
+                address add %1$s/24 dev %2$s
                 link set %2$s txqueuelen 10000 up
-                """.formatted(getAddress(index), name));
-        ip.addAll(List.of("-batch", batch.toString()));
-        runProgram(ip.toArray());
+                """.formatted(getAddress(index), device));
+        runProgram(Stream.concat(commandPrefix.stream(), Stream.of("ip", "-batch", batch))
+                .toArray());
         Files.delete(batch);
     }
 

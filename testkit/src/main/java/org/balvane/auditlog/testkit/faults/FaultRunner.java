@@ -1,0 +1,116 @@
+package org.balvane.auditlog.testkit.faults;
+
+import java.io.PrintWriter;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.FutureTask;
+import org.balvane.auditlog.cli.bench.LoadGenerator;
+import org.balvane.auditlog.cli.bench.result.Tallies;
+import org.balvane.auditlog.cli.bench.workload.GeneratedWorkload;
+import org.balvane.auditlog.cli.bench.workload.Workload;
+import org.balvane.auditlog.testkit.faults.FaultState.Fault;
+import org.balvane.auditlog.testkit.faults.Schedule.Facility;
+import org.balvane.auditlog.testkit.faults.probe.ReadProbe;
+import org.balvane.auditlog.testkit.history.HistoryCheck;
+
+/** Runs a schedule under load, undoes its faults, lets every node catch up, and checks the history and the logs. */
+final class FaultRunner {
+    private static final Duration RECOVERY_TIMEOUT = Duration.ofMinutes(1);
+    private static final Duration MAX_LOAD_DURATION = Duration.ofDays(1);
+
+    private final Testbed testbed;
+    private volatile boolean isLoadStopped;
+    private boolean hasFailed;
+
+    private FaultRunner(Testbed testbed) {
+        this.testbed = testbed;
+    }
+
+    /** Returns whether every step succeeded and every promise held. */
+    static boolean runSchedule(Schedule schedule, Path directory, PrintWriter output) throws Exception {
+        Testbed testbed = new Testbed(schedule, directory, output);
+        FaultRunner runner = new FaultRunner(testbed);
+        try (testbed) {
+            runner.run();
+        }
+        boolean isClean = HistoryCheck.checkPromises(
+                testbed.chain, List.of(testbed.getHistoryFile()), testbed.directory, Duration.ZERO, output);
+        return isClean && !runner.hasFailed;
+    }
+
+    private void run() throws Exception {
+        Schedule schedule = testbed.schedule;
+        testbed.printProgress("starting %d members in %d shards, at %.0f entries/s"
+                .formatted(schedule.memberCount, schedule.shardCount, schedule.rate));
+        ProcessFaults.start(testbed, testbed.all);
+        testbed.cluster.waitUntilReady(testbed.cluster.getNodes(), RECOVERY_TIMEOUT);
+        testbed.clients.prepareAppends();
+        testbed.state.recordChange("start of the load", () -> {});
+        FutureTask<Boolean> load = startLoad();
+        try (ReadProbe _ = new ReadProbe(
+                testbed.observer, testbed.history, () -> testbed.getNodes(testbed.state.getResponsive()))) {
+            for (Schedule.Step step : schedule.steps) {
+                if (!hasFailed) {
+                    runStep(step.text(), step.action());
+                }
+            }
+            runStep("(undo all faults)", _ -> {
+                testbed.state.recordChange("end of all faults", this::undoFaults);
+                Expectations.waitForAppend(testbed, RECOVERY_TIMEOUT);
+            });
+        } finally {
+            isLoadStopped = true;
+        }
+        load.get();
+        runStep(
+                "(wait until every honest node holds the whole log)",
+                _ -> Conditions.createCaughtUp(testbed, testbed.state.getResponsive())
+                        .waitUntilTrue(testbed, RECOVERY_TIMEOUT));
+        if (schedule.facilities.contains(Facility.NETWORK)) {
+            testbed.printProgress("switch: " + testbed.getNetwork().takeStatistics());
+        }
+        ProcessFaults.stop(testbed, testbed.all);
+    }
+
+    private FutureTask<Boolean> startLoad() {
+        Schedule schedule = testbed.schedule;
+        Workload unlimited =
+                new GeneratedWorkload(schedule.rate, MAX_LOAD_DURATION, testbed.all, testbed.all, null, false);
+        LoadGenerator generator = new LoadGenerator(
+                testbed.clients,
+                new Tallies(schedule.shardCount, schedule.memberCount, MAX_LOAD_DURATION),
+                testbed.history);
+        FutureTask<Boolean> load = new FutureTask<>(() -> {
+            generator.run(() -> isLoadStopped ? null : unlimited.takeNext(), System.nanoTime(), Duration.ZERO);
+            return true;
+        });
+        Thread.ofPlatform().daemon().name("load").start(load);
+        return load;
+    }
+
+    private void runStep(String text, Schedule.Action action) {
+        testbed.printProgress(text);
+        try {
+            action.run(testbed);
+        } catch (Exception e) {
+            hasFailed = true;
+            testbed.printProgress("  FAILED: " + (e instanceof ExpectationException ? e.getMessage() : e));
+        }
+    }
+
+    private void undoFaults() throws Exception {
+        if (testbed.schedule.facilities.contains(Facility.NETWORK)) {
+            Clones.kill(testbed);
+            NetworkFaults.heal(testbed);
+        }
+        if (testbed.schedule.facilities.contains(Facility.SHIM)) {
+            ProcessFaults.offsetClocks(testbed, testbed.all, Duration.ZERO);
+            DiskFaults.delaySyncs(testbed, testbed.all, Duration.ZERO);
+        }
+        DiskFaults.free(testbed, testbed.state.getMembers(Fault.FULL_DISK));
+        // A node that exited by itself stays down, and so fails the wait for the whole log.
+        ProcessFaults.start(
+                testbed, testbed.state.getMembers(Fault.DOWN).union(testbed.state.getMembers(Fault.PAUSED)));
+    }
+}

@@ -1,0 +1,169 @@
+package org.balvane.auditlog.testkit.faults;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.balvane.auditlog.format.FormatException;
+import org.balvane.auditlog.format.MemberSet;
+import org.balvane.auditlog.testkit.faults.Schedule.Action;
+import org.balvane.auditlog.testkit.faults.Schedule.Facility;
+import org.balvane.auditlog.testkit.faults.disk.DataFiles;
+
+/** Parses one step of a schedule. */
+final class Steps {
+    private interface MemberAction {
+        void run(Testbed testbed, MemberSet members) throws Exception;
+    }
+
+    private final String keyword;
+    private final Words words;
+    private final Schedule schedule;
+
+    private Steps(String keyword, Words words, Schedule schedule) {
+        this.keyword = keyword;
+        this.words = words;
+        this.schedule = schedule;
+    }
+
+    static Action parse(String keyword, Words words, Schedule schedule) {
+        return new Steps(keyword, words, schedule).parseAction();
+    }
+
+    private Action parseAction() {
+        return switch (keyword) {
+            case "kill" -> parseFault(ProcessFaults::kill);
+            case "stop" -> parseFault(ProcessFaults::stop);
+            case "start" -> parseFault(ProcessFaults::start);
+            case "pause" -> parseFault(ProcessFaults::pause);
+            case "resume" -> parseFault(ProcessFaults::resume);
+            case "clock" -> {
+                Duration offset = words.readDuration();
+                yield parseFault(
+                        Facility.SHIM, (testbed, members) -> ProcessFaults.offsetClocks(testbed, members, offset));
+            }
+            case "stall-readers" -> {
+                int count = (int) words.readNumber();
+                yield parseFault((testbed, members) -> ProcessFaults.stallReaders(testbed, members, count));
+            }
+
+            case "back-up" -> parseFault(DiskFaults::backUp);
+            case "restore" ->
+                parseFault((testbed, members) -> DiskFaults.replaceData(testbed, members, DataFiles::restoreBackup));
+            case "wipe" -> parseFault((testbed, members) -> DiskFaults.replaceData(testbed, members, DataFiles::wipe));
+            case "tear-tail" -> parseFault(DiskFaults::tearTails);
+            case "flip-bit" ->
+                parseFault((testbed, members) -> DiskFaults.changeFiles(testbed, members, DataFiles::flipBit));
+            case "power-loss" -> parseFault(Facility.DISK_IMAGES, DiskFaults::cutPower);
+            case "fill-disk" -> parseFault(Facility.DISK_IMAGES, DiskFaults::fill);
+            case "free-disk" -> parseFault(Facility.DISK_IMAGES, DiskFaults::free);
+            case "skip-syncs" -> parseFault(Facility.SHIM, DiskFaults::skipSyncs);
+            case "slow-disk" -> {
+                Duration delay = words.readDuration();
+                yield parseFault(Facility.SHIM, (testbed, members) -> DiskFaults.delaySyncs(testbed, members, delay));
+            }
+
+            case "partition" -> parsePartition();
+            case "block" -> {
+                Selector sources = schedule.readSelector(words);
+                yield parseFault(
+                        Facility.NETWORK,
+                        (testbed, destinations) ->
+                                NetworkFaults.block(testbed, sources.evaluate(testbed), destinations));
+            }
+            case "slow-link" -> {
+                double megabits = Math.max(0.001, words.readNumber());
+                Duration delay = words.readDuration();
+                yield parseFault(
+                        Facility.NETWORK,
+                        (testbed, members) -> NetworkFaults.degrade(testbed, members, megabits, delay));
+            }
+            case "loss" -> {
+                double percent = words.readNumber();
+                yield recordNetworkChange(
+                        "loss " + percent, testbed -> testbed.getNetwork().setLossRate(percent / 100));
+            }
+            case "heal" -> recordNetworkChange("heal", NetworkFaults::heal);
+            case "clone" -> {
+                Selector original = schedule.readSelector(words);
+                yield parseFault(
+                        Facility.NETWORK, (testbed, peers) -> Clones.start(testbed, original.evaluate(testbed), peers));
+            }
+            case "kill-clone" -> recordNetworkChange("kill-clone", Clones::kill);
+
+            default -> parseExpectation();
+        };
+    }
+
+    private Action parseExpectation() {
+        return switch (keyword) {
+            case "wait" -> {
+                Duration duration = words.readDuration();
+                yield _ -> Thread.sleep(duration);
+            }
+            case "await", "hold" -> {
+                Duration duration = words.readDuration();
+                Condition condition = Conditions.parse(words, schedule);
+                yield keyword.equals("await")
+                        ? testbed -> condition.waitUntilTrue(testbed, duration)
+                        : testbed -> condition.requireThroughout(testbed, duration);
+            }
+            case "await-append" -> {
+                Duration timeout = words.readDuration();
+                yield testbed -> Expectations.waitForAppend(testbed, timeout);
+            }
+            case "expect-refusal" -> Expectations::requireRefusal;
+            case "expect-proof" -> {
+                Selector accused = schedule.readSelector(words);
+                yield testbed -> Expectations.requireProofs(testbed, accused.evaluate(testbed));
+            }
+            case "mark" -> Expectations::markMetrics;
+            case "expect-growth" -> {
+                String metric = words.readWord("a metric");
+                double limit = words.readNumber();
+                Selector selector = schedule.readSelector(words);
+                yield testbed -> Expectations.requireGrowthAtMost(testbed, selector.evaluate(testbed), metric, limit);
+            }
+            default -> throw new FormatException("unknown step '" + keyword + "'");
+        };
+    }
+
+    private Action parsePartition() {
+        schedule.facilities.add(Facility.NETWORK);
+        List<Selector> selectors = new ArrayList<>();
+        do {
+            selectors.add(schedule.readSelector(words));
+        } while (words.hasNext());
+        return testbed -> {
+            List<MemberSet> sides = new ArrayList<>();
+            MemberSet remaining = testbed.all;
+            for (Selector selector : selectors) {
+                sides.add(selector.evaluate(testbed).intersect(remaining));
+                remaining = remaining.subtract(sides.getLast());
+            }
+            sides.add(remaining);
+            testbed.state.recordChange(
+                    "partition " + sides.stream().map(MemberSet::size).toList(),
+                    () -> NetworkFaults.partition(testbed, sides));
+        };
+    }
+
+    private Action recordNetworkChange(String cause, Action action) {
+        schedule.facilities.add(Facility.NETWORK);
+        return testbed -> testbed.state.recordChange(cause, () -> action.run(testbed));
+    }
+
+    private Action parseFault(Facility facility, MemberAction action) {
+        schedule.facilities.add(facility);
+        return parseFault(action);
+    }
+
+    /** Reads the members that end the line. */
+    private Action parseFault(MemberAction action) {
+        Selector selector = schedule.readSelector(words);
+        return testbed -> {
+            MemberSet members = selector.evaluate(testbed);
+            String description = members.size() <= 3 ? members.toString() : members.size() + " members";
+            testbed.state.recordChange(keyword + " " + description, () -> action.run(testbed, members));
+        };
+    }
+}

@@ -1,0 +1,79 @@
+package org.balvane.auditlog.testkit.faults.probe;
+
+import io.netty.channel.EventLoopGroup;
+import java.io.IOException;
+import java.security.cert.CertificateException;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import org.balvane.auditlog.cli.cluster.ClusterDirectory;
+import org.balvane.auditlog.cli.cluster.NodeId;
+import org.balvane.auditlog.format.ConfigurationChain;
+import org.balvane.auditlog.transport.Endpoint;
+import org.balvane.auditlog.transport.Sockets;
+import org.balvane.auditlog.transport.api.NodeStatus;
+import org.balvane.auditlog.transport.api.Request;
+import org.balvane.auditlog.transport.api.Response;
+import org.balvane.auditlog.transport.tls.CertificateAuthority;
+
+/** One connection to each node, as a client that sends no load. */
+public final class Observer implements AutoCloseable {
+    private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(3);
+    private static final int CLIENT_NUMBER = 1000;
+
+    private final EventLoopGroup eventLoops = Sockets.createEventLoops("observer", 1);
+    private final ClusterDirectory directory;
+    private final ConfigurationChain chain;
+    private final Endpoint endpoint;
+    private final Map<NodeId, NodeClient> clients = new ConcurrentHashMap<>();
+
+    public Observer(ClusterDirectory directory, ConfigurationChain chain) throws IOException, CertificateException {
+        this.directory = directory;
+        this.chain = chain;
+        this.endpoint = createEndpoint(0, CLIENT_NUMBER);
+    }
+
+    /** Returns the answers of those {@code nodes} that give one. */
+    public List<NodeStatus> fetchStatuses(List<NodeId> nodes) {
+        List<CompletableFuture<Optional<NodeStatus>>> answers = nodes.stream()
+                .map(node -> call(node, new Request.GetStatus(), STATUS_TIMEOUT)
+                        .handle((response, _) -> response instanceof NodeStatus status
+                                ? Optional.of(status)
+                                : Optional.<NodeStatus>empty()))
+                .toList();
+        return answers.stream().flatMap(answer -> answer.join().stream()).toList();
+    }
+
+    /** Returns the status with the highest checkpoint among {@code nodes}, which are of one shard. */
+    public NodeStatus fetchNewestStatus(List<NodeId> nodes) throws IOException {
+        return fetchStatuses(nodes).stream()
+                .filter(status -> status.checkpoint() != null)
+                .max(Comparator.comparingLong(status ->
+                        Objects.requireNonNull(status.checkpoint()).header().height()))
+                .orElseThrow(() -> new IOException("no honest node reports a checkpoint"));
+    }
+
+    @Override
+    public void close() {
+        endpoint.close();
+        eventLoops.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
+    }
+
+    CompletableFuture<Response> call(NodeId node, Request request, Duration timeout) {
+        return clients.computeIfAbsent(node, _ -> new NodeClient(endpoint, node))
+                .call(request, timeout);
+    }
+
+    /** Issues a credential for a client of {@code member}. */
+    Endpoint createEndpoint(int member, int clientNumber) throws IOException, CertificateException {
+        CertificateAuthority authority =
+                CertificateAuthority.read(directory.getMember(member).getAuthorityFile());
+        return new Endpoint(eventLoops.next(), chain, authority.issueClient(clientNumber), 0);
+    }
+}

@@ -1,0 +1,104 @@
+package org.balvane.auditlog.testkit.faults.probe;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.balvane.auditlog.cli.bench.history.Event;
+import org.balvane.auditlog.cli.bench.history.HistoryWriter;
+import org.balvane.auditlog.cli.cluster.NodeId;
+import org.balvane.auditlog.format.Hash;
+import org.balvane.auditlog.transport.api.Freshness;
+import org.balvane.auditlog.transport.api.Request;
+import org.balvane.auditlog.transport.api.Response;
+
+/** Reads from each node in turn, at random positions, and records each answer as the node gave it. */
+public final class ReadProbe implements AutoCloseable {
+    private static final long INTERVAL_MILLIS = 20;
+    private static final Duration TIMEOUT = Duration.ofSeconds(10);
+    private static final int MAX_PAGE_BYTES = 8 * 1024;
+
+    private final Observer observer;
+    private final HistoryWriter history;
+    private final Supplier<List<NodeId>> targets;
+    private final Map<Integer, Long> largestTreeSizes = new ConcurrentHashMap<>();
+    private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor();
+    private int readCount;
+
+    public ReadProbe(Observer observer, HistoryWriter history, Supplier<List<NodeId>> targets) {
+        this.observer = observer;
+        this.history = history;
+        this.targets = targets;
+        var _ = timer.scheduleWithFixedDelay(this::sendRead, 0, INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+    }
+
+    @Override
+    public void close() {
+        timer.close();
+    }
+
+    private void sendRead() {
+        List<NodeId> nodes = targets.get();
+        if (nodes.isEmpty()) {
+            return;
+        }
+        NodeId node = nodes.get(readCount++ % nodes.size());
+        ThreadLocalRandom random = ThreadLocalRandom.current();
+        long knownSize = largestTreeSizes.getOrDefault(node.shard(), 0L);
+        // Most reads present nothing, so that only the node's own confirmation prevents a stale answer.
+        Freshness freshness = random.nextInt(4) == 0 ? new Freshness(knownSize, false) : new Freshness(0, true);
+        long firstIndex = random.nextLong(knownSize + 1);
+        Request request = random.nextBoolean()
+                ? new Request.Read(freshness, firstIndex, MAX_PAGE_BYTES, false)
+                : new Request.GetCheckpoint(freshness);
+        long sentUs = history.readClockMicros();
+        var _ = observer.call(node, request, TIMEOUT).whenComplete((response, error) -> {
+            switch (response) {
+                case Response.Head head -> recordAnswer(node, sentUs, freshness, head, firstIndex, List.of());
+                case Response.Page page ->
+                    recordAnswer(node, sentUs, freshness, page.head(), firstIndex, hashEntries(page));
+                case null, default ->
+                    history.write(new Event.FailedRead(
+                            node.member(),
+                            node.shard(),
+                            sentUs,
+                            history.readClockMicros(),
+                            String.valueOf(error == null ? response : error)));
+            }
+        });
+    }
+
+    private void recordAnswer(
+            NodeId node,
+            long sentUs,
+            Freshness freshness,
+            Response.Head head,
+            long firstIndex,
+            List<String> entryHashes) {
+        largestTreeSizes.merge(node.shard(), head.getTreeSize(), Math::max);
+        history.write(new Event.Read(
+                node.member(),
+                node.shard(),
+                sentUs,
+                history.readClockMicros(),
+                freshness.knownTreeSize(),
+                freshness.confirm(),
+                history.writeCheckpoint(head.certified()),
+                firstIndex,
+                entryHashes));
+    }
+
+    private static List<String> hashEntries(Response.Page page) {
+        return page.excerpt() == null
+                ? List.of()
+                : page.excerpt().runs().stream()
+                        .flatMap(run -> run.entries().stream())
+                        .map(entry -> Hash.compute(entry.data()).toString())
+                        .toList();
+    }
+}
