@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.security.cert.CertificateException;
 import java.util.Map;
 import java.util.Objects;
+import org.balvane.auditlog.client.seal.SealingDirectory;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.ClientCertificate;
 import org.balvane.auditlog.format.ClientId;
@@ -28,9 +29,18 @@ import org.jspecify.annotations.Nullable;
 
 /** A {@code client.toml} with the files that it names, loaded and checked against genesis. Immutable. */
 public final class ClientConfig {
+    public static final String DEFAULT_SEALING_DIRECTORY = "sealing";
+
     private static final String KEY_FILE_SUFFIX = ".key";
-    private static final Map<String, String> DEFAULTS =
-            Map.of("producer_key", "", "producer_certificate", "", "state_directory", "client-state");
+    private static final Map<String, String> DEFAULTS = Map.of(
+            "producer_key",
+            "",
+            "producer_certificate",
+            "",
+            "state_directory",
+            "client-state",
+            "sealing_directory",
+            DEFAULT_SEALING_DIRECTORY);
 
     /** Paths are relative to the file. A reader or operator omits both producer settings. */
     record Settings(
@@ -39,7 +49,8 @@ public final class ClientConfig {
             String tlsCredentials,
             String producerKey,
             String producerCertificate,
-            String stateDirectory) {
+            String stateDirectory,
+            String sealingDirectory) {
         Settings {
             Json.checkVersion(version);
         }
@@ -51,11 +62,13 @@ public final class ClientConfig {
     private final Identity identity;
     private final @Nullable ProducerCredential producerCredential;
     private final Path stateDirectory;
+    private final SealingDirectory sealingDirectory;
 
     private ClientConfig(Path file) throws IOException {
         Settings settings = Toml.read(file, Settings.class, DEFAULTS);
         ConfigurationChain given = GenesisFile.read(file.resolveSibling(settings.genesis()));
         this.file = file;
+        this.sealingDirectory = new SealingDirectory(file.resolveSibling(settings.sealingDirectory()));
         // Locks and learned epochs belong to one cluster, even if the directory outlives it.
         this.stateDirectory = file.resolveSibling(settings.stateDirectory())
                 .resolve(given.getGenesisHash().toString().substring(0, 16));
@@ -110,6 +123,11 @@ public final class ClientConfig {
     /** Returns the configurations known before any node is asked. */
     public ConfigurationChain getConfigurations() {
         return configurations;
+    }
+
+    /** Returns the keys that seal this client's entries and open those that it reads. */
+    public SealingDirectory getSealingDirectory() {
+        return sealingDirectory;
     }
 
     public Identity getIdentity() {
@@ -187,7 +205,8 @@ public final class ClientConfig {
                         relativize(file, tlsFile),
                         producerKey,
                         producerCertificate,
-                        Objects.requireNonNull(DEFAULTS.get("state_directory")))));
+                        Objects.requireNonNull(DEFAULTS.get("state_directory")),
+                        DEFAULT_SEALING_DIRECTORY)));
     }
 
     private static String relativize(Path configFile, Path target) {

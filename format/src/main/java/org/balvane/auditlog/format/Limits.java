@@ -6,6 +6,9 @@ public final class Limits {
     public static final int MAX_MEMBER_COUNT = 100;
     public static final int MAX_SHARD_COUNT = 1024;
     public static final int MAX_ENTRY_BYTES = 256 * 1024;
+    /** Leaves room for the envelope around {@link #MAX_ENTRY_BYTES} of incompressible content. */
+    public static final int MAX_SEALED_ENTRY_BYTES = MAX_ENTRY_BYTES + 2048;
+
     public static final int MAX_KEY_BYTES = 256;
 
     /** Encoded size of a bundle that a producer submits. A block may hold longer, concatenated bundles. */

@@ -9,6 +9,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.balvane.auditlog.client.ClientConfig;
+import org.balvane.auditlog.client.seal.SealingDirectory;
 import org.balvane.auditlog.format.ClientId;
 import org.balvane.auditlog.format.Domain;
 import org.balvane.auditlog.format.Ed25519;
@@ -66,7 +67,7 @@ public record MemberDirectory(Path path) {
         return getNodeDirectory(shard).resolve("node.log");
     }
 
-    /** Creates the admin key, a signing key and the TLS authority, and returns their public parts. */
+    /** Creates the admin key, a signing key, the TLS authority and the sealing keys, and returns the public description. */
     public Member createKeys(String name, List<String> addresses) throws IOException {
         Ed25519 adminKey = Ed25519.generate();
         Ed25519 signingKey = Ed25519.generate();
@@ -80,6 +81,7 @@ public record MemberDirectory(Path path) {
         AtomicFiles.writePrivate(getAdminKeyFile(), adminKey.exportPrivateKey());
         addSigningKey(signingKey);
         authority.write(getAuthorityFile());
+        new SealingDirectory(path.resolve(ClientConfig.DEFAULT_SEALING_DIRECTORY)).createKeys(name);
         return member;
     }
 

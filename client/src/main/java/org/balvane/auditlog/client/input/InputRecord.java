@@ -1,0 +1,28 @@
+package org.balvane.auditlog.client.input;
+
+import org.balvane.auditlog.format.Bytes;
+import org.balvane.auditlog.format.FormatException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One record of an input, without its line terminator.
+ *
+ * @param line the line on which the record starts, from 1
+ * @param offset the position of its first byte in the input
+ * @param data null if {@code length} is over the entry limit
+ * @param problem why the record is too large or malformed, or null
+ */
+public record InputRecord(
+        long line,
+        long offset,
+        long length,
+        @Nullable Bytes data,
+        @Nullable String problem) {
+    /** Returns the data of a well-formed record, and otherwise throws a {@link FormatException} that names the line. */
+    public Bytes requireData() {
+        if (problem != null || data == null) {
+            throw new FormatException("line " + line + ": " + problem);
+        }
+        return data;
+    }
+}

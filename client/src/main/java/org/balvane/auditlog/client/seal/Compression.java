@@ -1,0 +1,49 @@
+package org.balvane.auditlog.client.seal;
+
+import com.github.luben.zstd.Zstd;
+import com.github.luben.zstd.ZstdCompressCtx;
+import com.github.luben.zstd.ZstdException;
+import org.balvane.auditlog.client.ObjectPool;
+import org.balvane.auditlog.format.Bytes;
+import org.balvane.auditlog.format.Decoder;
+import org.balvane.auditlog.format.Encoder;
+import org.balvane.auditlog.format.Entry;
+import org.balvane.auditlog.format.FormatException;
+import org.balvane.auditlog.format.Limits;
+
+/** The plaintext of a sealed entry: the encoded key and data, as a zstd frame if that is shorter. */
+final class Compression {
+    private static final int LEVEL = 1;
+    private static final int MAX_ENCODED_BYTES = 6 + Limits.MAX_KEY_BYTES + Limits.MAX_ENTRY_BYTES;
+    /** Creating a context costs more than compressing a small entry. */
+    private static final ObjectPool<ZstdCompressCtx> CONTEXTS =
+            new ObjectPool<>(() -> new ZstdCompressCtx().setLevel(LEVEL));
+
+    private Compression() {}
+
+    static Bytes compress(Entry entry) {
+        byte[] encoded =
+                new Encoder(entry.getEncodedLength()).write(entry).toBytes().array();
+        Bytes frame = Bytes.wrap(CONTEXTS.apply(context -> context.compress(encoded)));
+        boolean isCompressed = frame.length() < encoded.length;
+        Bytes body = isCompressed ? frame : Bytes.wrap(encoded);
+        return new Encoder(5 + body.length())
+                .writeBoolean(isCompressed)
+                .writeU32(encoded.length)
+                .writeRaw(body)
+                .toBytes();
+    }
+
+    static Entry decompress(Bytes plaintext) {
+        Decoder decoder = new Decoder(plaintext);
+        boolean isCompressed = decoder.readBoolean();
+        int length = FormatException.checkRange("content length", decoder.readU32(), 1, MAX_ENCODED_BYTES);
+        Bytes body = decoder.readRaw(decoder.getRemainingLength());
+        try {
+            return Decoder.decode(
+                    isCompressed ? Bytes.wrap(Zstd.decompress(body.toByteArray(), length)) : body, Entry::readFrom);
+        } catch (ZstdException e) {
+            throw new FormatException("the sealed content is not a zstd frame: " + e.getMessage(), e);
+        }
+    }
+}

@@ -1,0 +1,32 @@
+package org.balvane.auditlog.client.seal;
+
+import java.nio.ByteBuffer;
+import org.balvane.auditlog.format.Bytes;
+import org.balvane.auditlog.format.Entry;
+
+/** Turns routing keys into tags that only holders of the member's secret can compute. Thread-safe. */
+public final class KeyTagger {
+    private static final int DIGEST_LENGTH = 16;
+
+    private final Bytes secret;
+    private final int shardCount;
+
+    KeyTagger(Bytes secret, int shardCount) {
+        this.secret = secret;
+        this.shardCount = shardCount;
+    }
+
+    /**
+     * Returns the key's truncated HMAC, followed by the lowest counter with which the tag routes to the key's own shard.
+     * So all entries with one key have one order, whichever member seals them.
+     */
+    public Bytes computeTag(Bytes key) {
+        int shard = Entry.computeShard(key, shardCount);
+        ByteBuffer tag = ByteBuffer.allocate(DIGEST_LENGTH + Integer.BYTES)
+                .put(Primitives.computeHmac(secret, key).slice(0, DIGEST_LENGTH).asByteBuffer());
+        for (int counter = 1; Entry.computeShard(Bytes.wrap(tag.array()), shardCount) != shard; counter++) {
+            tag.putInt(DIGEST_LENGTH, counter);
+        }
+        return Bytes.wrap(tag.array());
+    }
+}

@@ -1,0 +1,89 @@
+package org.balvane.auditlog.client.seal;
+
+import java.util.List;
+import org.balvane.auditlog.format.Bytes;
+import org.balvane.auditlog.format.Decoder;
+import org.balvane.auditlog.format.Domain;
+import org.balvane.auditlog.format.Encoder;
+import org.balvane.auditlog.format.Entry;
+import org.balvane.auditlog.format.FormatException;
+import org.balvane.auditlog.format.VerificationException;
+
+/**
+ * The data of a sealed entry; docs/privacy.md gives the layout. Each entry has its own key, derived from the session
+ * key, so revealing it opens nothing else. AES-GCM alone would let a producer craft a ciphertext that two keys open to
+ * different contents, so the header commits to the key.
+ *
+ * @param header every byte before the ciphertext
+ */
+record SealedData(List<WrappedKey> wrappedKeys, Bytes salt, Bytes commitment, Bytes header, Bytes ciphertext) {
+    static final int MAX_RECIPIENT_COUNT = 16;
+    static final int SALT_LENGTH = 16;
+
+    private static final Bytes ENTRY_KEY_INFO = Bytes.fromUtf8("auditlog seal v1 entry key");
+    private static final Bytes CIPHER_KEY_INFO = Bytes.fromUtf8("auditlog seal v1 cipher key");
+
+    /** Returns the start of the header, which all entries of a session share. */
+    static Bytes encodeSessionHeader(List<WrappedKey> wrappedKeys) {
+        return new Encoder()
+                .writeRaw(Entry.SEALED_PREFIX)
+                .writeU8(Domain.FORMAT_VERSION)
+                .writeList(wrappedKeys)
+                .toBytes();
+    }
+
+    static Bytes seal(Bytes sessionHeader, Bytes sessionKey, Bytes salt, Bytes plaintext) {
+        CipherKey key = CipherKey.derive(deriveEntryKey(sessionKey, salt));
+        Bytes header = new Encoder(sessionHeader.length() + SALT_LENGTH + Primitives.KEY_LENGTH)
+                .writeRaw(sessionHeader)
+                .writeRaw(salt)
+                .writeRaw(key.commitment())
+                .toBytes();
+        return Primitives.encrypt(key.aesKey(), header, plaintext);
+    }
+
+    static SealedData parse(Bytes data) {
+        if (!Entry.isSealed(data)) {
+            throw new FormatException("the entry is not sealed");
+        }
+        Decoder decoder = new Decoder(data);
+        decoder.readRaw(Entry.SEALED_PREFIX.length());
+        FormatException.checkRange("seal version", decoder.readU8(), Domain.FORMAT_VERSION, Domain.FORMAT_VERSION);
+        return new SealedData(
+                decoder.readList("recipient", MAX_RECIPIENT_COUNT, WrappedKey::readFrom),
+                decoder.readRaw(SALT_LENGTH),
+                decoder.readRaw(Primitives.KEY_LENGTH),
+                decoder.sliceFrom(0),
+                decoder.readRaw(FormatException.checkRange(
+                        "ciphertext length", decoder.getRemainingLength(), Primitives.TAG_LENGTH, Integer.MAX_VALUE)));
+    }
+
+    static Bytes deriveEntryKey(Bytes sessionKey, Bytes salt) {
+        return Primitives.expandKey(
+                sessionKey,
+                new Encoder(64).writeRaw(ENTRY_KEY_INFO).writeRaw(salt).toBytes(),
+                Primitives.KEY_LENGTH);
+    }
+
+    /** Returns the original key and data. */
+    Entry open(Bytes entryKey) throws VerificationException {
+        FormatException.checkRange("entry key length", entryKey.length(), Primitives.KEY_LENGTH, Primitives.KEY_LENGTH);
+        CipherKey key = CipherKey.derive(entryKey);
+        if (!key.commitment().equals(commitment)) {
+            throw new VerificationException("the key is not the one that the sealed entry commits to");
+        }
+        Bytes plaintext = Primitives.decrypt(key.aesKey(), header, ciphertext);
+        if (plaintext == null) {
+            throw new VerificationException("the sealed entry fails authentication");
+        }
+        return Compression.decompress(plaintext);
+    }
+
+    private record CipherKey(Bytes aesKey, Bytes commitment) {
+        static CipherKey derive(Bytes entryKey) {
+            int length = Primitives.KEY_LENGTH;
+            Bytes both = Primitives.expandKey(entryKey, CIPHER_KEY_INFO, 2 * length);
+            return new CipherKey(both.slice(0, length), both.slice(length, length));
+        }
+    }
+}

@@ -1,0 +1,120 @@
+package org.balvane.auditlog.client.seal;
+
+import java.io.IOException;
+import java.nio.file.DirectoryStream;
+import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.regex.Pattern;
+import org.balvane.auditlog.format.Bytes;
+import org.balvane.auditlog.format.Domain;
+import org.balvane.auditlog.format.FormatException;
+import org.balvane.auditlog.format.json.AtomicFiles;
+import org.bouncycastle.crypto.AsymmetricCipherKeyPair;
+
+/**
+ * A directory of sealing keys. Entries are sealed for every {@code NAME.recipient}, any {@code NAME.identity} opens the
+ * entries sealed for its recipient, and {@code tag.secret} turns routing keys into tags.
+ */
+public record SealingDirectory(Path path) {
+    private static final String RECIPIENT = "recipient";
+    private static final String IDENTITY = "identity";
+    private static final String SECRET = "secret";
+    private static final Pattern NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0,62}");
+
+    /** Creates {@code name.identity}, {@code name.recipient} and, unless it exists, {@code tag.secret}. */
+    public void createKeys(String name) throws IOException {
+        if (!NAME.matcher(name).matches()) {
+            throw new FormatException("name is '" + name + "'; expected a match of " + NAME);
+        }
+        for (Path file : List.of(getFile(name, IDENTITY), getRecipientFile(name))) {
+            if (Files.exists(file)) {
+                throw new FileAlreadyExistsException(file.toString());
+            }
+        }
+        Files.createDirectories(path);
+        Bytes seed = Primitives.generateRandom(Primitives.KEY_LENGTH);
+        AtomicFiles.writePrivate(getFile(name, IDENTITY), formatKey(IDENTITY, seed));
+        AtomicFiles.write(getRecipientFile(name), formatKey(RECIPIENT, Opener.getPublicKey(deriveKeyPair(seed))));
+        if (!Files.exists(getTagFile())) {
+            AtomicFiles.writePrivate(getTagFile(), formatKey(SECRET, Primitives.generateRandom(Primitives.KEY_LENGTH)));
+        }
+    }
+
+    public Path getRecipientFile(String name) {
+        return getFile(name, RECIPIENT);
+    }
+
+    /** Starts a session for the current recipients. It needs no identity. */
+    public Sealer createSealer(int shardCount) throws IOException {
+        List<Bytes> recipients = readKeys(RECIPIENT);
+        if (recipients.isEmpty()) {
+            throw new FormatException(
+                    path + " has no *.recipient file to seal entries for; create one with 'auditlog sealing create'");
+        }
+        FormatException.checkRange("recipient count of " + path, recipients.size(), 1, SealedData.MAX_RECIPIENT_COUNT);
+        return Sealer.startSession(recipients, createTagger(shardCount));
+    }
+
+    public KeyTagger createTagger(int shardCount) throws IOException {
+        return new KeyTagger(readKey(getTagFile(), SECRET), shardCount);
+    }
+
+    public boolean hasTagSecret() {
+        return Files.exists(getTagFile());
+    }
+
+    /** Loads every identity. A missing directory has none. */
+    public Opener createOpener() throws IOException {
+        return new Opener(
+                readKeys(IDENTITY).stream().map(SealingDirectory::deriveKeyPair).toList());
+    }
+
+    private Path getTagFile() {
+        return getFile("tag", SECRET);
+    }
+
+    private Path getFile(String name, String kind) {
+        return path.resolve(name + "." + kind);
+    }
+
+    private List<Bytes> readKeys(String kind) throws IOException {
+        List<Bytes> keys = new ArrayList<>();
+        if (Files.exists(path)) {
+            try (DirectoryStream<Path> files = Files.newDirectoryStream(path, "*." + kind)) {
+                for (Path file : files) {
+                    keys.add(readKey(file, kind));
+                }
+            }
+        }
+        return keys;
+    }
+
+    private static AsymmetricCipherKeyPair deriveKeyPair(Bytes seed) {
+        return Primitives.createHpke().deriveKeyPair(seed.toByteArray());
+    }
+
+    private static String getLabel(String kind) {
+        return "auditlog-seal-" + kind + "-v" + Domain.FORMAT_VERSION + " ";
+    }
+
+    private static String formatKey(String kind, Bytes key) {
+        return getLabel(kind) + key.toBase64() + "\n";
+    }
+
+    private static Bytes readKey(Path file, String kind) throws IOException {
+        String text = Bytes.wrap(Files.readAllBytes(file)).toUtf8().strip();
+        try {
+            if (!text.startsWith(getLabel(kind))) {
+                throw new FormatException("expected a line that starts with '" + getLabel(kind) + "'");
+            }
+            Bytes key = Bytes.fromBase64(text.substring(getLabel(kind).length()));
+            FormatException.checkRange("key length", key.length(), Primitives.KEY_LENGTH, Primitives.KEY_LENGTH);
+            return key;
+        } catch (FormatException e) {
+            throw new FormatException(file + ": " + e.getMessage(), e);
+        }
+    }
+}

@@ -1,0 +1,147 @@
+package org.balvane.auditlog.client.seal;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.balvane.auditlog.format.Bytes;
+import org.balvane.auditlog.format.Decoder;
+import org.balvane.auditlog.format.Entry;
+import org.balvane.auditlog.format.Limits;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class SealingTest {
+    private static final int SHARD_COUNT = 12;
+    private static final Entry ENTRY =
+            new Entry(Bytes.fromUtf8("Patient/MRN-4711"), Bytes.fromUtf8("read chart of MRN-4711; ".repeat(40)));
+
+    @TempDir
+    Path root;
+
+    private SealingDirectory hospital;
+
+    @BeforeEach
+    void createHospitalKeys() throws IOException {
+        hospital = createKeys("hospital");
+    }
+
+    @Test
+    void opensForTheMemberAndItsAuditorOnly() throws IOException {
+        SealingDirectory auditor = createKeys("auditor");
+        Files.copy(auditor.getRecipientFile("auditor"), hospital.getRecipientFile("auditor"));
+
+        Entry sealed = hospital.createSealer(SHARD_COUNT).seal(ENTRY);
+
+        EntryView expected = new EntryView(EntryView.Seal.OPENED, ENTRY.key(), ENTRY.data());
+        assertThat(open(hospital, sealed)).isEqualTo(expected);
+        assertThat(open(auditor, sealed)).isEqualTo(expected);
+        assertThat(open(createKeys("competitor"), sealed))
+                .isEqualTo(new EntryView(EntryView.Seal.CLOSED, sealed.key(), sealed.data()));
+        assertThat(sealed.encode().toUtf8()).doesNotContain("MRN-4711");
+        assertThat(sealed.data().length()).isLessThan(ENTRY.data().length() / 2);
+    }
+
+    @Test
+    void opensOldEntriesAfterARotation() throws IOException {
+        Entry old = hospital.createSealer(SHARD_COUNT).seal(ENTRY);
+        hospital.createKeys("next");
+        Files.delete(hospital.getRecipientFile("hospital"));
+        Entry recent = hospital.createSealer(SHARD_COUNT).seal(ENTRY);
+
+        assertThat(recent.key()).isEqualTo(old.key());
+        assertThat(open(hospital, old).data()).isEqualTo(ENTRY.data());
+        Files.delete(hospital.path().resolve("hospital.identity"));
+        assertThat(open(hospital, old).seal()).isEqualTo(EntryView.Seal.CLOSED);
+        assertThat(open(hospital, recent).data()).isEqualTo(ENTRY.data());
+    }
+
+    @Test
+    void keepsTheShardOfAKeyButGivesEachMemberOtherTags() throws IOException {
+        KeyTagger own = hospital.createTagger(SHARD_COUNT);
+        KeyTagger other = createKeys("competitor").createTagger(SHARD_COUNT);
+        for (int i = 0; i < 100; i++) {
+            Bytes key = Bytes.fromUtf8("Patient/" + i);
+            assertThat(own.computeTag(key)).isNotEqualTo(other.computeTag(key));
+            assertThat(Entry.computeShard(own.computeTag(key), SHARD_COUNT))
+                    .isEqualTo(Entry.computeShard(key, SHARD_COUNT));
+        }
+    }
+
+    @Test
+    void sealsTheLargestIncompressibleEntryForTheMostRecipients() throws IOException {
+        for (int i = 1; i < SealedData.MAX_RECIPIENT_COUNT; i++) {
+            hospital.createKeys("auditor-" + i);
+        }
+        Entry largest = new Entry(
+                Primitives.generateRandom(Limits.MAX_KEY_BYTES), Primitives.generateRandom(Limits.MAX_ENTRY_BYTES));
+        Sealer sealer = hospital.createSealer(SHARD_COUNT);
+
+        Entry sealed = Decoder.decode(sealer.seal(largest).encode(), Entry::readFrom);
+
+        assertThat(open(hospital, sealed).data()).isEqualTo(largest.data());
+        assertThatThrownBy(() -> sealer.seal(sealed)).hasMessageContaining("expected 1 to 262144");
+    }
+
+    @Test
+    void revealsOneEntryPerEntryKey() throws Exception {
+        Sealer sealer = hospital.createSealer(SHARD_COUNT);
+        SealedData first = SealedData.parse(sealer.seal(ENTRY).data());
+        SealedData second = SealedData.parse(sealer.seal(ENTRY).data());
+
+        Bytes entryKey = hospital.createOpener().findEntryKey(first);
+
+        assertThat(first.open(entryKey)).isEqualTo(ENTRY);
+        assertThatThrownBy(() -> second.open(entryKey)).hasMessageContaining("commits to");
+    }
+
+    @Test
+    void repeatsASealOnlyForTheSameSessionOrdinalAndContent() throws IOException {
+        Sealer original = hospital.createSealer(SHARD_COUNT);
+        Sealer resumed = hospital.createSealer(SHARD_COUNT).resumeSession(original.exportSession());
+        Entry sealed = original.seal(ENTRY, 7);
+        Entry other = resumed.seal(new Entry(ENTRY.key(), Bytes.fromUtf8("other")), 7);
+
+        assertThat(resumed.seal(ENTRY, 7))
+                .isEqualTo(sealed)
+                .isEqualTo(resumed.seal(ENTRY, 7))
+                .isNotEqualTo(resumed.seal(ENTRY, 8));
+        assertThat(SealedData.parse(other.data()).salt())
+                .isNotEqualTo(SealedData.parse(sealed.data()).salt());
+    }
+
+    @Test
+    void neverOpensAlteredOrTruncatedData() throws IOException {
+        Entry sealed = hospital.createSealer(SHARD_COUNT).seal(ENTRY);
+        Opener opener = hospital.createOpener();
+        for (int i = 0; i < sealed.data().length(); i++) {
+            byte[] altered = sealed.data().toByteArray();
+            altered[i] ^= 1;
+            for (Bytes data : List.of(Bytes.wrap(altered), sealed.data().slice(0, i))) {
+                assertThat(opener.open(sealed.key(), data).data()).isEqualTo(data);
+            }
+        }
+    }
+
+    @Test
+    void refusesToReplaceAnIdentityOrToSealForNobody() {
+        assertThatThrownBy(() -> hospital.createKeys("hospital")).isInstanceOf(FileAlreadyExistsException.class);
+        assertThatThrownBy(() -> new SealingDirectory(root.resolve("missing")).createSealer(1))
+                .hasMessageContaining("has no *.recipient file");
+    }
+
+    private SealingDirectory createKeys(String name) throws IOException {
+        SealingDirectory directory = new SealingDirectory(root.resolve(name));
+        directory.createKeys(name);
+        return directory;
+    }
+
+    private static EntryView open(SealingDirectory directory, Entry sealed) throws IOException {
+        return directory.createOpener().open(sealed.key(), sealed.data());
+    }
+}
