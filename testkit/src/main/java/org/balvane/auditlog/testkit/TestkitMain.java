@@ -3,8 +3,8 @@ package org.balvane.auditlog.testkit;
 import org.balvane.auditlog.cli.Main;
 import org.balvane.auditlog.testkit.faults.FaultsCommand;
 import org.balvane.auditlog.testkit.faults.network.NetworkCommand;
-import org.balvane.auditlog.testkit.simulator.SimulateCommand;
 import org.balvane.auditlog.testkit.history.CheckCommand;
+import org.balvane.auditlog.testkit.simulator.SimulateCommand;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ScopeType;
 

@@ -35,9 +35,23 @@ public final class FaultsCommand implements Callable<Integer> {
     @Option(names = "--rate", description = "Replaces the schedule's entries per second.")
     private @Nullable Double rate;
 
+    @Option(names = "--shards", description = "Replaces the schedule's shard count.")
+    private @Nullable Integer shardCount;
+
+    @Option(names = "--wan", description = "Use the wan profile: delay and 2%% loss between members.")
+    private boolean isWideArea;
+
+    @Option(names = "--base-port", description = "The first port. Default: a free range.")
+    private @Nullable Integer basePort;
+
     @Override
     public Integer call() throws Exception {
         Schedule schedule = Schedule.read(scheduleFile, memberCount, rate);
+        schedule.basePort = basePort;
+        schedule.shardCount = shardCount == null ? schedule.shardCount : shardCount;
+        if (isWideArea) {
+            schedule.useWideArea();
+        }
         if (schedule.requiresRoot() && !Sandbox.isActive()) {
             return Sandbox.relaunchProgram();
         }

@@ -33,6 +33,10 @@ final class Schedule {
     int shardCount = 1;
     double rate = 1000;
     int diskMebibytes = 1024;
+
+    @Nullable
+    Integer basePort;
+
     LinkProfile profile = LinkProfile.LAN;
     final List<String> nodeSettings = new ArrayList<>();
     final Set<Facility> facilities = EnumSet.noneOf(Facility.class);
@@ -59,6 +63,11 @@ final class Schedule {
             throw new FormatException(file + ": expected at least one step and a rate of at least 1");
         }
         return schedule;
+    }
+
+    void useWideArea() {
+        profile = LinkProfile.WAN;
+        facilities.add(Facility.NETWORK);
     }
 
     boolean requiresRoot() {
@@ -92,10 +101,7 @@ final class Schedule {
             case "rate" -> rate = words.readNumber();
             case "disk-mib" -> diskMebibytes = (int) words.readNumber();
             case "node" -> nodeSettings.add(words.readRest("a line of node.toml"));
-            case "wan" -> {
-                profile = LinkProfile.WAN;
-                facilities.add(Facility.NETWORK);
-            }
+            case "wan" -> useWideArea();
             default -> {
                 return false;
             }

@@ -3,11 +3,13 @@ package org.balvane.auditlog.testkit.faults;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import org.balvane.auditlog.format.FormatException;
 import org.balvane.auditlog.format.MemberSet;
 import org.balvane.auditlog.testkit.faults.Schedule.Action;
 import org.balvane.auditlog.testkit.faults.Schedule.Facility;
 import org.balvane.auditlog.testkit.faults.disk.DataFiles;
+import org.balvane.auditlog.testkit.liar.Lie;
 
 /** Parses one step of a schedule. */
 final class Steps {
@@ -44,6 +46,13 @@ final class Steps {
             case "stall-readers" -> {
                 int count = (int) words.readNumber();
                 yield parseFault((testbed, members) -> ProcessFaults.stallReaders(testbed, members, count));
+            }
+
+            case "lie" -> {
+                schedule.facilities.add(Facility.LYING_NODES);
+                Selector liars = schedule.readSelector(words);
+                Set<Lie> lies = Lies.parse(words);
+                yield recordFault(liars, (testbed, members) -> Lies.apply(testbed, members, lies));
             }
 
             case "back-up" -> parseFault(DiskFaults::backUp);
@@ -159,7 +168,10 @@ final class Steps {
 
     /** Reads the members that end the line. */
     private Action parseFault(MemberAction action) {
-        Selector selector = schedule.readSelector(words);
+        return recordFault(schedule.readSelector(words), action);
+    }
+
+    private Action recordFault(Selector selector, MemberAction action) {
         return testbed -> {
             MemberSet members = selector.evaluate(testbed);
             String description = members.size() <= 3 ? members.toString() : members.size() + " members";

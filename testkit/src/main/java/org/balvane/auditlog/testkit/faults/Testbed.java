@@ -2,6 +2,7 @@ package org.balvane.auditlog.testkit.faults;
 
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.security.cert.CertificateException;
 import java.util.ArrayList;
@@ -28,6 +29,7 @@ import org.balvane.auditlog.testkit.faults.disk.DiskImage;
 import org.balvane.auditlog.testkit.faults.network.VirtualNetwork;
 import org.balvane.auditlog.testkit.faults.probe.Observer;
 import org.balvane.auditlog.testkit.faults.system.Shim;
+import org.balvane.auditlog.testkit.liar.LyingNodeMain;
 import org.balvane.auditlog.transport.api.NodeStatus;
 import org.jspecify.annotations.Nullable;
 
@@ -119,8 +121,14 @@ final class Testbed implements AutoCloseable {
         return Objects.requireNonNull(fetchStatus(shard).checkpoint()).header();
     }
 
+    /** The load average tells a starved machine from a slow protocol. */
     void printProgress(String text) {
-        output.printf("%tT %6.1f s  %s%n", System.currentTimeMillis(), (System.nanoTime() - startNanos) / 1e9, text);
+        output.printf(
+                "%tT %6.1f s  load %3.0f  %s%n",
+                System.currentTimeMillis(),
+                (System.nanoTime() - startNanos) / 1e9,
+                ManagementFactory.getOperatingSystemMXBean().getSystemLoadAverage(),
+                text);
         output.flush();
     }
 
@@ -149,7 +157,7 @@ final class Testbed implements AutoCloseable {
         ClusterGenerator.generate(
                 path,
                 hosts,
-                ClusterGenerator.findFreeBasePort(hosts),
+                schedule.basePort == null ? ClusterGenerator.findFreeBasePort(hosts) : schedule.basePort,
                 settings,
                 List.of("-XX:ActiveProcessorCount=" + coreCount));
     }
@@ -165,6 +173,13 @@ final class Testbed implements AutoCloseable {
                 prefix.addAll(shim.getCommandPrefix(node.member()));
             }
             return prefix;
+        }
+
+        @Override
+        public String getMainClass(NodeId node) {
+            return schedule.facilities.contains(Facility.LYING_NODES)
+                    ? LyingNodeMain.class.getName()
+                    : LaunchHooks.super.getMainClass(node);
         }
     }
 }

@@ -38,6 +38,7 @@ final class ScheduleTest {
             kill followers:many | count is 'many'
             wait 5 | expected a duration
             await 5s happy all | unknown condition
+            lie leader fib | unknown lie
             """)
     void mistakeIsReportedWithItsLine(String line, String message, @TempDir Path directory) throws IOException {
         Path file = Files.writeString(directory.resolve("schedule.txt"), "members 7\n" + line);
