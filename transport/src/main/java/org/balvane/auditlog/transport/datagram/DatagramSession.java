@@ -53,6 +53,7 @@ public final class DatagramSession {
     private int receivedFragmentCount;
     private int unreportedBatchCount;
     private int unreportedBytes;
+    private int unreportedTicks;
     private boolean isFeedbackDue;
     private int tickMessageCount;
     private long tickBytes;
@@ -141,9 +142,10 @@ public final class DatagramSession {
         tickMessageCount = 0;
         tickBytes = 0;
         if (path.advanceTick()) {
-            (path.isOpen() ? List.of(path.getDatagramLength()) : probeLengths).forEach(this::sendProbe);
+            (path.isOpen() ? probeLengths.subList(0, 1) : probeLengths).forEach(this::sendProbe);
         }
-        if (unreportedBatchCount > 0) {
+        // Feedback waits a full tick for other traffic to carry it.
+        if (unreportedBatchCount > 0 && ++unreportedTicks > 1) {
             scheduleFeedback();
         }
     }
@@ -221,6 +223,7 @@ public final class DatagramSession {
         received.writeTo(output);
         unreportedBatchCount = 0;
         unreportedBytes = 0;
+        unreportedTicks = 0;
         isFeedbackDue = false;
         for (DatagramMessage message : messages) {
             Bytes body = message.body();

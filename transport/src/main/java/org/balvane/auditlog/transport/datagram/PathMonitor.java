@@ -119,7 +119,7 @@ final class PathMonitor {
             tripBreaker(0);
         }
         // The last batch before a pause in the traffic may be lost, and only a later batch reveals that.
-        return ticksWithoutProgress > 1;
+        return ticksWithoutProgress > PROBE_TICKS;
     }
 
     /** Closes the path and retransmits its unacknowledged reliable messages. */

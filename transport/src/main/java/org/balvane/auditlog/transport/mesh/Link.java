@@ -1,6 +1,7 @@
 package org.balvane.auditlog.transport.mesh;
 
 import java.io.IOException;
+import java.time.Duration;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.transport.Acceptor;
 import org.balvane.auditlog.transport.Connection;
@@ -22,11 +23,15 @@ final class Link {
     private static final Logger LOGGER = LoggerFactory.getLogger(Link.class);
     private static final int RETRY_TICKS = 500 / Endpoint.TICK_MILLIS;
 
+    /** Bounds the retransmissions that a peer can cause by reconnecting. */
+    private static final Duration MIN_ADOPTION_INTERVAL = Duration.ofMillis(100);
+
     private final Endpoint endpoint;
     private final Identity.Node target;
     private final Purpose purpose;
     private final Acceptor acceptor;
     private @Nullable Connection connection;
+    private long adoptionNanos = System.nanoTime() - MIN_ADOPTION_INTERVAL.toNanos();
     private boolean isDialing;
     private boolean isRejectionLogged;
     private int ticksSinceDial = RETRY_TICKS;
@@ -62,7 +67,13 @@ final class Link {
 
     /** Makes {@code candidate} the link's connection. */
     ConnectionHandler adoptConnection(Connection candidate) throws IOException {
+        long nowNanos = System.nanoTime();
+        if (nowNanos - adoptionNanos < MIN_ADOPTION_INTERVAL.toNanos()) {
+            throw new IOException(
+                    "the previous connection is less than " + MIN_ADOPTION_INTERVAL.toMillis() + " ms old");
+        }
         ConnectionHandler handler = acceptor.accept(candidate);
+        adoptionNanos = nowNanos;
         Connection replaced = getConnection();
         if (replaced != null) {
             endpoint.getCounters().add(Counter.REPLACED_CONNECTIONS, 1);
