@@ -13,10 +13,12 @@ public final class ExternalPrograms {
     private ExternalPrograms() {}
 
     public static void requireProgram(String name, String debianPackage) {
-        requireCondition(
-                Arrays.stream(System.getenv("PATH").split(File.pathSeparator, -1))
-                        .anyMatch(directory -> Files.isExecutable(Path.of(directory, name))),
-                name + " is not on PATH (Debian: apt install " + debianPackage + ")");
+        requireCondition(isOnPath(name), name + " is not on PATH (Debian: apt install " + debianPackage + ")");
+    }
+
+    public static boolean isOnPath(String name) {
+        return Arrays.stream(System.getenv("PATH").split(File.pathSeparator, -1))
+                .anyMatch(directory -> Files.isExecutable(Path.of(directory, name)));
     }
 
     public static void requireCondition(boolean isSatisfied, String message) {

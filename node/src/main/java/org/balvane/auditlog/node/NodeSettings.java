@@ -9,6 +9,7 @@ import org.balvane.auditlog.format.FormatException;
 import org.balvane.auditlog.format.Limits;
 import org.balvane.auditlog.format.json.Json;
 import org.balvane.auditlog.format.json.Toml;
+import org.balvane.auditlog.node.history.HistoryService;
 import org.balvane.auditlog.storage.LogStore;
 import org.balvane.auditlog.transport.mesh.MeshSettings;
 
@@ -29,6 +30,7 @@ public record NodeSettings(
         String httpHost,
         int httpPort,
         int segmentBytes,
+        int scrubBytesPerSecond,
         boolean useDatagrams,
         Tuning tuning) {
     public static final String ALL_INTERFACES = "0.0.0.0";
@@ -39,6 +41,7 @@ public record NodeSettings(
             Map.entry("listen_host", ""),
             Map.entry("http_host", "127.0.0.1"),
             Map.entry("segment_bytes", Math.toIntExact(LogStore.DEFAULT_SEGMENT_BYTES)),
+            Map.entry("scrub_bytes_per_second", HistoryService.DEFAULT_SCRUB_BYTES_PER_SECOND),
             Map.entry("use_datagrams", MeshSettings.DEFAULT.useDatagrams()),
             Map.entry("tuning", Tuning.DEFAULT));
 
@@ -49,6 +52,7 @@ public record NodeSettings(
         FormatException.checkRange("http_port", httpPort, 1, 65535);
         FormatException.checkRange(
                 "segment_bytes", segmentBytes, LogStore.MIN_SEGMENT_BYTES, LogStore.MAX_SEGMENT_BYTES);
+        FormatException.checkRange("scrub_bytes_per_second", scrubBytesPerSecond, 1024, Integer.MAX_VALUE);
     }
 
     public static NodeSettings read(Path file) throws IOException {

@@ -87,7 +87,7 @@ final class ReplicaSession implements AutoCloseable {
                 context.endpoint()::getConfigurations,
                 HistoryNetwork.create(
                         dispatcher.getMesh(), HISTORY_CHANNEL, context.threads().getEventLoop()),
-                HistoryService.DEFAULT_SCRUB_BYTES_PER_SECOND);
+                settings.scrubBytesPerSecond());
     }
 
     /** Opens the store, starts a replica and hands it to {@code dispatcher}. Any thread may call {@code onFailure}. */

@@ -70,7 +70,7 @@ public final class DirectoryArchive implements Archive {
 
     private static void refuseDataDirectory(Path path) throws IOException {
         for (Path ancestor = path.toRealPath(); ancestor != null; ancestor = ancestor.getParent()) {
-            if (SegmentFiles.isDataDirectory(ancestor)) {
+            if (Files.isDirectory(ancestor) && SegmentFiles.isDataDirectory(ancestor)) {
                 throw new FileSystemException(
                         path.toString(), null, "an archive cannot lie inside the data directory " + ancestor);
             }
