@@ -5,10 +5,17 @@ import org.balvane.auditlog.cli.archive.DownloadCommand;
 import org.balvane.auditlog.cli.archive.PruneCommand;
 import org.balvane.auditlog.cli.bench.BenchCommand;
 import org.balvane.auditlog.cli.client.AppendCommand;
+import org.balvane.auditlog.cli.client.EvidenceCommand;
+import org.balvane.auditlog.cli.client.LookupCommand;
+import org.balvane.auditlog.cli.client.ProveCommand;
 import org.balvane.auditlog.cli.client.ReadCommand;
 import org.balvane.auditlog.cli.client.StatusCommand;
 import org.balvane.auditlog.cli.cluster.ClusterCommand;
 import org.balvane.auditlog.cli.cluster.DemoCommand;
+import org.balvane.auditlog.cli.membership.AuditorCommand;
+import org.balvane.auditlog.cli.membership.ConfigurationCommand;
+import org.balvane.auditlog.cli.membership.GenesisCommand;
+import org.balvane.auditlog.cli.membership.MemberCommand;
 import org.balvane.auditlog.cli.verify.AuditCommand;
 import org.balvane.auditlog.cli.verify.VerifyCommand;
 import picocli.CommandLine;
@@ -30,6 +37,13 @@ import picocli.CommandLine.ScopeType;
             StatusCommand.class,
             VerifyCommand.class,
             AuditCommand.class,
+            LookupCommand.class,
+            ProveCommand.class,
+            EvidenceCommand.class,
+            MemberCommand.class,
+            GenesisCommand.class,
+            AuditorCommand.class,
+            ConfigurationCommand.class,
             DemoCommand.class,
             ClusterCommand.class,
             NodeCommand.class,

@@ -156,6 +156,12 @@ public final class AuditLogClient implements AutoCloseable {
         return new LogReader(getShard(shard), readOptions);
     }
 
+    /** Prepares a lookup that covers every receipt issued so far. */
+    public KeyLookup openLookup(KeyQuery query) throws IOException, VerificationException, InterruptedException {
+        int shard = computeShard(query.key());
+        return new KeyLookup(getShard(shard), query, fetchCheckpoint(shard));
+    }
+
     /** Returns a checkpoint that covers every receipt issued so far. */
     public CertifiedCheckpoint fetchCheckpoint(int shard)
             throws IOException, VerificationException, InterruptedException {

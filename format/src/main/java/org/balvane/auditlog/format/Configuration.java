@@ -1,5 +1,6 @@
 package org.balvane.auditlog.format;
 
+import java.security.SecureRandom;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -43,6 +44,14 @@ public record Configuration(
         members = List.copyOf(members);
         auditors = List.copyOf(auditors);
         revokedClients = List.copyOf(revokedClients);
+    }
+
+    /** Returns a genesis with a random nonce and one shard per address of a member. */
+    public static Configuration createGenesis(List<Member> members) {
+        byte[] nonce = new byte[Hash.LENGTH];
+        new SecureRandom().nextBytes(nonce);
+        return new Configuration(
+                0, Hash.readFrom(nonce, 0), members.getFirst().addresses().size(), members, List.of(), List.of());
     }
 
     public static Configuration readFrom(Decoder decoder) {

@@ -2,6 +2,7 @@ package org.balvane.auditlog.format;
 
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The verified configurations from genesis to some epoch: the root of trust of every verifier. Immutable. */
 public final class ConfigurationChain {
@@ -31,17 +32,24 @@ public final class ConfigurationChain {
         return new ConfigurationChain(genesis, genesis.computeHash(), List.of(), verifier);
     }
 
+    /** Returns why {@code next} cannot follow the newest epoch, signatures aside, or null. */
+    public @Nullable String findSuccessorViolation(Configuration next) {
+        Configuration previous = getNewest();
+        if (next.epoch() != previous.epoch() + 1 || !next.previousHash().equals(newestHash)) {
+            return "the configuration of epoch " + next.epoch() + " does not follow epoch " + previous.epoch();
+        }
+        return next.shardCount() == previous.shardCount() && next.getMemberCount() == previous.getMemberCount()
+                ? null
+                : "the configuration of epoch " + next.epoch() + " changes the member count or shard count";
+    }
+
     /** Returns this chain with one more epoch. The member and shard counts are fixed at genesis. */
     public ConfigurationChain extend(SignedConfiguration successor) throws VerificationException {
         Configuration previous = getNewest();
         Configuration next = successor.configuration();
-        if (next.epoch() != previous.epoch() + 1 || !next.previousHash().equals(newestHash)) {
-            throw new VerificationException(
-                    "the configuration of epoch " + next.epoch() + " does not follow epoch " + previous.epoch());
-        }
-        if (next.shardCount() != previous.shardCount() || next.getMemberCount() != previous.getMemberCount()) {
-            throw new VerificationException(
-                    "the configuration of epoch " + next.epoch() + " changes the member count or shard count");
+        String violation = findSuccessorViolation(next);
+        if (violation != null) {
+            throw new VerificationException(violation);
         }
         successor.signatures().verifyQuorum(previous, Member::adminKey, next.getSignedMessage(), verifier);
         return new ConfigurationChain(

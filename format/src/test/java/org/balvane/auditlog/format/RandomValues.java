@@ -23,6 +23,7 @@ public final class RandomValues {
         generators = Map.ofEntries(
                 Map.entry(int.class, () -> random.nextInt(100)),
                 Map.entry(long.class, () -> random.nextLong() >>> random.nextInt(2, 64)),
+                Map.entry(Long.class, () -> createValue(long.class)),
                 Map.entry(boolean.class, random::nextBoolean),
                 Map.entry(String.class, () -> "name-" + random.nextInt(Integer.MAX_VALUE)),
                 Map.entry(Bytes.class, () -> createBytes(random.nextInt(1, 40))),

@@ -107,7 +107,7 @@ record StateContents(
             case ClientCertificate certificate -> clients.findViolation(certificate);
             case Report report -> reputation.windows().findViolation(report, configurations.getNewest());
             case Evidence evidence -> findEvidenceViolation(evidence);
-            case SignedConfiguration signed -> findConfigurationViolation(signed.configuration());
+            case SignedConfiguration signed -> configurations.findSuccessorViolation(signed.configuration());
             case Anchor anchor -> findAnchorViolation(anchor.certified().checkpoint());
         };
     }
@@ -198,16 +198,6 @@ record StateContents(
         return Evidence.isConflict(evidence.first().header(), evidence.second().header())
                 ? null
                 : "the two headers of member " + accused + " do not conflict";
-    }
-
-    private @Nullable String findConfigurationViolation(Configuration next) {
-        Configuration newest = configurations.getNewest();
-        return next.epoch() == newest.epoch() + 1
-                        && next.previousHash().equals(configurations.getNewestHash())
-                        && next.shardCount() == newest.shardCount()
-                        && next.getMemberCount() == newest.getMemberCount()
-                ? null
-                : "the configuration of epoch " + next.epoch() + " is not a successor of epoch " + newest.epoch();
     }
 
     private @Nullable String findAnchorViolation(Checkpoint checkpoint) {

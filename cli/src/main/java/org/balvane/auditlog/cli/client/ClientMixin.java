@@ -32,7 +32,7 @@ public final class ClientMixin {
         return AuditLogClient.open(ClientConfig.read(configFile), options);
     }
 
-    Duration getTimeout(Duration defaultTimeout) {
+    public Duration getTimeout(Duration defaultTimeout) {
         if (timeoutSeconds == null) {
             return defaultTimeout;
         }

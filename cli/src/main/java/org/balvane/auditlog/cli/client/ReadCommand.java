@@ -3,8 +3,6 @@ package org.balvane.auditlog.cli.client;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.IOException;
-import java.io.InputStream;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -13,11 +11,9 @@ import org.balvane.auditlog.client.AuditLogClient;
 import org.balvane.auditlog.client.LogEntry;
 import org.balvane.auditlog.client.LogReader;
 import org.balvane.auditlog.client.ReadOptions;
-import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.FormatException;
 import org.balvane.auditlog.format.VerificationException;
 import org.balvane.auditlog.format.receipt.Receipt;
-import org.balvane.auditlog.format.receipt.ReceiptJson;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -52,7 +48,8 @@ public final class ReadCommand implements Callable<Integer> {
     public Integer call() throws IOException, VerificationException, InterruptedException {
         try (AuditLogClient client = clientOptions.openClient()) {
             FormatException.checkRange("--shard", shard, 0, client.getShardCount() - 1);
-            Receipt receipt = receiptsFile == null ? null : loadLargestReceipt(client, receiptsFile);
+            Receipt receipt =
+                    receiptsFile == null ? null : ReceiptReader.findLargest(client, receiptsFile, shard, _ -> true);
             try (LogReader reader = client.read(
                     shard, new ReadOptions(firstIndex, follow, member, receipt == null ? null : receipt.certified()))) {
                 printEntries(reader);
@@ -74,44 +71,5 @@ public final class ReadCommand implements Callable<Integer> {
                 throw new IOException("cannot write to standard output: " + e.getMessage(), e);
             }
         }
-    }
-
-    private @Nullable Receipt loadLargestReceipt(AuditLogClient client, Path file)
-            throws IOException, VerificationException, InterruptedException {
-        ReceiptJson json = new ReceiptJson();
-        Receipt largest = null;
-        try (InputStream input = Files.newInputStream(file)) {
-            LineReader lines = new LineReader(input, file.toString());
-            for (Bytes line = lines.readLine(); line != null; line = lines.readLine()) {
-                Receipt receipt = parseReceipt(client, json, line, file + ": line " + lines.getLineNumber());
-                if (receipt.getShard() == shard && (largest == null || getTreeSize(receipt) > getTreeSize(largest))) {
-                    largest = receipt;
-                }
-            }
-        }
-        if (largest != null) {
-            largest.verify(client.getConfigurations());
-        }
-        return largest;
-    }
-
-    private Receipt parseReceipt(AuditLogClient client, ReceiptJson json, Bytes line, String location)
-            throws IOException, VerificationException, InterruptedException {
-        try {
-            try {
-                return json.parse(line, client.getConfigurations());
-            } catch (VerificationException _) {
-                // The receipt may be of an epoch that this client has not learned yet.
-                return json.parse(line, client.fetchConfigurations(shard));
-            }
-        } catch (FormatException e) {
-            throw new FormatException(location + ": " + e.getMessage(), e);
-        } catch (VerificationException e) {
-            throw new VerificationException(location + ": " + e.getMessage(), e);
-        }
-    }
-
-    private static long getTreeSize(Receipt receipt) {
-        return receipt.certified().checkpoint().treeSize();
     }
 }

@@ -19,12 +19,10 @@ import org.balvane.auditlog.cli.CommandException;
 import org.balvane.auditlog.cli.ExitCode;
 import org.balvane.auditlog.cli.cluster.ClusterDirectory.Manifest;
 import org.balvane.auditlog.cli.cluster.ClusterDirectory.Placement;
-import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.ClientId;
 import org.balvane.auditlog.format.Configuration;
 import org.balvane.auditlog.format.ConfigurationChain;
 import org.balvane.auditlog.format.FormatException;
-import org.balvane.auditlog.format.Hash;
 import org.balvane.auditlog.format.Member;
 import org.balvane.auditlog.format.json.GenesisFile;
 import org.balvane.auditlog.node.NodeSettings;
@@ -150,10 +148,7 @@ public final class ClusterGenerator {
         for (int member = 0; member < hosts.getMemberCount(); member++) {
             members.add(directory.getMember(member).createKeys("member-" + member, listAddresses(nodes, member)));
         }
-        byte[] nonce = new byte[Hash.LENGTH];
-        RANDOM.nextBytes(nonce);
-        ConfigurationChain chain = ConfigurationChain.fromGenesis(new Configuration(
-                0, Hash.compute(Bytes.wrap(nonce)), hosts.getShardCount(), members, List.of(), List.of()));
+        ConfigurationChain chain = ConfigurationChain.fromGenesis(Configuration.createGenesis(members));
         Path genesisFile = directory.getGenesisFile();
         GenesisFile.write(genesisFile, chain);
 

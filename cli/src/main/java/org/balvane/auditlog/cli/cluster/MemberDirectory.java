@@ -2,9 +2,11 @@ package org.balvane.auditlog.cli.cluster;
 
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.DirectoryStream;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -15,6 +17,7 @@ import org.balvane.auditlog.format.Domain;
 import org.balvane.auditlog.format.Ed25519;
 import org.balvane.auditlog.format.Hash;
 import org.balvane.auditlog.format.Member;
+import org.balvane.auditlog.format.PublicKey;
 import org.balvane.auditlog.format.json.AtomicFiles;
 import org.balvane.auditlog.format.json.Toml;
 import org.balvane.auditlog.node.NodeSettings;
@@ -93,7 +96,35 @@ public record MemberDirectory(Path path) {
     }
 
     public Ed25519 readAdminKey() throws IOException {
-        return Ed25519.importPrivateKey(Files.readString(getAdminKeyFile(), StandardCharsets.ISO_8859_1));
+        return readPrivateKey(getAdminKeyFile());
+    }
+
+    /** Returns the current admin key and the replaced ones, which sign until their successor is activated. */
+    public Map<PublicKey, Ed25519> readAdminKeys() throws IOException {
+        Map<PublicKey, Ed25519> keys = new HashMap<>();
+        try (DirectoryStream<Path> files = Files.newDirectoryStream(path, "admin.key{,.*.replaced}")) {
+            for (Path file : files) {
+                Ed25519 key = readPrivateKey(file);
+                keys.put(key.getPublicKey(), key);
+            }
+        }
+        return keys;
+    }
+
+    /** Generates an admin key, keeps the old one beside it, and returns the new public key. */
+    public PublicKey replaceAdminKey() throws IOException {
+        Ed25519 oldKey = readAdminKey();
+        Ed25519 newKey = Ed25519.generate();
+        AtomicFiles.writePrivate(
+                path.resolve(
+                        "admin.key." + oldKey.getPublicKey().bytes().slice(0, 8).toHex() + ".replaced"),
+                oldKey.exportPrivateKey());
+        AtomicFiles.writePrivate(getAdminKeyFile(), newKey.exportPrivateKey());
+        return newKey.getPublicKey();
+    }
+
+    private static Ed25519 readPrivateKey(Path file) throws IOException {
+        return Ed25519.importPrivateKey(Files.readString(file, StandardCharsets.ISO_8859_1));
     }
 
     /**

@@ -23,7 +23,7 @@ import picocli.CommandLine.Spec;
 @Command(
         name = "audit",
         description =
-                "Check a whole cluster's archives offline, and report its configurations, anchors, producers, scores and leaders.")
+                "Checks a whole cluster's archives offline, and reports its configurations, anchors, producers, scores and leaders.")
 public final class AuditCommand implements Callable<Integer> {
     @Spec
     private CommandSpec spec;

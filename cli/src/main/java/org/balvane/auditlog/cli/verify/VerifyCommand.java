@@ -9,18 +9,20 @@ import org.balvane.auditlog.format.BlockHeader;
 import org.balvane.auditlog.format.FormatException;
 import org.balvane.auditlog.format.VerificationException;
 import org.balvane.auditlog.format.json.EvidenceFile;
+import org.balvane.auditlog.format.json.Json;
+import org.balvane.auditlog.format.receipt.ConsistencyFile;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 
-@Command(name = "verify", description = "Check receipts, a log or evidence offline, from genesis alone.")
+@Command(name = "verify", description = "Checks receipts, a log or evidence offline, from genesis alone.")
 public final class VerifyCommand {
     @Spec
     private CommandSpec spec;
 
-    @Command(name = "receipts", description = "Check receipts, and name the first invalid line.")
+    @Command(name = "receipts", description = "Checks receipts, and names the first invalid line.")
     void verifyReceipts(
             @Mixin GenesisOption genesis,
             @Parameters(arity = "1..*", paramLabel = "FILE", description = "JSON Lines, or a .tlog-proof file.")
@@ -37,7 +39,7 @@ public final class VerifyCommand {
         spec.commandLine().getOut().println("OK: " + receiptCount + " receipts verify");
     }
 
-    @Command(name = "log", description = "Check a data directory or an archive, and name the first bad position.")
+    @Command(name = "log", description = "Checks a data directory or an archive, and names the first bad position.")
     void verifyLog(@Mixin LogArguments arguments) throws IOException, VerificationException {
         arguments.printReport(
                 arguments.runAudit(false, Instant.MAX),
@@ -45,7 +47,19 @@ public final class VerifyCommand {
                 spec.commandLine().getOut());
     }
 
-    @Command(name = "evidence", description = "Check a proof of equivocation, and name the member.")
+    @Command(name = "consistency", description = "Checks the output of 'prove consistency'.")
+    void verifyConsistency(@Mixin GenesisOption genesis, @Parameters(paramLabel = "FILE") Path file)
+            throws IOException, VerificationException {
+        ConsistencyFile.Extension extension =
+                Json.read(file, ConsistencyFile.class).verify(genesis.readChain());
+        spec.commandLine()
+                .getOut()
+                .println("OK: size " + extension.newer().treeSize() + " of shard "
+                        + extension.newer().origin().shard() + " extends size "
+                        + extension.older().treeSize());
+    }
+
+    @Command(name = "evidence", description = "Checks a proof of equivocation, and names the member.")
     void verifyEvidence(@Mixin GenesisOption genesis, @Parameters(paramLabel = "FILE") Path file)
             throws IOException, VerificationException {
         EvidenceFile.Conviction conviction = EvidenceFile.verify(file, genesis.readChain());

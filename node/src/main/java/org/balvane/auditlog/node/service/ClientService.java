@@ -16,6 +16,7 @@ import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.CertifiedCheckpoint;
 import org.balvane.auditlog.format.CertifiedHeader;
 import org.balvane.auditlog.format.ConfigurationChain;
+import org.balvane.auditlog.format.FormatException;
 import org.balvane.auditlog.format.ProducerId;
 import org.balvane.auditlog.format.SignedConfiguration;
 import org.balvane.auditlog.format.VerificationException;
@@ -187,6 +188,12 @@ public final class ClientService implements Acceptor, AutoCloseable {
                         freshness,
                         checkpoint -> PageBuilder.buildInclusion(
                                 context.history(), checkpoint, freshness.knownTreeSize(), index));
+            case Request.FindKey find ->
+                serveProof(
+                        session,
+                        requestId,
+                        new Freshness(find.treeSize(), false),
+                        _ -> KeySearch.findMatches(context.history(), find));
             case Request.GetStatus _ -> session.respond(requestId, replica.getStatus());
             case Request.GetEvidence _ -> session.respond(requestId, new Response.EvidenceList(replica.getEvidence()));
             case Request.HandOver _ -> handOver(session, requestId);

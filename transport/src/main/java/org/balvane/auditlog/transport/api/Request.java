@@ -1,9 +1,12 @@
 package org.balvane.auditlog.transport.api;
 
 import org.balvane.auditlog.format.Bundle;
+import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.ClientCertificate;
+import org.balvane.auditlog.format.Decoder;
 import org.balvane.auditlog.format.Encodable;
 import org.balvane.auditlog.format.Encoder;
+import org.balvane.auditlog.format.Limits;
 import org.balvane.auditlog.format.ProducerId;
 import org.balvane.auditlog.format.SignedConfiguration;
 import org.balvane.auditlog.format.TaggedCodec;
@@ -33,7 +36,8 @@ public sealed interface Request extends Encodable {
                     8,
                     SubmitConfiguration.class,
                     decoder -> new SubmitConfiguration(SignedConfiguration.readFrom(decoder)))
-            .register(9, GetEvidence.class, decoder -> new GetEvidence());
+            .register(9, GetEvidence.class, decoder -> new GetEvidence())
+            .register(10, FindKey.class, FindKey::readFrom);
 
     /**
      * The first request of a connection. The node sends each epoch after {@code knownEpoch} as a {@link
@@ -91,6 +95,27 @@ public sealed interface Request extends Encodable {
         @Override
         public void writeTo(Encoder encoder) {
             encoder.write(freshness).writeI64(index);
+        }
+    }
+
+    /** Asks for {@link Response.KeyMatches} from {@code firstIndex} to {@code treeSize}, with log times in a half-open range. */
+    record FindKey(long treeSize, long firstIndex, Bytes key, long sinceMillis, long untilMillis) implements Request {
+        static FindKey readFrom(Decoder decoder) {
+            return new FindKey(
+                    decoder.readU64(),
+                    decoder.readU64(),
+                    decoder.readBytes("key", Limits.MAX_KEY_BYTES),
+                    decoder.readU64(),
+                    decoder.readU64());
+        }
+
+        @Override
+        public void writeTo(Encoder encoder) {
+            encoder.writeI64(treeSize)
+                    .writeI64(firstIndex)
+                    .write(key)
+                    .writeI64(sinceMillis)
+                    .writeI64(untilMillis);
         }
     }
 

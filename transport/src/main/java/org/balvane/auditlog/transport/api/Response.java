@@ -26,6 +26,7 @@ public sealed interface Response extends Encodable
                 Response.Page,
                 Response.Inclusion,
                 Response.EvidenceList,
+                Response.KeyMatches,
                 NodeStatus {
     int MAX_TEXT_BYTES = 4096;
 
@@ -55,7 +56,8 @@ public sealed interface Response extends Encodable
                     9,
                     EvidenceList.class,
                     decoder -> new EvidenceList(decoder.readList("evidence", Integer.MAX_VALUE, Evidence::readFrom)))
-            .register(10, NodeStatus.class, NodeStatus::readFrom);
+            .register(10, NodeStatus.class, NodeStatus::readFrom)
+            .register(11, KeyMatches.class, KeyMatches::readFrom);
 
     /** Reads a node's free text, and replaces the control characters with which it could forge terminal or log output. */
     static String readText(Decoder decoder) {
@@ -154,6 +156,23 @@ public sealed interface Response extends Encodable
         @Override
         public void writeTo(Encoder encoder) {
             encoder.writeList(evidence);
+        }
+    }
+
+    /** An index's unproved answer: the time range starts at {@code startIndex}, and the search continues at {@code nextIndex}. */
+    record KeyMatches(long startIndex, List<Long> indexes, long nextIndex) implements Response {
+        public static final int MAX_INDEX_COUNT = 128;
+
+        static KeyMatches readFrom(Decoder decoder) {
+            return new KeyMatches(
+                    decoder.readU64(), decoder.readList("match", MAX_INDEX_COUNT, Decoder::readU64), decoder.readU64());
+        }
+
+        @Override
+        public void writeTo(Encoder encoder) {
+            encoder.writeI64(startIndex).writeU32(indexes.size());
+            indexes.forEach(encoder::writeI64);
+            encoder.writeI64(nextIndex);
         }
     }
 }

@@ -1,0 +1,80 @@
+package org.balvane.auditlog.cli.client;
+
+import java.io.FileDescriptor;
+import java.io.FileOutputStream;
+import java.io.IOException;
+import java.time.Instant;
+import java.util.concurrent.Callable;
+import org.balvane.auditlog.cli.ExitCode;
+import org.balvane.auditlog.client.AuditLogClient;
+import org.balvane.auditlog.client.KeyLookup;
+import org.balvane.auditlog.client.KeyQuery;
+import org.balvane.auditlog.format.Bytes;
+import org.balvane.auditlog.format.Checkpoint;
+import org.balvane.auditlog.format.VerificationException;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+@Command(name = "lookup", description = "Prints the verified entries of one routing key in a time range, as read does.")
+public final class LookupCommand implements Callable<Integer> {
+    @Spec
+    CommandSpec spec;
+
+    @Mixin
+    ClientMixin clientOptions;
+
+    @Option(names = "--key", required = true, paramLabel = "K", description = "The routing key.")
+    String key;
+
+    @Option(names = "--since", paramLabel = "TIME", description = "The first log time, in ISO 8601.")
+    Instant since = Instant.EPOCH;
+
+    @Option(names = "--until", paramLabel = "TIME", description = "The log time after the range, in ISO 8601.")
+    @Nullable
+    Instant until;
+
+    @Option(
+            names = "--complete",
+            description = "Prove that no entry is missing, by reading the whole time range instead of asking an index.")
+    boolean complete;
+
+    private long matchCount;
+
+    @Override
+    public Integer call() throws IOException, VerificationException, InterruptedException {
+        KeyQuery query = new KeyQuery(
+                Bytes.fromUtf8(key), toMillis(since), until == null ? KeyQuery.END_OF_TIME_MILLIS : toMillis(until));
+        EntryPrinter printer = new EntryPrinter(new FileOutputStream(FileDescriptor.out));
+        KeyLookup.Sink sink = entries -> {
+            printer.print(entries);
+            matchCount += entries.size();
+        };
+        try (AuditLogClient client = clientOptions.openClient()) {
+            KeyLookup lookup = client.openLookup(query);
+            if (complete) {
+                lookup.scanRange(sink);
+            } else {
+                lookup.searchIndex(sink);
+            }
+            Checkpoint checkpoint = lookup.getCheckpoint();
+            spec.commandLine()
+                    .getErr()
+                    .println(
+                            matchCount + " entries in shard "
+                                    + checkpoint.origin().shard() + " up to size " + checkpoint.treeSize() + ": "
+                                    + (complete
+                                            ? "provably complete"
+                                            : "each is verified, but completeness rests on one node's index; --complete proves it"));
+        }
+        return ExitCode.SUCCESS;
+    }
+
+    private static long toMillis(Instant time) {
+        return Math.clamp(time.getEpochSecond(), -1, KeyQuery.END_OF_TIME_MILLIS / 1000 - 1) * 1000
+                + time.getNano() / 1_000_000;
+    }
+}

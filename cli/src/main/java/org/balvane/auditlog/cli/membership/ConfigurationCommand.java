@@ -1,0 +1,152 @@
+package org.balvane.auditlog.cli.membership;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeoutException;
+import org.balvane.auditlog.audit.ConfigurationChanges;
+import org.balvane.auditlog.cli.client.ClientMixin;
+import org.balvane.auditlog.cli.verify.GenesisOption;
+import org.balvane.auditlog.client.AuditLogClient;
+import org.balvane.auditlog.client.ClientOptions;
+import org.balvane.auditlog.format.Configuration;
+import org.balvane.auditlog.format.ConfigurationChain;
+import org.balvane.auditlog.format.FormatException;
+import org.balvane.auditlog.format.MemberSignatures;
+import org.balvane.auditlog.format.Signature;
+import org.balvane.auditlog.format.SignedConfiguration;
+import org.balvane.auditlog.format.VerificationException;
+import org.balvane.auditlog.format.json.GenesisFile;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+@Command(
+        name = "configuration",
+        description = "Changes keys, members, addresses, auditors and revocations by a quorum of members.")
+public final class ConfigurationCommand {
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
+
+    @Spec
+    CommandSpec spec;
+
+    @Command(name = "fetch", description = "Updates configurations.json beside genesis from the cluster.")
+    void fetchConfigurations(@Mixin GenesisOption genesis, @Mixin ClientMixin clientOptions)
+            throws IOException, VerificationException, InterruptedException {
+        ConfigurationChain chain = genesis.readChain();
+        try (AuditLogClient client = clientOptions.openClient()) {
+            checkSameCluster(chain, client);
+            chain = chain.extendAll(client.fetchConfigurations(0).getSuccessors());
+        }
+        GenesisFile.writeSuccessors(genesis.getFile(), chain);
+        printLine("epoch " + chain.getEpoch() + ", hash " + chain.getNewestHash());
+    }
+
+    @Command(
+            name = "propose",
+            description = "Writes an unsigned successor of the newest configuration. Every option is repeatable.")
+    void proposeSuccessor(
+            @Mixin GenesisOption genesis,
+            @Mixin ProposedChanges changes,
+            @Option(names = "--output", required = true, paramLabel = "FILE") Path output)
+            throws IOException {
+        ConfigurationChain chain = genesis.readChain();
+        Configuration successor = changes.createSuccessor(chain);
+        printChanges(chain, successor);
+        ProposalFile.write(output, new SignedConfiguration(successor, MemberSignatures.EMPTY));
+    }
+
+    @Command(name = "show", description = "Prints the changes and the hash of a proposal.")
+    void showProposal(@Mixin GenesisOption genesis, @Parameters(paramLabel = "PROPOSAL") Path file) throws IOException {
+        printChanges(genesis.readChain(), ProposalFile.read(file).configuration());
+    }
+
+    @Command(
+            name = "sign",
+            description = "Signs a proposal. A member can sign only one successor of each configuration.")
+    void signProposal(
+            @Mixin GenesisOption genesis,
+            @Mixin MemberOption member,
+            @Option(
+                            names = "--hash",
+                            required = true,
+                            paramLabel = "HEX",
+                            description = "The proposal's hash, as the members agreed on it.")
+                    String hash,
+            @Option(names = "--output", required = true, paramLabel = "FILE") Path output,
+            @Parameters(paramLabel = "PROPOSAL") Path file)
+            throws IOException {
+        ConfigurationChain chain = genesis.readChain();
+        Configuration successor = ProposalFile.read(file).configuration();
+        printChanges(chain, successor);
+        if (!successor.computeHash().toString().equalsIgnoreCase(hash)) {
+            throw new FormatException("the hash of " + file + " differs from --hash " + hash);
+        }
+        int number = member.findNumber(chain.getNewest());
+        Signature signature = SuccessorSigner.sign(
+                member.getDirectory(), chain.getNewest().members().get(number).adminKey(), successor);
+        ProposalFile.write(output, new SignedConfiguration(successor, MemberSignatures.of(Map.of(number, signature))));
+        printLine("signed as member " + number);
+    }
+
+    @Command(
+            name = "submit",
+            description = "Joins a quorum's signatures, and waits until every shard has activated the successor.")
+    void submitProposal(
+            @Mixin GenesisOption genesis,
+            @Mixin ClientMixin clientOptions,
+            @Parameters(arity = "1..*", paramLabel = "SIGNED", description = "The outputs of sign.") List<Path> files)
+            throws IOException, VerificationException, InterruptedException, TimeoutException {
+        SignedConfiguration successor = ProposalFile.merge(files);
+        ConfigurationChain chain = genesis.readChain().extendAll(List.of(successor));
+        try (AuditLogClient client = clientOptions.openClient()) {
+            checkSameCluster(chain, client);
+            Instant deadline = Instant.now().plus(clientOptions.getTimeout(ClientOptions.DEFAULT.timeout()));
+            // Nodes pass a configuration on to the other shards, so one request starts all of them.
+            for (int shard = 0; shard < client.getShardCount(); shard++) {
+                while (client.fetchCheckpoint(shard).checkpoint().epoch()
+                        < successor.configuration().epoch()) {
+                    if (Instant.now().isAfter(deadline)) {
+                        throw new TimeoutException("shard " + shard + " has not activated epoch "
+                                + successor.configuration().epoch() + " yet; submit it again");
+                    }
+                    client.submitConfiguration(shard, successor);
+                    Thread.sleep(POLL_INTERVAL);
+                }
+                printLine("shard " + shard + ": epoch "
+                        + successor.configuration().epoch() + " is active");
+            }
+            chain = chain.extendAll(client.getConfigurations().getSuccessors());
+        }
+        GenesisFile.writeSuccessors(genesis.getFile(), chain);
+    }
+
+    private void printChanges(ConfigurationChain chain, Configuration successor) {
+        String violation = chain.findSuccessorViolation(successor);
+        if (violation != null) {
+            throw new FormatException(violation);
+        }
+        List<String> changes = ConfigurationChanges.describe(chain.getNewest(), Descriptors.checkDeployable(successor));
+        if (changes.isEmpty()) {
+            throw new FormatException("the proposal changes nothing");
+        }
+        changes.forEach(this::printLine);
+        printLine("epoch " + successor.epoch() + ", hash " + successor.computeHash());
+    }
+
+    private static void checkSameCluster(ConfigurationChain chain, AuditLogClient client) {
+        if (!chain.getGenesisHash().equals(client.getConfigurations().getGenesisHash())) {
+            throw new FormatException("--genesis and --client belong to different clusters");
+        }
+    }
+
+    private void printLine(String line) {
+        spec.commandLine().getOut().println(line);
+    }
+}

@@ -1,0 +1,177 @@
+package org.balvane.auditlog.cli.membership;
+
+import java.io.IOException;
+import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Objects;
+import org.balvane.auditlog.cli.cluster.MemberDirectory;
+import org.balvane.auditlog.cli.cluster.NodeId;
+import org.balvane.auditlog.cli.verify.GenesisOption;
+import org.balvane.auditlog.format.ClientId;
+import org.balvane.auditlog.format.Configuration;
+import org.balvane.auditlog.format.ConfigurationChain;
+import org.balvane.auditlog.format.Ed25519;
+import org.balvane.auditlog.format.FormatException;
+import org.balvane.auditlog.format.Member;
+import org.balvane.auditlog.format.PublicKey;
+import org.balvane.auditlog.format.json.GenesisFile;
+import org.balvane.auditlog.storage.LogStore;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+@Command(name = "member", description = "Manages one member's private keys, node settings and client credentials.")
+public final class MemberCommand {
+    @Spec
+    CommandSpec spec;
+
+    @Command(name = "create", description = "Generates a member's keys and its public descriptor.json.")
+    void createMember(
+            @Mixin MemberOption member,
+            @Option(names = "--name", required = true, paramLabel = "NAME") String name,
+            @Option(
+                            names = "--address",
+                            required = true,
+                            split = ",",
+                            paramLabel = "HOST:PORT",
+                            description = "One per shard, in shard order.")
+                    List<String> addresses)
+            throws IOException {
+        Path directory = member.getDirectory().path();
+        Descriptors.createEmptyDirectory(directory);
+        Descriptors.writeMember(directory, member.getDirectory().createKeys(name, addresses));
+        printLine(Descriptors.getFile(directory));
+    }
+
+    @Command(
+            name = "join",
+            description = "Checks the member's entry in the newest configuration, and writes each node.toml.")
+    void joinCluster(
+            @Mixin MemberOption member,
+            @Mixin GenesisOption genesis,
+            @Option(
+                            names = "--new-cluster",
+                            description =
+                                    "Mark the data directories as never used. Only for the first start of the cluster: never after a lost disk.")
+                    boolean newCluster,
+            @Option(
+                            names = "--set",
+                            paramLabel = "NAME=VALUE",
+                            description = "A TOML line for every node.toml. Repeatable.")
+                    @Nullable
+                    List<String> settings)
+            throws IOException {
+        MemberDirectory directory = member.getDirectory();
+        ConfigurationChain chain = genesis.readChain();
+        int number = member.findNumber(chain.getNewest());
+        Member listed = chain.getNewest().members().get(number);
+        if (!listed.equals(member.readDescriptor())) {
+            throw new FormatException("member " + number + " in epoch " + chain.getEpoch() + " differs from "
+                    + Descriptors.getFile(directory.path()));
+        }
+        if (newCluster && chain.getEpoch() > 0) {
+            throw new FormatException("--new-cluster is given, but the cluster has reached epoch " + chain.getEpoch());
+        }
+        if (Files.exists(directory.getNodeSettingsFile(0))) {
+            throw new FileAlreadyExistsException(
+                    directory.getNodeSettingsFile(0).toString());
+        }
+        Path genesisFile = directory.path().resolve("genesis.json");
+        GenesisFile.write(genesisFile, chain);
+        directory.createOperator(genesisFile);
+        // Shard 0 comes last, so that a failed run can be repeated.
+        for (int shard = listed.addresses().size() - 1; shard >= 0; shard--) {
+            String address = listed.addresses().get(shard);
+            int port = Integer.parseInt(address.substring(address.lastIndexOf(':') + 1));
+            directory.createNode(
+                    genesisFile, new NodeId(number, shard), port + 1, Objects.requireNonNullElse(settings, List.of()));
+        }
+        for (int shard = 0; shard < listed.addresses().size(); shard++) {
+            if (newCluster) {
+                LogStore.initialize(directory.getDataDirectory(shard), chain.getOrigin(shard), number);
+            }
+            printLine(directory.getNodeSettingsFile(shard));
+        }
+        spec.commandLine()
+                .getErr()
+                .println("joined as member " + number + "; compare the genesis hash " + chain.getGenesisHash()
+                        + " with the other members");
+    }
+
+    @Command(name = "client", description = "Issues a client credential: a client.toml, with its keys beside it.")
+    void issueClient(
+            @Mixin MemberOption member,
+            @Mixin GenesisOption genesis,
+            @Option(
+                            names = "--number",
+                            required = true,
+                            paramLabel = "N",
+                            description = "A number that this member has not issued under its current admin key.")
+                    int number,
+            @Option(
+                            names = "--output",
+                            required = true,
+                            paramLabel = "FILE",
+                            description = "The client.toml to create.")
+                    Path output)
+            throws IOException {
+        ConfigurationChain chain = genesis.readChain();
+        ClientId client = new ClientId(
+                member.findNumber(chain.getNewest()),
+                FormatException.checkRange("--number", number, 0, Integer.MAX_VALUE));
+        if (chain.getNewest().revokedClients().contains(client)) {
+            throw new FormatException(
+                    "client " + number + " of member " + client.member() + " is revoked; choose another number");
+        }
+        Path file = output.toAbsolutePath();
+        String stem = String.valueOf(file.getFileName()).replaceFirst("\\.toml$", "");
+        for (Path target : List.of(file, file.resolveSibling(stem + ".key"), file.resolveSibling(stem + ".pem"))) {
+            if (Files.exists(target)) {
+                throw new FileAlreadyExistsException(target.toString());
+            }
+        }
+        Files.createDirectories(file.resolveSibling("."));
+        member.getDirectory().createClient(file, genesis.getFile(), chain.getGenesisHash(), client);
+        printLine(output);
+    }
+
+    @Command(
+            name = "rotate",
+            description = "Generates a new signing key, keeps the old one, and writes the descriptor to propose.")
+    void rotateKeys(
+            @Mixin MemberOption member,
+            @Mixin GenesisOption genesis,
+            @Option(
+                            names = "--admin-key",
+                            description =
+                                    "Also replace the admin key. Activation ends the member's client credentials.")
+                    boolean rotateAdminKey)
+            throws IOException {
+        MemberDirectory directory = member.getDirectory();
+        Configuration newest = genesis.readChain().getNewest();
+        Member current = newest.members().get(member.findNumber(newest));
+        Ed25519 signingKey = Ed25519.generate();
+        directory.addSigningKey(signingKey);
+        PublicKey adminKey = rotateAdminKey
+                ? directory.replaceAdminKey()
+                : directory.readAdminKey().getPublicKey();
+        Descriptors.writeMember(
+                directory.path(),
+                new Member(
+                        current.name(),
+                        adminKey,
+                        signingKey.getPublicKey(),
+                        current.tlsAuthority(),
+                        current.addresses()));
+        printLine(Descriptors.getFile(directory.path()));
+    }
+
+    private void printLine(Object line) {
+        spec.commandLine().getOut().println(line);
+    }
+}

@@ -1,0 +1,37 @@
+package org.balvane.auditlog.cli.membership;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.balvane.auditlog.cli.cluster.MemberDirectory;
+import org.balvane.auditlog.format.Configuration;
+import org.balvane.auditlog.format.FormatException;
+import org.balvane.auditlog.format.Member;
+import org.balvane.auditlog.format.PublicKey;
+import picocli.CommandLine.Option;
+
+/** The {@code --directory} option of the commands that use a member's private keys. */
+final class MemberOption {
+    @Option(names = "--directory", required = true, paramLabel = "D", description = "The member's private directory.")
+    private Path directory;
+
+    MemberDirectory getDirectory() {
+        return new MemberDirectory(directory);
+    }
+
+    Member readDescriptor() throws IOException {
+        return Descriptors.readMember(Descriptors.getFile(directory));
+    }
+
+    /** Returns the number of the member whose admin key, current or replaced, the directory holds. */
+    int findNumber(Configuration configuration) throws IOException {
+        Set<PublicKey> keys = getDirectory().readAdminKeys().keySet();
+        return IntStream.range(0, configuration.getMemberCount())
+                .filter(member ->
+                        keys.contains(configuration.members().get(member).adminKey()))
+                .findFirst()
+                .orElseThrow(() -> new FormatException(
+                        directory + " holds the admin key of no member in epoch " + configuration.epoch()));
+    }
+}

@@ -1,0 +1,135 @@
+package org.balvane.auditlog.client;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.TreeSet;
+import org.balvane.auditlog.format.CertifiedCheckpoint;
+import org.balvane.auditlog.format.Checkpoint;
+import org.balvane.auditlog.format.VerificationException;
+import org.balvane.auditlog.transport.api.Freshness;
+import org.balvane.auditlog.transport.api.Request;
+import org.balvane.auditlog.transport.api.Response;
+
+/**
+ * Finds the entries of a {@link KeyQuery} in the tree of one fresh checkpoint. Every entry returned is verified, but
+ * only {@link #scanRange} proves that none is missing. Blocking, and not thread-safe.
+ */
+public final class KeyLookup {
+    /** Matches at most this far apart are fetched in one page. */
+    private static final int MAX_PAGE_SPAN = 256;
+
+    private static final int TYPICAL_ENTRY_BYTES = 1024;
+
+    /** Receives matches in index order. */
+    public interface Sink {
+        void accept(List<LogEntry> entries) throws IOException;
+    }
+
+    private record Step(List<LogEntry> entries, long nextIndex) {}
+
+    private final ShardContext shard;
+    private final KeyQuery query;
+    private final CertifiedCheckpoint head;
+
+    KeyLookup(ShardContext shard, KeyQuery query, CertifiedCheckpoint head) {
+        this.shard = shard;
+        this.query = query;
+        this.head = head;
+    }
+
+    /** Returns the checkpoint whose tree is searched. */
+    public Checkpoint getCheckpoint() {
+        return head.checkpoint();
+    }
+
+    /** Asks a node's index. A lying node can omit matches. */
+    public void searchIndex(Sink sink) throws IOException, VerificationException, InterruptedException {
+        try (QuerySession session = new QuerySession(shard, null)) {
+            for (long next = 0; next < getTreeSize(); ) {
+                long firstIndex = next;
+                Step step = session.run(connection -> readMatches(session, connection, firstIndex));
+                sink.accept(step.entries());
+                next = step.nextIndex();
+            }
+        }
+    }
+
+    /** Reads and verifies every entry of the time range, and the two that bound it; log time never decreases. */
+    public void scanRange(Sink sink) throws IOException, VerificationException, InterruptedException {
+        try (LogReader reader =
+                new LogReader(shard, ReadOptions.from(findProvenStart()).withCheckpoint(head))) {
+            for (List<LogEntry> page = reader.readNext(); !page.isEmpty(); page = reader.readNext()) {
+                sink.accept(page.stream().filter(this::isMatch).toList());
+                if (page.getLast().getTimeMillis() >= query.untilMillis()) {
+                    return;
+                }
+            }
+        }
+    }
+
+    private long findProvenStart() throws IOException, VerificationException, InterruptedException {
+        try (QuerySession session = new QuerySession(shard, null)) {
+            return session.run(connection -> {
+                long start = Math.min(findMatches(session, connection, 0).startIndex(), getTreeSize());
+                if (start > 0
+                        && readPage(session, connection, start - 1, 0)
+                                        .getFirst()
+                                        .getTimeMillis()
+                                >= query.sinceMillis()) {
+                    throw new VerificationException("the time range starts before index " + start);
+                }
+                return start;
+            });
+        }
+    }
+
+    private Step readMatches(QuerySession session, NodeConnection connection, long firstIndex)
+            throws IOException, VerificationException, InterruptedException {
+        Response.KeyMatches matches = findMatches(session, connection, firstIndex);
+        long nextIndex = Math.min(matches.nextIndex(), getTreeSize());
+        TreeSet<Long> pending = new TreeSet<>(matches.indexes());
+        if (nextIndex <= firstIndex
+                || (!pending.isEmpty() && (pending.first() < firstIndex || pending.last() >= nextIndex))) {
+            throw new VerificationException("the matches do not lie between index " + firstIndex + " and " + nextIndex);
+        }
+        List<LogEntry> entries = new ArrayList<>();
+        while (!pending.isEmpty()) {
+            long index = pending.first();
+            int span = (int) (pending.headSet(index + MAX_PAGE_SPAN).last() - index);
+            for (LogEntry entry : readPage(session, connection, index, span * TYPICAL_ENTRY_BYTES)) {
+                if (pending.remove(entry.getIndex())) {
+                    if (!isMatch(entry)) {
+                        throw new VerificationException("the entry at index " + entry.getIndex() + " does not match");
+                    }
+                    entries.add(entry);
+                }
+            }
+        }
+        return new Step(entries, nextIndex);
+    }
+
+    private Response.KeyMatches findMatches(QuerySession session, NodeConnection connection, long firstIndex)
+            throws IOException, VerificationException, InterruptedException {
+        return session.await(connection.call(
+                new Request.FindKey(getTreeSize(), firstIndex, query.key(), query.sinceMillis(), query.untilMillis()),
+                Response.KeyMatches.class));
+    }
+
+    /** Returns at least the entry at {@code index}, which is below the tree size. */
+    private List<LogEntry> readPage(QuerySession session, NodeConnection connection, long index, int maxBytes)
+            throws IOException, VerificationException, InterruptedException {
+        Response.Page page = session.await(connection.call(
+                new Request.Read(new Freshness(getTreeSize(), false), index, maxBytes, false), Response.Page.class));
+        return PageVerifier.verify(
+                shard, shard.getVerified().verifyHead(page.head(), shard.getShard(), head), index, page.excerpt());
+    }
+
+    private boolean isMatch(LogEntry entry) {
+        return entry.getIndex() < getTreeSize() && query.matches(entry);
+    }
+
+    private long getTreeSize() {
+        return head.checkpoint().treeSize();
+    }
+}

@@ -1,0 +1,25 @@
+package org.balvane.auditlog.client;
+
+import java.time.Instant;
+import org.balvane.auditlog.format.Bytes;
+import org.balvane.auditlog.format.FormatException;
+import org.balvane.auditlog.format.Limits;
+
+/** The entries with routing key {@code key} whose log time is from {@code sinceMillis} to {@code untilMillis}, exclusive. */
+public record KeyQuery(Bytes key, long sinceMillis, long untilMillis) {
+    public static final long END_OF_TIME_MILLIS = (1L << 62) - 1;
+
+    public KeyQuery {
+        FormatException.checkRange("key length in bytes", key.length(), 0, Limits.MAX_KEY_BYTES);
+        if (sinceMillis < 0 || sinceMillis >= untilMillis || untilMillis > END_OF_TIME_MILLIS) {
+            throw new FormatException("the time range is " + Instant.ofEpochMilli(sinceMillis) + " to "
+                    + Instant.ofEpochMilli(untilMillis) + "; expected a start from 1970 on and a later end");
+        }
+    }
+
+    boolean matches(LogEntry entry) {
+        return entry.getLeaf().key().equals(key)
+                && entry.getTimeMillis() >= sinceMillis
+                && entry.getTimeMillis() < untilMillis;
+    }
+}

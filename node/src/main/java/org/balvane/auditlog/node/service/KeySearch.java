@@ -1,0 +1,24 @@
+package org.balvane.auditlog.node.service;
+
+import java.util.List;
+import org.balvane.auditlog.storage.LogHistory;
+import org.balvane.auditlog.transport.api.Request;
+import org.balvane.auditlog.transport.api.Response;
+
+/** Answers one step of a lookup from the segments' key and time indexes. Blocks on the disk. */
+final class KeySearch {
+    /** Bounds the segments that one request opens. */
+    private static final long MAX_SEARCHED_ENTRY_COUNT = 1 << 20;
+
+    private KeySearch() {}
+
+    static Response.KeyMatches findMatches(LogHistory history, Request.FindKey request) {
+        long endIndex = Math.min(request.treeSize(), history.findFirstIndexAt(request.untilMillis()));
+        long startIndex = Math.max(request.firstIndex(), history.findFirstIndexAt(request.sinceMillis()));
+        long searchedEnd = Math.min(endIndex, startIndex + MAX_SEARCHED_ENTRY_COUNT);
+        List<Long> indexes =
+                history.findKey(request.key(), startIndex, searchedEnd, Response.KeyMatches.MAX_INDEX_COUNT);
+        long nextIndex = indexes.size() == Response.KeyMatches.MAX_INDEX_COUNT ? indexes.getLast() + 1 : searchedEnd;
+        return new Response.KeyMatches(startIndex, indexes, nextIndex >= endIndex ? request.treeSize() : nextIndex);
+    }
+}
