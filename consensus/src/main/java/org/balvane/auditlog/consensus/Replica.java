@@ -197,10 +197,14 @@ public final class Replica {
         return admission;
     }
 
-    /** Offers evidence, a configuration or, at the leader, an anchor. A record that the log cannot take is ignored. */
+    /** Offers evidence, a configuration or an anchor. A record that the log cannot take is ignored. */
     public void submitRecord(ControlRecord record) {
-        if (acceptRecord(context.self, record) && record instanceof SignedConfiguration) {
-            context.broadcast(new RecordOffer(record));
+        if (acceptRecord(context.self, record)) {
+            if (record instanceof SignedConfiguration) {
+                context.broadcast(new RecordOffer(record));
+            } else if (votes.getLeader() >= 0) {
+                context.send(votes.getLeader(), new RecordOffer(record));
+            }
         }
         context.finishEvent();
     }

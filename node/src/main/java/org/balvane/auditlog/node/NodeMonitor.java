@@ -34,6 +34,7 @@ record NodeMonitor(NodeContext context, Dispatcher dispatcher) implements Monito
                                 session.getReplica().getCheckpointedState(),
                                 session.countMissingBlocks());
             }
+            dispatcher.getRelay().getAnchoredTreeSizes().forEach(context.metrics()::updateAnchor);
             return true;
         });
         return context.metrics().scrape();

@@ -80,7 +80,8 @@ final class ReplicaSession implements AutoCloseable {
                         context.threads().getEventLoop(),
                         context.threads().getComputeExecutor(),
                         context.threads().getBlockingExecutor(),
-                        context.endpoint()::getConfigurations));
+                        context.endpoint()::getConfigurations,
+                        context.metrics()::recordRefusal));
         history = new HistoryService(
                 store,
                 settings.shard(),

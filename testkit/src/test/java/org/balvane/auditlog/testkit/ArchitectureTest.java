@@ -45,7 +45,7 @@ final class ArchitectureTest {
                 .should()
                 .onlyDependOnClassesThat(
                         resideOutsideOfPackage(ROOT_PACKAGE + "..").or(resideInAnyPackage(allowedPackages)))
-                .allowEmptyShould(true)
+                .allowEmptyShould(module.equals("gateway"))
                 .check(CLASSES);
     }
 

@@ -20,6 +20,7 @@ import org.balvane.auditlog.format.Block;
 import org.balvane.auditlog.ledger.LedgerState;
 import org.balvane.auditlog.ledger.Standing;
 import org.balvane.auditlog.transport.Counters;
+import org.balvane.auditlog.transport.api.RefusalReason;
 
 /** A node's Prometheus metrics. Gauges are set on the replica's thread just before each scrape. */
 public final class NodeMetrics {
@@ -74,7 +75,7 @@ public final class NodeMetrics {
         warnings.labelValues(kind).inc();
     }
 
-    public void recordRefusal(Enum<?> reason) {
+    public void recordRefusal(RefusalReason reason) {
         refusals.labelValues(formatLabel(reason)).inc();
     }
 
@@ -128,6 +129,12 @@ public final class NodeMetrics {
             setMemberGauge("member_eligible", "1 if a member may lead", member, standing.eligible() ? 1 : 0);
             setMemberGauge("member_banned", "1 if a member is banned", member, standing.banned() ? 1 : 0);
         }
+    }
+
+    public void updateAnchor(int shard, long treeSize) {
+        getGauge("anchored_tree_size", "Entries of another shard that this shard has anchored", "shard")
+                .labelValues(Integer.toString(shard))
+                .set((double) treeSize);
     }
 
     public synchronized MetricSnapshots scrape() {

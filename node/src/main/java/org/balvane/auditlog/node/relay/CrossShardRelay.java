@@ -89,6 +89,17 @@ public final class CrossShardRelay {
         }
     }
 
+    /** Returns, by shard, the tree size of the newest anchor that was checkpointed since this node started. */
+    public Map<Integer, Long> getAnchoredTreeSizes() {
+        Map<Integer, Long> sizes = new HashMap<>();
+        siblings.forEach((shard, sibling) -> {
+            if (sibling.anchored != null) {
+                sizes.put(shard, sibling.anchored.treeSize());
+            }
+        });
+        return sizes;
+    }
+
     public void onSiblingConnected(int shard) {
         getSibling(shard).sent = null;
     }

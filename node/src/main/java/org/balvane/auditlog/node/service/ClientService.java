@@ -62,7 +62,7 @@ public final class ClientService implements Acceptor, AutoCloseable {
     @Override
     public ConnectionHandler accept(Connection connection) {
         connection.limitFrameRate(MAX_REQUESTS_PER_SECOND);
-        ClientSession session = new ClientSession(connection, host.configurations());
+        ClientSession session = new ClientSession(connection, host);
         sessions.add(session);
         return new ConnectionHandler() {
             @Override

@@ -1,6 +1,5 @@
 package org.balvane.auditlog.node.service;
 
-import java.util.function.Supplier;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.ConfigurationChain;
 import org.balvane.auditlog.transport.Connection;
@@ -16,14 +15,14 @@ final class ClientSession {
     private static final int MAX_OPEN_REQUEST_COUNT = 4;
 
     private final Connection connection;
-    private final Supplier<ConfigurationChain> configurations;
+    private final ServiceHost host;
     private int knownEpoch = Integer.MAX_VALUE;
     private int openRequestCount;
     private boolean appendQueueFull;
 
-    ClientSession(Connection connection, Supplier<ConfigurationChain> configurations) {
+    ClientSession(Connection connection, ServiceHost host) {
         this.connection = connection;
-        this.configurations = configurations;
+        this.host = host;
     }
 
     Identity getPeer() {
@@ -84,12 +83,16 @@ final class ClientSession {
         connection.close(reason);
     }
 
-    static Bytes encode(long requestId, Response response) {
+    /** Any thread may call this. */
+    Bytes encode(long requestId, Response response) {
+        if (response instanceof Response.Refusal refusal) {
+            host.onRefusal().accept(refusal.reason());
+        }
         return new Envelope<>(requestId, response).encode(Response.CODEC);
     }
 
     private void send(Bytes frame) {
-        ConfigurationChain chain = configurations.get();
+        ConfigurationChain chain = host.configurations().get();
         for (; knownEpoch < chain.getEpoch(); knownEpoch++) {
             connection.send(encode(
                     Envelope.NO_REQUEST,

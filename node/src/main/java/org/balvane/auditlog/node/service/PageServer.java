@@ -119,7 +119,7 @@ final class PageServer {
         Request.Read read = request.read();
         builds.submit(
                 session,
-                () -> ClientSession.encode(
+                () -> session.encode(
                         request.requestId(),
                         PageBuilder.buildPage(
                                 history,
@@ -128,7 +128,7 @@ final class PageServer {
                                 read.firstIndex(),
                                 maxBytes)),
                 frame -> sendPage(session, reader, frame),
-                refusal -> sendPage(session, reader, ClientSession.encode(request.requestId(), refusal)));
+                refusal -> sendPage(session, reader, session.encode(request.requestId(), refusal)));
     }
 
     private void sendPage(ClientSession session, Reader reader, Bytes frame) {

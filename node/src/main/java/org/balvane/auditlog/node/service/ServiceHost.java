@@ -2,8 +2,10 @@ package org.balvane.auditlog.node.service;
 
 import io.netty.channel.EventLoop;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.balvane.auditlog.format.ConfigurationChain;
+import org.balvane.auditlog.transport.api.RefusalReason;
 
 /**
  * The node around a {@link ClientService}.
@@ -12,10 +14,12 @@ import org.balvane.auditlog.format.ConfigurationChain;
  * @param computeExecutor runs hashing and signature checks
  * @param blockingExecutor runs disk reads
  * @param configurations supplies the newest known chain
+ * @param onRefusal counts a refused request, on any thread
  */
 public record ServiceHost(
         int member,
         EventLoop loop,
         Executor computeExecutor,
         Executor blockingExecutor,
-        Supplier<ConfigurationChain> configurations) {}
+        Supplier<ConfigurationChain> configurations,
+        Consumer<RefusalReason> onRefusal) {}
