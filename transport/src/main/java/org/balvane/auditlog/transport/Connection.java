@@ -120,12 +120,16 @@ public final class Connection {
      * control with {@link #isWritable}: a connection whose queue reaches three times the longest message is closed.
      */
     public void send(int channelNumber, Bytes message) {
+        send(channelNumber, message, Scheduling.RELIABLE);
+    }
+
+    public void send(int channelNumber, Bytes message, Scheduling scheduling) {
         Objects.checkIndex(channelNumber, CHANNEL_COUNT);
         FormatException.checkRange("message length", message.length(), 0, handshake.getMaxOutboundLength());
         if (writer.getQueuedBytes() + message.length() > MAX_QUEUED_BYTES) {
             close("the send queue exceeds " + MAX_QUEUED_BYTES + " bytes");
         }
-        sendFrame(channelNumber, message);
+        sendFrame(channelNumber, message, scheduling);
     }
 
     public long getQueuedBytes() {
@@ -206,10 +210,14 @@ public final class Connection {
     }
 
     void sendFrame(int type, Bytes body) {
+        sendFrame(type, body, Scheduling.RELIABLE);
+    }
+
+    private void sendFrame(int type, Bytes body, Scheduling scheduling) {
         if (!isOpen) {
             return;
         }
-        writer.add(type, body);
+        writer.add(type, body, scheduling);
         isWritableSignalDue |= !isWritable();
         scheduleFlush();
     }
@@ -235,6 +243,7 @@ public final class Connection {
             handshake.advanceTick(this);
             return;
         }
+        writer.advanceTick(endpoint.getCounters());
         boolean wasReading = canRead();
         tickFrameCount = 0;
         Bytes heartbeat = liveness.advanceTick(wasReading, writer.getQueuedBytes() > 0);

@@ -8,7 +8,7 @@ public final class Counters {
     public enum Counter {
         STREAM_SENT_BYTES("Frame bytes written to TLS connections"),
         STREAM_RECEIVED_BYTES("Frame bytes read from TLS connections"),
-        DROPPED_MESSAGES("Messages not sent because the peer was disconnected or its queue was full"),
+        DROPPED_MESSAGES("Messages not sent because the peer was disconnected or its queue was full or stalled"),
         DROPPED_BYTES("Bytes of the dropped messages"),
         MALFORMED_MESSAGES("Received frames and messages that could not be decoded"),
         REJECTED_CONNECTIONS("Incoming connections that failed authentication or exceeded a limit"),

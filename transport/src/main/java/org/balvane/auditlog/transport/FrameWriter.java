@@ -3,8 +3,12 @@ package org.balvane.auditlog.transport;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.Queue;
+import java.util.function.Predicate;
 import org.balvane.auditlog.format.Bytes;
+import org.balvane.auditlog.transport.Counters.Counter;
+import org.jspecify.annotations.Nullable;
 
 /** The outbound frames of a connection. A frame is a 32-bit body length, a type byte and the body. */
 final class FrameWriter {
@@ -13,16 +17,26 @@ final class FrameWriter {
     /** Four full TLS records. */
     private static final int MAX_BATCH_LENGTH = 64 * 1024;
 
-    private record Frame(int type, Bytes body) {}
+    private record Frame(int type, Bytes body, long expiryMillis) {}
 
-    private final Queue<Frame> frames = new ArrayDeque<>(4);
+    private final Queue<Frame> foreground = new ArrayDeque<>(4);
+    private final Queue<Frame> background = new ArrayDeque<>(0);
     private long queuedBytes;
 
-    /** How much of the first frame's body is written, or -1 if its header is not. */
-    private int bodyOffset = -1;
+    /** The foreground bytes minus the background bytes written while both queues held frames. */
+    private long foregroundLead;
 
-    void add(int type, Bytes body) {
-        frames.add(new Frame(type, body));
+    /** The sum of the ticks so far, which stands still while the process is paused. */
+    private long timeMillis;
+
+    /** The frame whose header and first {@link #bodyOffset} bytes are written. */
+    private @Nullable Frame current;
+
+    private int bodyOffset;
+
+    void add(int type, Bytes body, Scheduling scheduling) {
+        (scheduling.isBackground() ? background : foreground)
+                .add(new Frame(type, body, timeMillis + scheduling.timeoutMillis()));
         queuedBytes += HEADER_LENGTH + body.length();
     }
 
@@ -31,34 +45,60 @@ final class FrameWriter {
     }
 
     void clear() {
-        frames.clear();
+        foreground.clear();
+        background.clear();
+        current = null;
         queuedBytes = 0;
-        bodyOffset = -1;
+    }
+
+    /** Advances by one tick, and drops the frames that have expired. */
+    void advanceTick(Counters counters) {
+        timeMillis += Endpoint.TICK_MILLIS;
+        if (queuedBytes == 0) {
+            return;
+        }
+        Predicate<Frame> isExpired = frame -> frame.expiryMillis() < timeMillis;
+        for (Queue<Frame> frames : List.of(foreground, background)) {
+            for (Frame frame : frames.stream().filter(isExpired).toList()) {
+                queuedBytes -= HEADER_LENGTH + frame.body().length();
+                counters.add(Counter.DROPPED_MESSAGES, 1);
+                counters.add(Counter.DROPPED_BYTES, frame.body().length());
+            }
+            frames.removeIf(isExpired);
+        }
     }
 
     /** Moves the next bytes into one buffer, which may end inside a frame. */
     ByteBuf removeBatch(ByteBufAllocator allocator) {
         int capacity = (int) Math.min(queuedBytes, MAX_BATCH_LENGTH);
         ByteBuf batch = allocator.directBuffer(capacity, capacity);
-        for (Frame frame = frames.peek(); frame != null; frame = frames.peek()) {
-            Bytes body = frame.body();
-            if (bodyOffset < 0) {
-                if (batch.writableBytes() < HEADER_LENGTH) {
-                    break;
-                }
-                batch.writeInt(body.length()).writeByte(frame.type());
+        while (batch.writableBytes() >= (current == null ? HEADER_LENGTH : 1)) {
+            if (current == null) {
+                current = removeNextFrame();
+                batch.writeInt(current.body().length()).writeByte(current.type());
                 bodyOffset = 0;
             }
+            Bytes body = current.body();
             int length = Math.min(body.length() - bodyOffset, batch.writableBytes());
             batch.writeBytes(body.array(), body.offset() + bodyOffset, length);
             bodyOffset += length;
-            if (bodyOffset < body.length()) {
-                break;
+            if (bodyOffset == body.length()) {
+                current = null;
             }
-            frames.remove();
-            bodyOffset = -1;
         }
         queuedBytes -= batch.readableBytes();
         return batch;
+    }
+
+    private Frame removeNextFrame() {
+        if (foreground.isEmpty() || background.isEmpty()) {
+            foregroundLead = 0;
+            return (foreground.isEmpty() ? background : foreground).remove();
+        }
+        boolean isForegroundNext = foregroundLead <= 0;
+        Frame frame = (isForegroundNext ? foreground : background).remove();
+        foregroundLead +=
+                (isForegroundNext ? 1L : -1L) * (HEADER_LENGTH + frame.body().length());
+        return frame;
     }
 }

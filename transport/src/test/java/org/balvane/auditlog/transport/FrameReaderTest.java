@@ -22,7 +22,7 @@ class FrameReaderTest {
         List<Bytes> expected =
                 lengths.stream().map(TestNetwork::createRandomBytes).toList();
         FrameWriter writer = new FrameWriter();
-        expected.forEach(body -> writer.add(body.length() % 256, body));
+        expected.forEach(body -> writer.add(body.length() % 256, body, Scheduling.RELIABLE));
         FrameReader reader = new FrameReader();
         Random random = new Random(seed);
         List<Bytes> actual = new ArrayList<>();

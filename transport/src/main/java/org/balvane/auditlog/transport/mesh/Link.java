@@ -10,6 +10,7 @@ import org.balvane.auditlog.transport.Counters.Counter;
 import org.balvane.auditlog.transport.Endpoint;
 import org.balvane.auditlog.transport.Purpose;
 import org.balvane.auditlog.transport.RejectedConnectionException;
+import org.balvane.auditlog.transport.Scheduling;
 import org.balvane.auditlog.transport.tls.Identity;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -55,25 +56,28 @@ final class Link {
     }
 
     /** Queues {@code message}, or drops it if there is no connection or {@code maxQueuedBytes} are queued already. */
-    void send(int channel, Bytes message, long maxQueuedBytes) {
+    void send(int channel, Bytes message, long maxQueuedBytes, Scheduling scheduling) {
         Connection current = getConnection();
         if (current != null && current.getQueuedBytes() < maxQueuedBytes) {
-            current.send(channel, message);
+            current.send(channel, message, scheduling);
         } else {
             endpoint.getCounters().add(Counter.DROPPED_MESSAGES, 1);
             endpoint.getCounters().add(Counter.DROPPED_BYTES, message.length());
         }
     }
 
-    /** Makes {@code candidate} the link's connection. */
-    ConnectionHandler adoptConnection(Connection candidate) throws IOException {
-        long nowNanos = System.nanoTime();
-        if (nowNanos - adoptionNanos < MIN_ADOPTION_INTERVAL.toNanos()) {
+    void checkReconnectionRate() throws IOException {
+        if (System.nanoTime() - adoptionNanos < MIN_ADOPTION_INTERVAL.toNanos()) {
             throw new IOException(
                     "the previous connection is less than " + MIN_ADOPTION_INTERVAL.toMillis() + " ms old");
         }
+    }
+
+    /** Makes {@code candidate} the link's connection. */
+    ConnectionHandler adoptConnection(Connection candidate) throws IOException {
+
         ConnectionHandler handler = acceptor.accept(candidate);
-        adoptionNanos = nowNanos;
+        adoptionNanos = System.nanoTime();
         Connection replaced = getConnection();
         if (replaced != null) {
             endpoint.getCounters().add(Counter.REPLACED_CONNECTIONS, 1);

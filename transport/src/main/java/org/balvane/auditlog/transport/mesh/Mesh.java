@@ -14,6 +14,7 @@ import org.balvane.auditlog.transport.ConnectionHandler;
 import org.balvane.auditlog.transport.Endpoint;
 import org.balvane.auditlog.transport.Purpose;
 import org.balvane.auditlog.transport.RejectedConnectionException;
+import org.balvane.auditlog.transport.Scheduling;
 import org.balvane.auditlog.transport.Sockets;
 import org.balvane.auditlog.transport.datagram.DatagramMessage;
 import org.balvane.auditlog.transport.datagram.DatagramTransport;
@@ -127,7 +128,8 @@ public final class Mesh {
     }
 
     public void sendToSibling(int shard, int channel, Bytes message) {
-        siblings[shard].send(Objects.checkIndex(channel, CHANNEL_COUNT), message, SIBLING_QUEUE_BYTES);
+        siblings[shard].send(
+                Objects.checkIndex(channel, CHANNEL_COUNT), message, SIBLING_QUEUE_BYTES, Scheduling.RELIABLE);
     }
 
     /** Returns the peers whose connections are open and not silent. */

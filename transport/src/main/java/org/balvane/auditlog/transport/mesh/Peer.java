@@ -1,5 +1,6 @@
 package org.balvane.auditlog.transport.mesh;
 
+import java.io.IOException;
 import java.util.List;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.Decoder;
@@ -8,6 +9,7 @@ import org.balvane.auditlog.transport.ConnectionHandler;
 import org.balvane.auditlog.transport.Endpoint;
 import org.balvane.auditlog.transport.Purpose;
 import org.balvane.auditlog.transport.RejectedConnectionException;
+import org.balvane.auditlog.transport.Scheduling;
 import org.balvane.auditlog.transport.datagram.DatagramMessage;
 import org.balvane.auditlog.transport.datagram.DatagramTransport;
 import org.balvane.auditlog.transport.datagram.Protection;
@@ -24,6 +26,14 @@ final class Peer implements ConnectionHandler, SessionListener {
     private static final long CONTROL_QUEUE_BYTES = 2 << 20;
     private static final long VOTE_QUEUE_BYTES = 1 << 20;
     private static final long FORWARD_QUEUE_BYTES = 16 << 20;
+
+    // On a slow link a queue that is bounded only in bytes holds many seconds of messages that were long since
+    // requested again.
+    private static final Scheduling URGENT = new Scheduling(false, 1000);
+    private static final Scheduling BACKGROUND = new Scheduling(true, 2000);
+
+    /** Later bundles are useless without earlier ones, so they are kept longer. */
+    private static final Scheduling ORDERED = new Scheduling(false, 10_000);
 
     /** Shared by all peers; bounds the event loop's time that one peer can take. */
     private static final int TOTAL_FRAMES_PER_SECOND = 200_000;
@@ -79,11 +89,11 @@ final class Peer implements ConnectionHandler, SessionListener {
     void send(TrafficClass trafficClass, int channel, Bytes message) {
         long chunkQueueBytes = TOTAL_CHUNK_QUEUE_BYTES / peerCount;
         switch (trafficClass) {
-            case CONTROL -> control.send(channel, message, CONTROL_QUEUE_BYTES);
-            case VOTE -> control.send(channel, message, VOTE_QUEUE_BYTES);
-            case CHUNK -> bulk.send(channel, message, chunkQueueBytes);
-            case BULK -> bulk.send(channel, message, 2 * chunkQueueBytes);
-            case FORWARD -> bulk.send(channel, message, Math.max(FORWARD_QUEUE_BYTES, chunkQueueBytes));
+            case CONTROL -> control.send(channel, message, CONTROL_QUEUE_BYTES, Scheduling.RELIABLE);
+            case VOTE -> control.send(channel, message, VOTE_QUEUE_BYTES, URGENT);
+            case CHUNK -> bulk.send(channel, message, chunkQueueBytes, URGENT);
+            case BULK -> bulk.send(channel, message, 2 * chunkQueueBytes, BACKGROUND);
+            case FORWARD -> bulk.send(channel, message, Math.max(FORWARD_QUEUE_BYTES, chunkQueueBytes), ORDERED);
         }
     }
 
@@ -130,7 +140,7 @@ final class Peer implements ConnectionHandler, SessionListener {
         }
     }
 
-    private ConnectionHandler admitConnection(Connection candidate) throws RejectedConnectionException {
+    private ConnectionHandler admitConnection(Connection candidate) throws IOException {
         long bootId = candidate.getPeerBootId();
         for (Link link : List.of(control, bulk)) {
             Connection current = link.getConnection();
@@ -143,6 +153,7 @@ final class Peer implements ConnectionHandler, SessionListener {
                 current.close("member " + member + " has restarted with boot id " + bootId);
             }
         }
+        getLink(candidate.getPurpose()).checkReconnectionRate();
         candidate.limitFrameRate(getMaxMessageRate(peerCount));
         if (datagrams != null && candidate.getPurpose() == Purpose.CONTROL) {
             datagrams.startExchange(candidate);
