@@ -7,13 +7,15 @@ import org.balvane.auditlog.format.MemberSet;
 import org.balvane.auditlog.format.Observation;
 import org.balvane.auditlog.format.Report;
 
-/** See {@link Lie#FALSE_REPORTS}. */
+/** See {@link Lie#FALSE_REPORTS} and {@link Lie#FALSE_ROLLBACK}. */
 final class FalseReports implements Behavior {
     private static final long YEAR_MILLIS = Duration.ofDays(365).toMillis();
 
     private final Liar liar;
+    private final boolean claimsRollback;
 
-    FalseReports(Liar liar) {
+    FalseReports(Liar liar, boolean claimsRollback) {
+        this.claimsRollback = claimsRollback;
         this.liar = liar;
     }
 
@@ -29,7 +31,7 @@ final class FalseReports implements Behavior {
                     liar.getHonestMembers(),
                     real.term(),
                     true,
-                    true);
+                    claimsRollback);
             outlet.send(
                     recipients, new RecordOffer(Report.sign(liar.origin, liar.self, observation, liar.getSigner())));
         } else {

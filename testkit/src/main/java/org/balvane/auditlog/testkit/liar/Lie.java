@@ -16,8 +16,10 @@ public enum Lie {
     FORGE_LOCKS,
     /** Answers catch-up, recovery and read requests with stale or corrupted data, and overstates its height. */
     FALSE_DATA,
-    /** Reports honest members as lagging, the leader as slow, itself as rolled back, and a wrong time. */
+    /** Reports honest members as lagging, the leader as slow, and a wrong time. */
     FALSE_REPORTS,
+    /** Also reports that its own disk was rolled back, which nobody can check. */
+    FALSE_ROLLBACK,
     /** Suspects every term. */
     FALSE_SUSPICIONS,
     /** Escalates one bundle and gives the leader another with the same sequence number. */
@@ -50,7 +52,8 @@ public enum Lie {
             case HIDE_LOCKS -> new LockHiding(liar);
             case FORGE_LOCKS -> new LockForgery(liar);
             case FALSE_DATA -> new FalseData(liar);
-            case FALSE_REPORTS -> new FalseReports(liar);
+            case FALSE_REPORTS -> new FalseReports(liar, false);
+            case FALSE_ROLLBACK -> new FalseReports(liar, true);
             case FALSE_SUSPICIONS -> new FalseSuspicions(liar);
             case CONFLICTING_ESCALATIONS -> new ConflictingEscalations(liar);
             case CENSOR -> new Censorship(liar);

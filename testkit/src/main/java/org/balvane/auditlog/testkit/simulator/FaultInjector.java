@@ -38,6 +38,7 @@ final class FaultInjector {
         HEAL,
         BAD_NETWORK,
         SLOW_DISK,
+        SLOW_LINK,
         CLOCK_OFFSET,
         WIPE,
         RESTORE,
@@ -45,6 +46,7 @@ final class FaultInjector {
         TWINS,
         CHANGE_LIES,
         HANDOVER,
+        PROMOTE_LIAR,
         ROTATE_KEYS
     }
 
@@ -55,6 +57,8 @@ final class FaultInjector {
     private static final List<Class<?>> MESSAGE_TYPES = Stream.concat(
                     VOTING_TYPES.stream(), Arrays.stream(Message.class.getPermittedSubclasses()))
             .toList();
+
+    private static final int PROMOTION_INTERVAL_MILLIS = 400;
 
     private final SimulatedShard shard;
     private final Settings settings;
@@ -83,12 +87,13 @@ final class FaultInjector {
                 enabledFaults.add(fault);
             }
         }
-        enabledFaults.add(settings.liars.isEmpty() ? Fault.CRASH : Fault.HANDOVER);
+        enabledFaults.add(settings.liars.isEmpty() ? Fault.CRASH : Fault.PROMOTE_LIAR);
         meanGapMillis = RandomChoices.choose(random, List.of(100, 300, 600, 1500));
         maxDurationMillis = RandomChoices.choose(random, List.of(100, 1500, 3000, 5000));
         shard.trace("faults " + enabledFaults);
         if (!settings.liars.isEmpty()) {
             changeLies();
+            promoteLiar(settings.memberCount);
         }
         scheduleFault();
     }
@@ -140,6 +145,10 @@ final class FaultInjector {
             case CRASH_AFTER_MESSAGE -> crashAfterMessage();
             case HEAL -> network.heal();
             case BAD_NETWORK -> degradeNetwork();
+            case SLOW_LINK -> {
+                network.setExtraDelayMillis(member, RandomChoices.choose(random, List.of(100, 600, 1500)));
+                undoLater(() -> network.setExtraDelayMillis(member, 0));
+            }
             case WIPE -> rollBack(member, () -> shard.wipeDisk(member));
             case RESTORE -> {
                 DiskImage backup = shard.getDisk(member).copy();
@@ -148,9 +157,8 @@ final class FaultInjector {
             case CLONE -> rollBack(member, () -> startClone(member));
             case TWINS -> startTwins();
             case CHANGE_LIES -> changeLies();
-            case HANDOVER ->
-                shard.getNodes()
-                        .forEach(any -> any.execute(() -> any.getReplica().requestHandover(Handover.OPERATOR)));
+            case HANDOVER -> requestHandover();
+            case PROMOTE_LIAR -> promoteLiar(settings.memberCount);
             case ROTATE_KEYS -> rotateKeys();
             case PAUSE, SLOW_DISK, CLOCK_OFFSET -> {
                 if (node != null) {
@@ -282,9 +290,27 @@ final class FaultInjector {
         undoLater(network::heal);
     }
 
+    private void requestHandover() {
+        shard.getNodes().forEach(node -> node.execute(() -> node.getReplica().requestHandover(Handover.OPERATOR)));
+    }
+
+    /** Makes honest leaders hand over until a liar leads. */
+    private void promoteLiar(int attemptCount) {
+        MemberSet eligibleLiars =
+                settings.liars.intersect(shard.getNewestHeader().summary().eligible());
+        if (attemptCount > 0 && !eligibleLiars.isEmpty() && !eligibleLiars.contains(shard.getLeader())) {
+            requestHandover();
+            scheduleUnlessStopped(PROMOTION_INTERVAL_MILLIS, () -> promoteLiar(attemptCount - 1));
+        }
+    }
+
+    /** Draws the lies that attack safety more often than the others. */
     private void changeLies() {
         Set<Lie> lies = EnumSet.noneOf(Lie.class);
-        for (int count = random.nextInt(4); count > 0; count--) {
+        Stream.of(Lie.EQUIVOCATE, Lie.VOTE_FOR_ALL, Lie.HIDE_LOCKS)
+                .filter(_ -> random.nextInt(4) == 0)
+                .forEach(lies::add);
+        for (int count = random.nextInt(3); count > 0; count--) {
             lies.add(RandomChoices.choose(random, List.of(Lie.values())));
         }
         shard.setLies(lies);

@@ -1,7 +1,5 @@
 package org.balvane.auditlog.testkit.simulator;
 
-import java.util.function.Supplier;
-
 /** What the simulator checks. docs/simulator.md defines each property. */
 public enum Property {
     P1_QUORUM_RECEIPT,
@@ -18,12 +16,5 @@ public enum Property {
     STABLE_LEADER,
     BOUNDED_MEMORY,
     /** The replica calls its store as {@link ReplicaStore} specifies. */
-    STORE_CONTRACT;
-
-    /** Throws a {@link Violation} of this property unless {@code condition} holds. */
-    public void require(boolean condition, Supplier<String> description) {
-        if (!condition) {
-            throw new Violation(this, description.get());
-        }
-    }
+    STORE_CONTRACT
 }

@@ -34,6 +34,7 @@ public final class SimulatedNetwork {
     private final long[][] connectMillis;
 
     private final double[] uploadIdleMillis;
+    private final int[] extraDelayMillis;
     private NetworkProfile profile;
     private @Nullable MessageFilter filter;
 
@@ -47,6 +48,7 @@ public final class SimulatedNetwork {
         cutLinks = new boolean[endpointCount][endpointCount];
         connectMillis = new long[endpointCount][endpointCount];
         uploadIdleMillis = new double[endpointCount];
+        extraDelayMillis = new int[endpointCount];
     }
 
     public NetworkProfile getProfile() {
@@ -61,6 +63,16 @@ public final class SimulatedNetwork {
     public void setFilter(@Nullable MessageFilter newFilter) {
         filter = newFilter;
         shard.recordChange(newFilter == null ? "remove the message filter" : "filter messages");
+    }
+
+    /** Delays everything that {@code endpoint} sends. */
+    public void setExtraDelayMillis(int endpoint, int delayMillis) {
+        extraDelayMillis[endpoint] = delayMillis;
+        shard.recordChange("endpoint " + endpoint + " sends " + delayMillis + " ms late");
+    }
+
+    public boolean isDelayed(int endpoint) {
+        return extraDelayMillis[endpoint] > 0;
     }
 
     public boolean isTimely() {
@@ -140,7 +152,7 @@ public final class SimulatedNetwork {
             return;
         }
         int linkMillis = profile.getDelayMillis(sender.getMember(), recipient.getMember());
-        long delayMillis = (long) linkMillis + random.nextInt(profile.jitterMillis() + 1);
+        long delayMillis = (long) linkMillis + extraDelayMillis[from] + random.nextInt(profile.jitterMillis() + 1);
         if (queuedByteCount > 0) {
             double startMillis = Math.max(uploadIdleMillis[from], (double) nowMillis);
             if (startMillis - nowMillis > MAX_QUEUE_MILLIS) {

@@ -38,6 +38,7 @@ public final class SimulatedNode implements ReplicaHost {
     private final RandomGenerator random;
     private final int endpoint;
     private final int member;
+    private final long bootId;
     private final DiskImage disk;
     private final SimulatedStore store;
     private final @Nullable LyingHost lyingHost;
@@ -62,12 +63,13 @@ public final class SimulatedNode implements ReplicaHost {
         monotonicOffsetMillis = random.nextLong(-1L << 40, 1L << 40);
         store = new SimulatedStore(this, disk, settings, random);
         relay = new SimulatedRelay(this);
+        bootId = random.nextLong();
         ReplicaConfig config = new ReplicaConfig(
                 simulation.getConsortium().getGenesis(),
                 shard.getIndex(),
                 member,
                 simulation.getConsortium().getSigningKeys(member),
-                random.nextLong(),
+                bootId,
                 settings.tuning);
         lyingHost = isHonest()
                 ? null
@@ -86,6 +88,10 @@ public final class SimulatedNode implements ReplicaHost {
 
     public int getMember() {
         return member;
+    }
+
+    public long getBootId() {
+        return bootId;
     }
 
     public DiskImage getDisk() {
@@ -112,9 +118,12 @@ public final class SimulatedNode implements ReplicaHost {
         return paused;
     }
 
-    /** Returns whether this process runs, is not paused and has a disk of normal speed. */
+    /** Returns whether this process runs, is not paused and has a disk and a link of normal speed. */
     public boolean isResponsive() {
-        return running && !paused && store.getExtraSyncMillis() == 0;
+        return running
+                && !paused
+                && store.getExtraSyncMillis() == 0
+                && !shard.getNetwork().isDelayed(endpoint);
     }
 
     /** Returns the number of timers, computations and disk operations that have not completed. */
@@ -197,7 +206,9 @@ public final class SimulatedNode implements ReplicaHost {
     void setLies(Set<Lie> lies) {
         Objects.requireNonNull(lyingHost, () -> this + " is not in Settings.liars")
                 .setConspiracy(new Conspiracy(
-                        lies, Arrays.stream(settings.liars.toArray()).boxed().toList(), shard.getVictim()));
+                        lies,
+                        Arrays.stream(settings.liars.toArray()).boxed().toList(),
+                        shard.getVictim().getId().member()));
     }
 
     void receive(int sender, Message message) {
@@ -239,6 +250,7 @@ public final class SimulatedNode implements ReplicaHost {
         @Override
         public void onWarning(Warning kind, int peer, String detail) {
             shard.trace(SimulatedNode.this + " warns " + kind + " about member " + peer + ": " + detail);
+            shard.notifyCheckers(checker -> checker.onWarning(SimulatedNode.this, kind, peer, detail));
         }
     }
 }

@@ -97,7 +97,8 @@ public final class SimulatedProducer {
                 && pendingBundles.getFirst().bundle().getEndSequence() <= logged.nextSequence()) {
             PendingBundle pending = pendingBundles.removeFirst();
             ProducerState end = pending.bundle().getEnd();
-            Property.P4_HASH_CHAIN.require(
+            shard.require(
+                    Property.P4_HASH_CHAIN,
                     logged.nextSequence() <= signedEnd.nextSequence()
                             && (end.nextSequence() < logged.nextSequence() || end.equals(logged)),
                     () -> source + " logs entries that producer " + id + " did not sign");

@@ -8,6 +8,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.balvane.auditlog.format.Block;
 import org.balvane.auditlog.format.BlockHeader;
@@ -198,17 +199,19 @@ public final class SimulatedShard {
             crash(settings.memberCount + member);
             start(member);
             if (!getNode(member).isResponsive()) {
+                network.setExtraDelayMillis(member, 0);
                 getNode(member).setExtraSyncMillis(0);
                 getNode(member).resume();
             }
         }
     }
 
-    /** Returns the member that {@link Lie#CENSOR} targets: that of the first producer. */
-    public int getVictim() {
-        return workload.getProducers().isEmpty()
-                ? 0
-                : workload.getProducers().getFirst().getId().member();
+    /** Returns the producer whose member {@link Lie#CENSOR} targets: an honest member's, if there is one. */
+    public SimulatedProducer getVictim() {
+        return workload.getProducers().stream()
+                .filter(producer -> !settings.liars.contains(producer.getId().member()))
+                .findFirst()
+                .orElse(workload.getProducers().getFirst());
     }
 
     public Set<Lie> getLies() {
@@ -220,6 +223,13 @@ public final class SimulatedShard {
         lies = newLies;
         getNodes().stream().filter(node -> !node.isHonest()).forEach(node -> node.setLies(newLies));
         recordChange("members " + settings.liars + " lie: " + new TreeSet<>(newLies));
+    }
+
+    /** Throws a {@link Violation} unless {@code condition} holds or {@code property} is not checked. */
+    public void require(Property property, boolean condition, Supplier<String> description) {
+        if (!condition && settings.properties.contains(property)) {
+            throw new Violation(property, this, description.get());
+        }
     }
 
     public void trace(String line) {

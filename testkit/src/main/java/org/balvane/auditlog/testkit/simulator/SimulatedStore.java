@@ -65,9 +65,12 @@ final class SimulatedStore implements ReplicaStore {
 
     @Override
     public void writeVoteState(Bytes voteState, Runnable onDurable) {
-        Property.STORE_CONTRACT.require(
-                unsyncedVoteState == null && voteState.length() <= MAX_VOTE_STATE_BYTES,
-                () -> node + " has two vote state writes outstanding, or one of " + voteState.length() + " bytes");
+        node.getShard()
+                .require(
+                        Property.STORE_CONTRACT,
+                        unsyncedVoteState == null && voteState.length() <= MAX_VOTE_STATE_BYTES,
+                        () -> node + " has two vote state writes outstanding, or one of " + voteState.length()
+                                + " bytes");
         unsyncedVoteState = voteState;
         scheduleCompletion(drawSyncMillis(), () -> {
             image.writeVoteState(voteState);
@@ -78,15 +81,19 @@ final class SimulatedStore implements ReplicaStore {
 
     @Override
     public void commit(List<Block> blocks, CertifiedHeader certified, Supplier<Snapshot> snapshot) {
-        Property.STORE_CONTRACT.require(
-                !blocks.isEmpty() && blocks.getLast().header().equals(certified.header()),
-                () -> node + " commits blocks that do not end at height "
-                        + certified.header().height());
+        node.getShard()
+                .require(
+                        Property.STORE_CONTRACT,
+                        !blocks.isEmpty() && blocks.getLast().header().equals(certified.header()),
+                        () -> node + " commits blocks that do not end at height "
+                                + certified.header().height());
         List<Block> sharedBlocks = new ArrayList<>(blocks.size());
         for (Block block : blocks) {
-            Property.STORE_CONTRACT.require(
-                    image.holdsDurably(block.header()),
-                    () -> node + " commits height " + block.header().height() + ", which is not durable");
+            node.getShard()
+                    .require(
+                            Property.STORE_CONTRACT,
+                            image.holdsDurably(block.header()),
+                            () -> node + " commits height " + block.header().height() + ", which is not durable");
             sharedBlocks.add(node.getShard().intern(block));
         }
         image.commit(sharedBlocks, certified, snapshot);

@@ -4,14 +4,7 @@ package org.balvane.auditlog.testkit.simulator;
 public final class Violation extends AssertionError {
     private static final long serialVersionUID = 1;
 
-    private final Property property;
-
-    public Violation(Property property, String description) {
-        super(property + ": " + description);
-        this.property = property;
-    }
-
-    public Property getProperty() {
-        return property;
+    public Violation(Property property, SimulatedShard shard, String description) {
+        super(property + ": at " + shard.getTimeMillis() + " ms in shard " + shard.getIndex() + ", " + description);
     }
 }

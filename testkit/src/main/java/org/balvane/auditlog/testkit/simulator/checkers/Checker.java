@@ -3,6 +3,7 @@ package org.balvane.auditlog.testkit.simulator.checkers;
 import java.util.List;
 import java.util.function.Supplier;
 import org.balvane.auditlog.consensus.Admission;
+import org.balvane.auditlog.consensus.Warning;
 import org.balvane.auditlog.consensus.message.Message;
 import org.balvane.auditlog.format.Block;
 import org.balvane.auditlog.format.BlockHeader;
@@ -59,6 +60,8 @@ public abstract class Checker {
 
     public void onEvidence(SimulatedNode node, Evidence evidence) {}
 
+    public void onWarning(SimulatedNode node, Warning warning, int member, String detail) {}
+
     public void onAdmission(SimulatedNode node, Admission admission) {}
 
     public void onReceipt(SimulatedNode node, SimulatedProducer.Acknowledgement acknowledgement) {}
@@ -75,20 +78,12 @@ public abstract class Checker {
     public void checkFinalState() {}
 
     final void require(boolean condition, Supplier<String> description) {
-        if (!condition) {
-            throw createViolation(description);
-        }
+        shard.require(property, condition, description);
     }
 
     final void expect(List<Supplier<Violation>> unmet, boolean condition, Supplier<String> description) {
         if (!condition) {
-            unmet.add(() -> createViolation(description));
+            unmet.add(() -> new Violation(property, shard, description.get()));
         }
-    }
-
-    private Violation createViolation(Supplier<String> description) {
-        return new Violation(
-                property,
-                "at " + shard.getTimeMillis() + " ms in shard " + shard.getIndex() + ", " + description.get());
     }
 }

@@ -9,7 +9,7 @@ import org.balvane.auditlog.testkit.simulator.SimulatedShard;
 final class MemoryChecker extends Checker {
     private static final int MAX_CALLBACKS_PER_MEMBER = 2000;
     private static final int MAX_OBJECTS_PER_MEMBER = 10_000;
-    private static final int MEASUREMENT_INTERVAL_MILLIS = 30_000;
+    private static final int MEASUREMENT_INTERVAL_MILLIS = 10_000;
 
     private long nextMeasurementMillis = MEASUREMENT_INTERVAL_MILLIS;
 
@@ -21,13 +21,12 @@ final class MemoryChecker extends Checker {
     public void checkPeriodically() {
         if (shard.getTimeMillis() >= nextMeasurementMillis) {
             nextMeasurementMillis += MEASUREMENT_INTERVAL_MILLIS;
-            checkFinalState();
+            measureNode();
         }
     }
 
-    /** Measures one node, because the traversal costs as much as seconds of simulated time. */
-    @Override
-    public void checkFinalState() {
+    /** Measures one node, because the traversal costs as much as a second of simulated time. */
+    private void measureNode() {
         List<SimulatedNode> nodes = shard.getHonestNodes();
         if (nodes.isEmpty()) {
             return;

@@ -33,9 +33,7 @@ final class ResumptionChecker extends Checker {
         if (stallMillis > LIMIT_MILLIS + (shard.getLies().isEmpty() ? 0 : MILLIS_PER_LIAR * settings.liars.size())) {
             MemberSet core = shard.getConnectivity().core();
             require(
-                    core.size() < settings.getQuorum()
-                            || !shard.getNetwork().isTimely()
-                            || shard.getWorkload().getProducers().isEmpty(),
+                    core.size() < settings.getQuorum() || !shard.getNetwork().isTimely(),
                     () -> "members " + core + " are connected and gave no receipt for " + stallMillis + " ms");
         }
     }

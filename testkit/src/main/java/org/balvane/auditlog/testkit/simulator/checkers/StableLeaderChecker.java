@@ -48,12 +48,12 @@ final class StableLeaderChecker extends Checker {
     public void onCheckpoint(SimulatedNode node, List<Block> blocks, CertifiedHeader certified, LedgerState state) {
         for (Block block : blocks) {
             if (block.header().height() > newest.height()) {
-                check(node, block.header());
+                check(block.header());
             }
         }
     }
 
-    private void check(SimulatedNode node, BlockHeader header) {
+    private void check(BlockHeader header) {
 
         if (header.term() != newest.term()) {
             require(
@@ -66,7 +66,9 @@ final class StableLeaderChecker extends Checker {
         long healthyMillis = shard.getTimeMillis() - healthySinceMillis;
         established = isLeaderHealthy()
                 && healthyMillis > SUSPICION_DELAY_MILLIS
-                && (established || node.getReplica().getStatus().term() == header.term());
+                && (established
+                        || shard.getNodes().stream()
+                                .allMatch(node -> node.getReplica().getStatus().term() <= header.term()));
         require(
                 !established
                         || healthyMillis < VERDICT_DELAY_MILLIS
@@ -75,6 +77,10 @@ final class StableLeaderChecker extends Checker {
     }
 
     private boolean isLeaderHealthy() {
-        return healthyMembers.size() >= settings.getQuorum() && healthyMembers.contains(newest.leader());
+        return healthyMembers.size() >= settings.getQuorum()
+                && healthyMembers.contains(newest.leader())
+                && (newest.height() == 0
+                        || shard.getNode(newest.leader()).getBootId()
+                                == newest.leadership().bootId());
     }
 }

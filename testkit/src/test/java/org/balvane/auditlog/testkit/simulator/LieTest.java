@@ -1,0 +1,83 @@
+package org.balvane.auditlog.testkit.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Set;
+import org.balvane.auditlog.format.MemberSet;
+import org.balvane.auditlog.testkit.liar.Lie;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What each lie achieves, with two liars among seven members. */
+class LieTest {
+    @ParameterizedTest
+    @EnumSource
+    void lyingFollowersCannotEndATermOrLowerAScore(Lie lie) {
+        Scenario scenario = Scenario.startWithLiars(7, 2);
+
+        scenario.shard.setLies(Set.of(lie));
+
+        scenario.assertStableFor(15_000);
+        assertThat(scenario.shard.hasNewReceipt()).isTrue();
+        assertThat(scenario.getFollowers(4))
+                .allMatch(member -> scenario.getStanding(member).score() == 100);
+    }
+
+    @ParameterizedTest
+    @EnumSource(
+            names = {"EQUIVOCATE", "BAD_CODING", "FORGE_BUNDLES", "CENSOR", "STALL_AFTER_TERM_START", "SILENCE", "DELAY"
+            })
+    void lyingLeadersAreReplacedByAnHonestOne(Lie lie) {
+        Scenario scenario = Scenario.startWithLiars(7, 1);
+
+        scenario.shard.setLies(Set.of(lie));
+
+        scenario.waitUntil(() -> !scenario.settings.liars.contains(scenario.shard.getLeader()));
+        scenario.simulation.healAndVerify();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {16, 200_000})
+    void equivocationOnWholeOrCodedBlocksEndsInABan(int maxEntryBytes) {
+        Settings settings = Scenario.createSettings(7);
+        settings.maxEntryBytes = maxEntryBytes;
+        settings.bundleIntervalMillis = 20;
+        settings.liars = Scenario.findCandidates(settings, 1, 1);
+        Scenario scenario = new Scenario(settings);
+
+        scenario.shard.setLies(Set.of(Lie.EQUIVOCATE, Lie.VOTE_FOR_ALL));
+
+        assertThat(scenario.waitUntil(() ->
+                        scenario.shard.getNewestHeader().summary().banned().equals(settings.liars)))
+                .isLessThan(3000);
+    }
+
+    @Test
+    void falseRollbackClaimsCostOneHandoverAndNoStrike() {
+        Scenario scenario = Scenario.startWithLiars(7, 4);
+        int leader = scenario.shard.getLeader();
+
+        scenario.shard.setLies(Set.of(Lie.FALSE_ROLLBACK));
+        scenario.runFor(180_000);
+
+        assertThat(scenario.getTerm()).isLessThanOrEqualTo(2);
+        assertThat(scenario.getStanding(leader).strikes()).isZero();
+    }
+
+    @Test
+    void twinsThatShareAKeyCannotForkTheLog() {
+        Scenario scenario = Scenario.startWithLiars(7, 1);
+        MemberSet side = scenario.getFollowers(2);
+        for (int liar : scenario.settings.liars) {
+            side = side.with(scenario.shard.startClone(liar));
+        }
+
+        scenario.network.isolate(side);
+        scenario.runFor(10_000);
+
+        assertThat(scenario.shard.hasNewReceipt()).isTrue();
+        scenario.simulation.healAndVerify();
+    }
+}
