@@ -153,7 +153,7 @@ final class AppendLink {
     }
 
     private void adopt(NodeConnection opened) {
-        if (closed || !opened.isOpen()) {
+        if (closed) {
             opened.close();
             return;
         }
@@ -166,6 +166,8 @@ final class AppendLink {
                 connect();
             }
         });
-        onConnected.run();
+        if (opened.isOpen()) {
+            onConnected.run();
+        }
     }
 }

@@ -132,6 +132,7 @@ final class AppendPipeline {
         for (PendingEntry pending = inbox.poll(); pending != null; pending = inbox.poll()) {
             unsigned.addLast(pending);
         }
+        link.probeHome();
         sendBundles();
         if (!ticking) {
             ticking = true;
@@ -307,7 +308,6 @@ final class AppendPipeline {
                                 "member " + connection.getMember() + " sent no receipt for " + waitedMillis + " ms"));
             }
         }
-        link.probeHome();
         sendBundles();
     }
 

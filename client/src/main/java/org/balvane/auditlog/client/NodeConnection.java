@@ -66,6 +66,9 @@ final class NodeConnection implements ConnectionHandler {
     void setListener(BiConsumer<Long, Response> newOnMessage, Consumer<Throwable> newOnClose) {
         onMessage = newOnMessage;
         onClose = newOnClose;
+        if (closeCause != null) {
+            onClose.accept(closeCause);
+        }
     }
 
     /** Sends a request whose answers go to the listener, and returns its id. Ids increase. */

@@ -1,0 +1,283 @@
+package org.balvane.auditlog.client;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
+import org.balvane.auditlog.format.BlockHeader;
+import org.balvane.auditlog.format.Bundle;
+import org.balvane.auditlog.format.Bytes;
+import org.balvane.auditlog.format.CertifiedHeader;
+import org.balvane.auditlog.format.CertifiedRange;
+import org.balvane.auditlog.format.ClientId;
+import org.balvane.auditlog.format.ConfigurationChain;
+import org.balvane.auditlog.format.Entry;
+import org.balvane.auditlog.format.Handover;
+import org.balvane.auditlog.format.Hash;
+import org.balvane.auditlog.format.Leadership;
+import org.balvane.auditlog.format.Leaf;
+import org.balvane.auditlog.format.LedgerSummary;
+import org.balvane.auditlog.format.MemberSet;
+import org.balvane.auditlog.format.PayloadDescriptor;
+import org.balvane.auditlog.format.ProducerId;
+import org.balvane.auditlog.format.ProducerState;
+import org.balvane.auditlog.format.json.GenesisFile;
+import org.balvane.auditlog.format.merkle.MemoryTree;
+import org.balvane.auditlog.format.merkle.MerkleProofs;
+import org.balvane.auditlog.format.merkle.RangeProof;
+import org.balvane.auditlog.format.receipt.Receipt;
+import org.balvane.auditlog.transport.Acceptor;
+import org.balvane.auditlog.transport.Connection;
+import org.balvane.auditlog.transport.ConnectionHandler;
+import org.balvane.auditlog.transport.Endpoint;
+import org.balvane.auditlog.transport.Sockets;
+import org.balvane.auditlog.transport.TestNetwork;
+import org.balvane.auditlog.transport.api.Envelope;
+import org.balvane.auditlog.transport.api.Freshness;
+import org.balvane.auditlog.transport.api.IncludedRun;
+import org.balvane.auditlog.transport.api.LogExcerpt;
+import org.balvane.auditlog.transport.api.NodeStatus;
+import org.balvane.auditlog.transport.api.RefusalReason;
+import org.balvane.auditlog.transport.api.Request;
+import org.balvane.auditlog.transport.api.Response;
+import org.balvane.auditlog.transport.tls.Identity;
+
+/** Four nodes on real TLS sockets over one in-memory log. Tests make single nodes lie by rewriting their responses. */
+final class MockShard implements AutoCloseable {
+    static final int MEMBER_COUNT = 4;
+    static final long MILLIS_PER_BLOCK = 1000;
+
+    /** Returns what a node sends in place of the honest {@code response}, or null to send nothing. */
+    interface Lie extends UnaryOperator<Response> {}
+
+    final TestNetwork network = new TestNetwork(MEMBER_COUNT, 1);
+    final Map<Integer, Lie> lies = new ConcurrentHashMap<>();
+
+    /** A node with an entry here answers appends with it, or not at all if it is empty, and stores nothing. */
+    final Map<Integer, Optional<RefusalReason>> refusals = new ConcurrentHashMap<>();
+
+    /** The member that received each bundle. */
+    final List<Integer> appendTargets = new CopyOnWriteArrayList<>();
+
+    final List<Leaf> leaves = new CopyOnWriteArrayList<>();
+    final List<Entry> entries = new CopyOnWriteArrayList<>();
+    volatile ConfigurationChain chain = network.chain;
+
+    private final Path directory;
+    private final List<BlockHeader> headers = new ArrayList<>();
+    private final List<AuditLogClient> clients = new ArrayList<>();
+    private MemoryTree tree = new MemoryTree(List.of());
+
+    MockShard(Path directory) throws IOException {
+        this.directory = directory;
+        addHeader();
+        for (int member = 0; member < MEMBER_COUNT; member++) {
+            Identity.Node node = new Identity.Node(member, 0);
+            Endpoint endpoint =
+                    network.createEndpoint(network.authorities.get(member).issueNode(0));
+            Acceptor acceptor = _ -> new Session(node.member());
+            endpoint.listen(node, Sockets.resolveAddress(endpoint.getAddress(node)), acceptor, acceptor);
+        }
+        GenesisFile.write(directory.resolve("genesis.json"), chain);
+        network.authorities.getFirst().issueClient(0).write(directory.resolve("client.pem"));
+        ClientConfig.create(
+                getConfigFile(),
+                directory.resolve("genesis.json"),
+                chain.getGenesisHash(),
+                new ClientId(0, 0),
+                network.keys.adminKeys.getFirst(),
+                directory.resolve("client.pem"));
+    }
+
+    Path getConfigFile() {
+        return directory.resolve("client.toml");
+    }
+
+    /** Opens a client whose home is member 0. */
+    AuditLogClient openClient(ClientOptions options) throws IOException {
+        clients.add(AuditLogClient.open(ClientConfig.read(getConfigFile()), options));
+        return clients.getLast();
+    }
+
+    List<String> getTexts() {
+        return entries.stream().map(entry -> entry.data().toUtf8()).toList();
+    }
+
+    /** Adds one block that continues the sequence of {@code producer}. */
+    synchronized void addEntries(ProducerId producer, List<Entry> newEntries) {
+        for (Entry entry : newEntries) {
+            ProducerState end = getProducerState(producer);
+            leaves.add(new Leaf(
+                    producer, end.nextSequence(), end.lastLeafHash(), Hash.compute(entry.data()), entry.key()));
+            entries.add(entry);
+        }
+        tree = new MemoryTree(leaves.stream().map(Leaf::computeHash).toList());
+        addHeader();
+    }
+
+    synchronized Receipt createReceipt(int index) {
+        return new Receipt(
+                index,
+                leaves.get(index),
+                MerkleProofs.buildInclusionProof(tree, index, leaves.size()),
+                certify().toCertifiedCheckpoint());
+    }
+
+    @Override
+    public void close() throws IOException {
+        for (AuditLogClient client : clients) {
+            client.close();
+        }
+        network.close();
+    }
+
+    private void addHeader() {
+        long height = headers.size() + 1L;
+        headers.add(new BlockHeader(
+                chain.getOrigin(0),
+                new Leadership(chain.getEpoch(), 1, 0, 1, 1),
+                height,
+                headers.isEmpty() ? Hash.ZERO : headers.getLast().computeHash(),
+                new PayloadDescriptor(Hash.ZERO, 0, 0, Hash.ZERO),
+                new LedgerSummary(
+                        leaves.size(),
+                        tree.computeRoot(),
+                        Hash.ZERO,
+                        height * MILLIS_PER_BLOCK,
+                        0,
+                        MemberSet.ofAll(MEMBER_COUNT),
+                        MemberSet.EMPTY),
+                Handover.NONE));
+    }
+
+    private CertifiedHeader certify() {
+        return network.keys.certify(headers.getLast());
+    }
+
+    private ProducerState getProducerState(ProducerId producer) {
+        return leaves.reversed().stream()
+                .filter(leaf -> leaf.producer().equals(producer))
+                .findFirst()
+                .map(leaf -> new ProducerState(leaf.sequence() + 1, leaf.computeHash()))
+                .orElse(ProducerState.INITIAL);
+    }
+
+    private synchronized List<Response> answer(int member, Request request) {
+        return switch (request) {
+            case Request.Append append -> append(member, append.bundle());
+            case Request.GetProducerState(ProducerId producer) ->
+                List.of(new Response.ProducerEnd(getProducerState(producer)));
+            case Request.Read read ->
+                List.of(new Response.Page(createHead(read.freshness()), createExcerpt((int) read.firstIndex())));
+            case Request.GetCheckpoint(Freshness freshness) -> List.of(createHead(freshness));
+            case Request.GetStatus _ ->
+                List.of(new NodeStatus(
+                        true,
+                        true,
+                        1,
+                        0,
+                        MemberSet.ofAll(MEMBER_COUNT),
+                        certify(),
+                        Collections.nCopies(MEMBER_COUNT, new NodeStatus.Standing(100, true, false, 0, "healthy")),
+                        List.of()));
+            default -> List.of(new Response.Accepted());
+        };
+    }
+
+    private List<Response> append(int member, Bundle bundle) {
+        appendTargets.add(member);
+        Optional<RefusalReason> refusal = refusals.get(member);
+        if (refusal != null) {
+            return refusal.stream()
+                    .<Response>map(reason -> new Response.Refusal(reason, "test"))
+                    .toList();
+        }
+        Bundle unsaved = bundle.findContinuation(getProducerState(bundle.getProducer()));
+        if (unsaved != null) {
+            addEntries(bundle.getProducer(), unsaved.getEntries());
+        }
+        List<IncludedRun> runs = new ArrayList<>();
+        List<Response> responses =
+                new ArrayList<>(List.of(new Response.Receipts(certify().toCertifiedCheckpoint(), runs)));
+        for (int index = 0; index < leaves.size(); index++) {
+            Leaf leaf = leaves.get(index);
+            long offset = leaf.sequence() - bundle.getFirstSequence();
+            if (leaf.producer().equals(bundle.getProducer())
+                    && offset >= 0
+                    && offset < bundle.getEntries().size()) {
+                if (!leaf.equals(bundle.getLeaf((int) offset))) {
+                    responses.add(new Response.Conflict(createReceipt(index)));
+                    break;
+                }
+                runs.add(new IncludedRun(
+                        leaf.sequence(), index, 1, RangeProof.build(tree, index, index + 1L, leaves.size())));
+            }
+        }
+        return responses;
+    }
+
+    private Response.Head createHead(Freshness freshness) {
+        long knownSize = freshness.knownTreeSize();
+        return new Response.Head(
+                certify().toCertifiedCheckpoint(),
+                knownSize == 0 ? List.of() : MerkleProofs.buildConsistencyProof(tree, knownSize, leaves.size()));
+    }
+
+    /** Returns at most two entries, so that reads take several pages. */
+    private LogExcerpt createExcerpt(int firstIndex) {
+        int endIndex = Math.min(leaves.size(), firstIndex + 2);
+        if (firstIndex >= endIndex) {
+            return null;
+        }
+        return new LogExcerpt(
+                IntStream.range(firstIndex, endIndex)
+                        .mapToObj(index -> new LogExcerpt.Run(
+                                leaves.get(index).producer(),
+                                new ProducerState(
+                                        leaves.get(index).sequence(),
+                                        leaves.get(index).previousLeafHash()),
+                                List.of(entries.get(index))))
+                        .toList(),
+                RangeProof.build(tree, firstIndex, endIndex, leaves.size()),
+                new CertifiedRange(List.copyOf(headers.subList(0, headers.size() - 1)), certify()));
+    }
+
+    private final class Session implements ConnectionHandler {
+        private final int member;
+        private int sentEpoch;
+
+        Session(int member) {
+            this.member = member;
+        }
+
+        @Override
+        public void onMessage(Connection connection, int channel, Bytes frame) {
+            Envelope<Request> request = Envelope.decode(frame, Request.CODEC);
+            while (sentEpoch < chain.getEpoch()) {
+                send(
+                        connection,
+                        Envelope.NO_REQUEST,
+                        new Response.NewConfiguration(chain.getSuccessors().get(sentEpoch++)));
+            }
+            answer(member, request.message()).forEach(response -> send(connection, request.requestId(), response));
+        }
+
+        @Override
+        public void onClosed(Connection connection, String reason) {}
+
+        private void send(Connection connection, long requestId, Response honest) {
+            Response response =
+                    lies.getOrDefault(member, unchanged -> unchanged).apply(honest);
+            if (response != null) {
+                connection.send(new Envelope<>(requestId, response).encode(Response.CODEC));
+            }
+        }
+    }
+}

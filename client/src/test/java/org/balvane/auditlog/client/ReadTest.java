@@ -1,0 +1,177 @@
+package org.balvane.auditlog.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.UnaryOperator;
+import org.balvane.auditlog.format.BlockHeader;
+import org.balvane.auditlog.format.CertifiedCheckpoint;
+import org.balvane.auditlog.format.CertifiedRange;
+import org.balvane.auditlog.format.Checkpoint;
+import org.balvane.auditlog.format.Hash;
+import org.balvane.auditlog.format.MemberSet;
+import org.balvane.auditlog.format.VerificationException;
+import org.balvane.auditlog.transport.api.LogExcerpt;
+import org.balvane.auditlog.transport.api.NodeStatus;
+import org.balvane.auditlog.transport.api.RefusalReason;
+import org.balvane.auditlog.transport.api.Response;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+final class ReadTest extends ClientTestBase {
+    private static final ReadOptions HOME_ONLY = ReadOptions.from(0).withMember(0);
+
+    @BeforeEach
+    void fillLog() {
+        shard.addEntries(OTHER_PRODUCER, createEntries("a", "b", "c"));
+        shard.addEntries(OTHER_PRODUCER, List.of());
+        shard.addEntries(FIRST_STREAM, createEntries("d", "e"));
+    }
+
+    private List<LogEntry> readAll(ReadOptions options) throws Exception {
+        List<LogEntry> entries = new ArrayList<>();
+        try (LogReader reader = client.read(0, options)) {
+            while (entries.addAll(reader.readNext())) {}
+        }
+        return entries;
+    }
+
+    /** The lie is an error for a reader of that node alone, and costs any other reader only a failover. */
+    private void assertLieIsDetected(String expectedMessage) throws Exception {
+        assertThatThrownBy(() -> readAll(HOME_ONLY))
+                .isInstanceOf(VerificationException.class)
+                .hasMessageContaining(expectedMessage);
+        client = shard.openClient(ClientOptions.DEFAULT);
+        assertThat(readAll(ReadOptions.from(0)))
+                .extracting(entry -> entry.getData().toUtf8())
+                .isEqualTo(shard.getTexts());
+    }
+
+    private void setExcerptLie(UnaryOperator<LogExcerpt> rewrite) {
+        setLie(0, Response.Page.class, honest -> new Response.Page(honest.head(), rewrite.apply(honest.excerpt())));
+    }
+
+    private void setHeaderLie(UnaryOperator<List<BlockHeader>> rewrite) {
+        setExcerptLie(honest -> new LogExcerpt(
+                honest.runs(),
+                honest.proof(),
+                new CertifiedRange(
+                        rewrite.apply(honest.headers().ancestors()),
+                        honest.headers().last())));
+    }
+
+    @Test
+    void entriesHaveTheirIndexTimeAndReceipt() throws Exception {
+        List<LogEntry> entries = readAll(ReadOptions.from(2));
+        assertThat(entries).extracting(LogEntry::getIndex).containsExactly(2L, 3L, 4L);
+        assertThat(entries)
+                .extracting(entry -> entry.getTimeMillis() / MockShard.MILLIS_PER_BLOCK)
+                .containsExactly(2L, 4L, 4L);
+        assertThat(entries)
+                .extracting(LogEntry::getReceipt)
+                .containsExactly(shard.createReceipt(2), shard.createReceipt(3), shard.createReceipt(4));
+        assertThat(readAll(ReadOptions.from(99))).isEmpty();
+    }
+
+    @Test
+    void alteredEntryIsDetected() throws Exception {
+        setExcerptLie(honest -> new LogExcerpt(
+                honest.runs().stream()
+                        .map(run -> new LogExcerpt.Run(run.producer(), run.start(), createEntries("x")))
+                        .toList(),
+                honest.proof(),
+                honest.headers()));
+        assertLieIsDetected("range proof");
+    }
+
+    @Test
+    void reorderedEntriesAreDetected() throws Exception {
+        setExcerptLie(honest -> new LogExcerpt(honest.runs().reversed(), honest.proof(), honest.headers()));
+        assertLieIsDetected("range proof");
+    }
+
+    @Test
+    void omittedEntriesAreDetected() throws Exception {
+        setExcerptLie(_ -> null);
+        assertLieIsDetected("omits index 0");
+    }
+
+    @Test
+    void checkpointWithoutAQuorumIsDetected() throws Exception {
+        setLie(
+                0,
+                Response.Page.class,
+                honest -> new Response.Page(
+                        new Response.Head(
+                                removeSignature(honest.head().certified()),
+                                honest.head().consistencyProof()),
+                        honest.excerpt()));
+        assertLieIsDetected("2 distinct signers");
+    }
+
+    @Test
+    void laterTimeFromAShortenedHeaderChainIsDetected() throws Exception {
+        setHeaderLie(headers -> headers.subList(2, headers.size()));
+        assertLieIsDetected("the headers span");
+    }
+
+    @Test
+    void laterTimeFromASkippedHeaderIsDetected() throws Exception {
+        setHeaderLie(headers -> List.of(headers.getFirst(), headers.getLast()));
+        assertLieIsDetected("is not the parent");
+    }
+
+    @Test
+    void answerBelowTheClientsOwnReceiptIsDetected() throws Exception {
+        Response.Head staleHead = new Response.Head(client.fetchCheckpoint(0), List.of());
+        client.append(createEntry("f")).get();
+        setLie(0, Response.Page.class, _ -> new Response.Page(staleHead, null));
+        assertThatThrownBy(() -> readAll(ReadOptions.from(5).withMember(0)))
+                .isInstanceOf(VerificationException.class)
+                .hasMessageContaining("the old tree size is 6");
+    }
+
+    @Test
+    void forkBelowAPresentedReceiptIsDetected() throws Exception {
+        Checkpoint fork = new Checkpoint(shard.chain.getOrigin(0), 3, Hash.ZERO, 0, 2, Hash.ZERO);
+        CertifiedCheckpoint certified =
+                new CertifiedCheckpoint(fork, shard.network.keys.sign(fork.getSignedMessage(), 3));
+        assertThatThrownBy(() -> readAll(HOME_ONLY.withCheckpoint(certified)))
+                .isInstanceOf(VerificationException.class)
+                .hasMessageContaining("consistency proof");
+    }
+
+    @Test
+    void refusalByTheOnlyNodeEndsInATimeout() throws Exception {
+        client = shard.openClient(SHORT_TIMEOUT);
+        setLie(0, Response.Page.class, _ -> new Response.Refusal(RefusalReason.HISTORY_MISSING, "gap\u001b[2J"));
+        assertThatThrownBy(() -> readAll(HOME_ONLY))
+                .isInstanceOf(UnavailableException.class)
+                .hasMessageContaining("gap?[2J");
+        assertThat(readAll(ReadOptions.from(0))).hasSize(5);
+    }
+
+    @Test
+    void statusFollowsTheMajorityAndVerifiedHeaders() throws Exception {
+        setLie(
+                0,
+                NodeStatus.class,
+                honest -> new NodeStatus(
+                        true,
+                        true,
+                        99,
+                        3,
+                        MemberSet.EMPTY,
+                        honest.checkpoint(),
+                        Collections.nCopies(
+                                MockShard.MEMBER_COUNT, new NodeStatus.Standing(0, false, true, 9, "false")),
+                        List.of()));
+        ShardStatus status = client.fetchStatus(0).get();
+        assertThat(List.of(status.term(), status.size())).containsExactly(1L, 5L);
+        assertThat(status.leader()).isZero();
+        assertThat(status.nodes()).allMatch(node -> node.score() == 100 && node.eligible() && !node.banned());
+    }
+}

@@ -1,0 +1,267 @@
+package org.balvane.auditlog.testkit;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.balvane.auditlog.transport.TestNetwork.waitUntil;
+
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.balvane.auditlog.cli.cluster.LaunchHooks;
+import org.balvane.auditlog.cli.cluster.LocalCluster;
+import org.balvane.auditlog.cli.cluster.NodeId;
+import org.balvane.auditlog.format.Bytes;
+import org.balvane.auditlog.format.Limits;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/** The commands append, read and status against four node processes. */
+@Timeout(600)
+final class ClientCommandsIT {
+    private static final JsonMapper JSON = new JsonMapper();
+
+    private final List<Process> processes = new ArrayList<>();
+    private Path directory;
+    private LocalCluster cluster;
+    private Path clientFile;
+    private Path receiptsFile;
+
+    @BeforeEach
+    void startCluster(@TempDir Path temporaryDirectory) throws Exception {
+        directory = temporaryDirectory;
+        cluster = LocalCluster.startNew(directory.resolve("cluster"), 4, 1, LaunchHooks.NONE);
+        clientFile = cluster.getDirectory().getMember(0).getClientFile();
+        receiptsFile = directory.resolve("receipts.jsonl");
+    }
+
+    @AfterEach
+    void stopCluster() throws IOException {
+        processes.forEach(Process::destroyForcibly);
+        cluster.close();
+    }
+
+    private Path writeInput(String text) throws IOException {
+        return Files.writeString(Files.createTempFile(directory, "input", ".txt"), text);
+    }
+
+    private Auditlog.Result append(Path input) throws Exception {
+        return Auditlog.run("append", "--client", clientFile, "--key", "k", "--receipts", receiptsFile, input);
+    }
+
+    private Process startAppend(Path receipts, Object input, int timeoutSeconds) throws IOException {
+        processes.add(Auditlog.createProcess(
+                        "append",
+                        "--client",
+                        clientFile,
+                        "--key",
+                        "k",
+                        "--receipts",
+                        receipts,
+                        "--timeout",
+                        timeoutSeconds,
+                        input)
+                .redirectInput(ProcessBuilder.Redirect.PIPE)
+                .start());
+        return processes.getLast();
+    }
+
+    private static void writeLines(Process process, List<String> lines) throws IOException {
+        process.getOutputStream().write((String.join("\n", lines) + "\n").getBytes(StandardCharsets.UTF_8));
+        process.getOutputStream().flush();
+    }
+
+    private void waitForReceipts(int count) throws Exception {
+        waitUntil(
+                count + " receipts exist",
+                () -> Files.exists(receiptsFile)
+                        && Files.readAllLines(receiptsFile).size() >= count);
+    }
+
+    private static List<String> decodeEntries(String output) {
+        return output.lines()
+                .map(line -> Bytes.fromBase64(JSON.readTree(line).get("entry").asString())
+                        .toUtf8())
+                .toList();
+    }
+
+    private List<String> readLog() throws Exception {
+        return decodeEntries(Auditlog.runSuccessfully("read", "--client", clientFile, "--shard", 0));
+    }
+
+    private static List<String> createLines(String prefix, int count) {
+        return IntStream.range(0, count)
+                .mapToObj(index -> prefix + index + " " + "x".repeat(200))
+                .toList();
+    }
+
+    /** Asserts that receipt i verifies and names the position of line i in {@code log}. */
+    private void assertReceipts(Path receipts, List<String> lines, List<String> log) throws Exception {
+        Auditlog.runSuccessfully(
+                "verify", "receipts", "--genesis", cluster.getDirectory().getGenesisFile(), receipts);
+        assertThat(Files.readAllLines(receipts).stream()
+                        .map(line -> log.get(JSON.readTree(line).get("index").asInt()))
+                        .toList())
+                .isEqualTo(lines);
+    }
+
+    @Test
+    void linesComeBackAndRepeatedInputIsAppendedAgain() throws Exception {
+        String longest = "x".repeat(Limits.MAX_ENTRY_BYTES);
+        Path input = writeInput("\uFEFFa\r\n\n" + longest + "\nä");
+        assertThat(append(input).expectExitCode(0).errors()).contains("saved 3 entries", "skipped 1 empty");
+        append(input).expectExitCode(0);
+
+        List<String> log = readLog();
+        assertThat(log).containsExactly("a", longest, "ä", "a", longest, "ä");
+        assertReceipts(receiptsFile, log.subList(0, 3), log);
+        assertThat(directory.resolve("receipts.jsonl.~1~")).content().hasLineCount(3);
+    }
+
+    @Test
+    void badInputChangesNothing() throws Exception {
+        Path oversized = writeInput("a\n" + "x".repeat(Limits.MAX_ENTRY_BYTES + 1) + "\nb\n");
+        assertThat(append(oversized).expectExitCode(2).errors()).contains("line 2", "262144");
+        append(directory.resolve("missing")).expectExitCode(2);
+        Path input = writeInput("a\n");
+        Auditlog.run("append", "--client", clientFile, "--key", "k".repeat(257), "--receipts", receiptsFile, input)
+                .expectExitCode(2);
+        Auditlog.run(
+                        "append",
+                        "--client",
+                        clientFile,
+                        "--key",
+                        "k",
+                        "--receipts",
+                        directory.resolve("missing/r"),
+                        input)
+                .expectExitCode(2);
+        Auditlog.run("read", "--client", clientFile, "--shard", 1).expectExitCode(2);
+        Auditlog.run("read", "--client", clientFile, "--shard", 0, "--node", 4).expectExitCode(2);
+        Auditlog.run("read", "--client", clientFile, "--shard", 0, "--receipts", input)
+                .expectExitCode(2);
+        assertThat(readLog()).isEmpty();
+    }
+
+    @Test
+    void concurrentAppendsShareOneConfiguration() throws Exception {
+        for (int i = 0; i < 3; i++) {
+            startAppend(
+                    directory.resolve("receipts-" + i), writeInput(String.join("\n", createLines(i + "-", 5000))), 120);
+        }
+        for (Process process : processes) {
+            assertThat(process.waitFor()).isZero();
+        }
+        List<String> log = readLog();
+        assertThat(log).hasSize(15_000).doesNotHaveDuplicates();
+        for (int i = 0; i < 3; i++) {
+            assertReceipts(directory.resolve("receipts-" + i), createLines(i + "-", 5000), log);
+        }
+    }
+
+    @Test
+    void killedAppendContinuesWithoutDuplicates() throws Exception {
+        List<String> lines = createLines("", 20_000);
+        Process process = startAppend(receiptsFile, "-", 120);
+        writeLines(process, lines.subList(0, 15_000));
+        waitForReceipts(1000);
+        process.destroyForcibly().waitFor();
+        // Losing the tail of the receipts makes the rerun resubmit entries that are in the log.
+        try (FileChannel channel = FileChannel.open(receiptsFile, StandardOpenOption.WRITE)) {
+            channel.truncate(channel.size() / 2);
+        }
+        assertThat(append(writeInput(lines.getFirst() + "\nother\n"))
+                        .expectExitCode(2)
+                        .errors())
+                .contains("differs from line 2");
+
+        append(writeInput(String.join("\n", lines))).expectExitCode(0);
+        assertThat(readLog()).isEqualTo(lines);
+        assertReceipts(receiptsFile, lines, lines);
+        assertThat(directory.resolve("receipts.jsonl.resume")).doesNotExist();
+    }
+
+    @Test
+    void interruptedAppendContinuesAfterAnotherUsedItsStream() throws Exception {
+        Process process = startAppend(receiptsFile, "-", 120);
+        writeLines(process, List.of("a"));
+        waitForReceipts(1);
+        process.destroyForcibly().waitFor();
+        assertThat(startAppend(directory.resolve("other"), writeInput("other\n"), 120)
+                        .waitFor())
+                .isZero();
+
+        append(writeInput("a\nb\nc\n")).expectExitCode(0);
+        List<String> log = readLog();
+        assertThat(log).containsExactly("a", "other", "b", "c");
+        assertReceipts(receiptsFile, List.of("a", "b", "c"), log);
+    }
+
+    @Test
+    void withoutAQuorumOnlyAPresentedReceiptIsServed() throws Exception {
+        Process process = startAppend(receiptsFile, "-", 10);
+        writeLines(process, List.of("a"));
+        waitForReceipts(1);
+        List<NodeId> stopped = cluster.selectNodes(node -> node.member() >= 2);
+        cluster.kill(stopped);
+        writeLines(process, List.of("b"));
+        assertThat(process.waitFor()).isEqualTo(3);
+
+        Auditlog.run("read", "--client", clientFile, "--shard", 0, "--timeout", 4)
+                .expectExitCode(3);
+        assertThat(decodeEntries(Auditlog.runSuccessfully(
+                        "read", "--client", clientFile, "--shard", 0, "--receipts", receiptsFile)))
+                .containsExactly("a");
+        JsonNode shard = JSON.readTree(
+                        Auditlog.runSuccessfully("status", "--client", clientFile, "--json", "--timeout", 30))
+                .get("shards")
+                .get(0);
+        assertThat(shard.get("size").asInt()).isEqualTo(1);
+        assertThat(shard.get("tolerated_failures").asInt()).isEqualTo(-1);
+        assertThat(shard.get("nodes").get(3).get("state").asString()).isEqualTo("down");
+
+        cluster.start(stopped);
+        append(writeInput("a\nb\n")).expectExitCode(0);
+        assertThat(readLog()).containsExactly("a", "b");
+    }
+
+    @Test
+    void appendAndFollowSurviveTheirHomeNode() throws Exception {
+        Path output = directory.resolve("followed");
+        processes.add(Auditlog.createProcess("read", "--client", clientFile, "--shard", 0, "--follow")
+                .redirectOutput(output.toFile())
+                .start());
+        List<String> lines = createLines("", 9000);
+        List<NodeId> home = List.of(new NodeId(0, 0));
+        Process process = startAppend(receiptsFile, "-", 120);
+        writeLines(process, lines.subList(0, 3000));
+        waitForReceipts(1);
+        cluster.pause(home);
+        writeLines(process, lines.subList(3000, 6000));
+        waitForReceipts(6000);
+        cluster.resume(home);
+        writeLines(process, lines.subList(6000, 9000));
+        cluster.kill(home);
+        process.getOutputStream().close();
+
+        assertThat(process.waitFor()).isZero();
+        assertReceipts(receiptsFile, lines, lines);
+        waitUntil(
+                "the follower has printed the log",
+                () -> Files.readString(output)
+                                .chars()
+                                .filter(character -> character == '\n')
+                                .count()
+                        >= lines.size());
+        assertThat(decodeEntries(Files.readString(output))).isEqualTo(lines);
+    }
+}
