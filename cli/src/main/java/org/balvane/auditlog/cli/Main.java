@@ -6,6 +6,7 @@ import org.balvane.auditlog.cli.archive.PruneCommand;
 import org.balvane.auditlog.cli.bench.BenchCommand;
 import org.balvane.auditlog.cli.client.AppendCommand;
 import org.balvane.auditlog.cli.client.EvidenceCommand;
+import org.balvane.auditlog.cli.client.LibraryPreloader;
 import org.balvane.auditlog.cli.client.LookupCommand;
 import org.balvane.auditlog.cli.client.ProveCommand;
 import org.balvane.auditlog.cli.client.ReadCommand;
@@ -20,17 +21,9 @@ import org.balvane.auditlog.cli.verify.AuditCommand;
 import org.balvane.auditlog.cli.verify.VerifyCommand;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.ScopeType;
 
 /** The {@code auditlog} program. A command prints results to standard output and reports failure by throwing. */
 @Command(
-        name = "auditlog",
-        description = "A Byzantine fault-tolerant, tamper-evident audit log.",
-        mixinStandardHelpOptions = true,
-        versionProvider = Main.ManifestVersion.class,
-        scope = ScopeType.INHERIT,
-        showDefaultValues = true,
-        usageHelpAutoWidth = true,
         subcommands = {
             AppendCommand.class,
             ReadCommand.class,
@@ -54,11 +47,26 @@ import picocli.CommandLine.ScopeType;
             BenchCommand.class,
             CommandLine.HelpCommand.class,
         })
-public final class Main {
+public final class Main extends RootCommand {
     private Main() {}
 
     public static void main(String[] arguments) {
-        System.exit(createCommandLine().execute(arguments));
+        System.exit(selectCommandLine(arguments.length == 0 ? "" : arguments[0]).execute(arguments));
+    }
+
+    /** Returns a parser for the command {@code name} alone if there is one, since inspecting all commands is slow. */
+    private static CommandLine selectCommandLine(String name) {
+        for (Class<?> type : Main.class.getAnnotation(Command.class).subcommands()) {
+            if (type != CommandLine.HelpCommand.class
+                    && type.getAnnotation(Command.class).name().equals(name)) {
+                if (type.getPackage().equals(LibraryPreloader.class.getPackage())) {
+                    LibraryPreloader.start();
+                }
+                return createCommandLine(
+                        new CommandLine(new RootCommand()).addSubcommand(type).getCommandSpec());
+            }
+        }
+        return createCommandLine();
     }
 
     public static CommandLine createCommandLine() {

@@ -302,6 +302,7 @@ final class AppendPipeline {
             long signedMillis = sequence.getBundlesFrom(0).iterator().next().signedMillis;
             long waitedMillis = now - Math.max(signedMillis, link.getConnectedMillis());
             if (waitedMillis > STALL_TIMEOUT_MILLIS * (link.getConsecutiveFailureCount() < 3 ? 1 : 2)) {
+                window.shrink();
                 link.failOver(
                         NodeSelector.Failure.STALLED,
                         new IOException(

@@ -34,7 +34,7 @@ final class SendWindow {
         if (signed.equals(sent.peekFirst())) {
             int length = sent.removeFirst().bundle.getEncodedLength();
             if (2 * sentBytes > limitBytes) {
-                limitBytes += length / 8;
+                limitBytes += length / 4;
             }
             sentBytes -= length;
         }
@@ -51,6 +51,11 @@ final class SendWindow {
             sentBytes -= sent.removeLast().bundle.getEncodedLength();
         }
         limitBytes = Math.max(MIN_LIMIT_BYTES, sentBytes * 3 / 4);
+    }
+
+    /** Halves what is sent to the next node, since a stall may be overload, which resending would make worse. */
+    void shrink() {
+        limitBytes = Math.max(MIN_LIMIT_BYTES, Math.min(limitBytes, sentBytes) / 2);
     }
 
     void clear() {

@@ -11,6 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.function.Supplier;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.ClientId;
@@ -35,6 +36,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class ReceiptFile implements Closeable {
     private static final int BUFFER_BYTES = 256 * 1024;
+
+    /** These name an open stream, even if it is redirected to a regular file. */
+    private static final Pattern DESCRIPTOR_PATH = Pattern.compile("/dev/(stdout|stderr|fd/.*)|/proc/.*");
 
     /** The entry after the first {@code receiptCount} was submitted as sequence {@code nextSequence} of {@code producer}. */
     record Marker(
@@ -71,7 +75,8 @@ final class ReceiptFile implements Closeable {
         this.origin = origin;
         this.configurations = configurations;
         this.regular = !Files.exists(file)
-                || (Files.isRegularFile(file) && !file.toAbsolutePath().startsWith("/dev"));
+                || (Files.isRegularFile(file)
+                        && !DESCRIPTOR_PATH.matcher(file.toString()).matches());
         this.channel = openChannel();
         this.output = createOutput();
     }
