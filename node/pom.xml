@@ -8,10 +8,6 @@
   </parent>
   <artifactId>auditlog-node</artifactId>
 
-  <properties>
-    <prometheus.version>1.10.0</prometheus.version>
-  </properties>
-
   <dependencies>
     <dependency>
       <groupId>org.balvane.auditlog</groupId>

@@ -13,6 +13,7 @@ import org.balvane.auditlog.cli.client.ReadCommand;
 import org.balvane.auditlog.cli.client.StatusCommand;
 import org.balvane.auditlog.cli.cluster.ClusterCommand;
 import org.balvane.auditlog.cli.cluster.DemoCommand;
+import org.balvane.auditlog.cli.gateway.GatewayCommand;
 import org.balvane.auditlog.cli.membership.AuditorCommand;
 import org.balvane.auditlog.cli.membership.ConfigurationCommand;
 import org.balvane.auditlog.cli.membership.GenesisCommand;
@@ -40,6 +41,7 @@ import picocli.CommandLine.Command;
             DemoCommand.class,
             ClusterCommand.class,
             NodeCommand.class,
+            GatewayCommand.class,
             HandoverCommand.class,
             ArchiveCommand.class,
             PruneCommand.class,

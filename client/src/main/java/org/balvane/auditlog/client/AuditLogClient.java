@@ -96,6 +96,10 @@ public final class AuditLogClient implements AutoCloseable {
         return config.getProducerCredential().certificate().client();
     }
 
+    public ClientConfig getConfig() {
+        return config;
+    }
+
     public int getShardCount() {
         return shards.size();
     }

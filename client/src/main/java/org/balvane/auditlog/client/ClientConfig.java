@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.cert.CertificateException;
+import java.time.Instant;
 import java.util.Map;
 import java.util.Objects;
 import org.balvane.auditlog.client.seal.SealingDirectory;
@@ -142,6 +143,10 @@ public final class ClientConfig {
             default ->
                 Math.floorMod(identity.hashCode(), configurations.getNewest().getMemberCount());
         };
+    }
+
+    public Instant getTlsExpiry() {
+        return tlsCredentials.getExpiry();
     }
 
     Credentials getTlsCredentials() {

@@ -92,7 +92,7 @@ public final class Sockets {
         return Epoll.isAvailable() ? new EpollSocketChannel() : new NioSocketChannel();
     }
 
-    static ServerChannel createServerChannel() {
+    public static ServerChannel createServerChannel() {
         return Epoll.isAvailable() ? new EpollServerSocketChannel() : new NioServerSocketChannel();
     }
 

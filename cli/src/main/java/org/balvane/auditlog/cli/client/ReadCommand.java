@@ -11,6 +11,8 @@ import org.balvane.auditlog.client.AuditLogClient;
 import org.balvane.auditlog.client.LogEntry;
 import org.balvane.auditlog.client.LogReader;
 import org.balvane.auditlog.client.ReadOptions;
+import org.balvane.auditlog.client.seal.EntryPrinter;
+import org.balvane.auditlog.client.seal.Opener;
 import org.balvane.auditlog.format.FormatException;
 import org.balvane.auditlog.format.VerificationException;
 import org.balvane.auditlog.format.receipt.Receipt;
@@ -52,14 +54,15 @@ public final class ReadCommand implements Callable<Integer> {
                     receiptsFile == null ? null : ReceiptReader.findLargest(client, receiptsFile, shard, _ -> true);
             try (LogReader reader = client.read(
                     shard, new ReadOptions(firstIndex, follow, member, receipt == null ? null : receipt.certified()))) {
-                printEntries(reader);
+                printEntries(reader, client.getConfig().getSealingDirectory().createOpener());
             }
         }
         return ExitCode.SUCCESS;
     }
 
-    private static void printEntries(LogReader reader) throws IOException, VerificationException, InterruptedException {
-        EntryPrinter printer = new EntryPrinter(new FileOutputStream(FileDescriptor.out));
+    private static void printEntries(LogReader reader, Opener opener)
+            throws IOException, VerificationException, InterruptedException {
+        EntryPrinter printer = new EntryPrinter(new FileOutputStream(FileDescriptor.out), opener);
         for (List<LogEntry> entries = reader.readNext(); !entries.isEmpty(); entries = reader.readNext()) {
             try {
                 printer.print(entries);

@@ -25,6 +25,7 @@ import org.balvane.auditlog.format.ConfigurationChain;
 import org.balvane.auditlog.format.FormatException;
 import org.balvane.auditlog.format.Member;
 import org.balvane.auditlog.format.json.GenesisFile;
+import org.balvane.auditlog.gateway.GatewaySetup;
 import org.balvane.auditlog.node.NodeSettings;
 import org.balvane.auditlog.storage.LogStore;
 
@@ -32,6 +33,8 @@ import org.balvane.auditlog.storage.LogStore;
 public final class ClusterGenerator {
     /** A node listens on its port with TCP and UDP, and serves HTTP on the next. */
     private static final int PORTS_PER_NODE = 2;
+    /** HTTP and syslog, after the ports of all nodes. */
+    private static final int PORTS_PER_GATEWAY = 2;
 
     // Below the ephemeral ports, so that no outgoing connection takes the port of a stopped node.
     private static final int FIRST_AUTOMATIC_PORT = 10_000;
@@ -91,7 +94,7 @@ public final class ClusterGenerator {
 
     /** Returns the start of a range of loopback ports that is free now and fits all nodes of {@code hosts}. */
     public static int findFreeBasePort(HostAssignment hosts) {
-        int portCount = hosts.getMemberCount() * hosts.getShardCount() * PORTS_PER_NODE;
+        int portCount = hosts.getMemberCount() * (hosts.getShardCount() * PORTS_PER_NODE + PORTS_PER_GATEWAY);
         int choiceCount = END_AUTOMATIC_PORT - FIRST_AUTOMATIC_PORT - portCount;
         for (int attempt = 0; choiceCount > 0 && attempt < PORT_ATTEMPT_COUNT; attempt++) {
             int basePort = FIRST_AUTOMATIC_PORT + RANDOM.nextInt(choiceCount);
@@ -151,11 +154,15 @@ public final class ClusterGenerator {
         ConfigurationChain chain = ConfigurationChain.fromGenesis(Configuration.createGenesis(members));
         Path genesisFile = directory.getGenesisFile();
         GenesisFile.write(genesisFile, chain);
+        int firstGatewayPort = nodes.stream().mapToInt(PlannedNode::port).max().orElseThrow() + PORTS_PER_NODE;
 
         for (int number = 0; number < members.size(); number++) {
             MemberDirectory member = directory.getMember(number);
             member.createClient(member.getClientFile(), genesisFile, chain.getGenesisHash(), new ClientId(number, 0));
             member.createOperator(genesisFile);
+            int gatewayPort = firstGatewayPort + number * PORTS_PER_GATEWAY;
+            GatewaySetup.create(
+                    member.getGatewayDirectory(), member.getClientFile(), "127.0.0.1", gatewayPort, gatewayPort + 1);
         }
         for (PlannedNode node : nodes) {
             NodeId id = node.id();

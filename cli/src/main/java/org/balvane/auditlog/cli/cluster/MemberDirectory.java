@@ -46,6 +46,10 @@ public record MemberDirectory(Path path) {
         return path.resolve("client.toml");
     }
 
+    public Path getGatewayDirectory() {
+        return path.resolve("gateway");
+    }
+
     public Path getOperatorFile() {
         return path.resolve("operator.toml");
     }

@@ -11,15 +11,20 @@ import java.security.spec.ECGenParameterSpec;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Date;
+import java.util.List;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.FormatException;
 import org.balvane.auditlog.transport.tls.Subject.Role;
 import org.bouncycastle.asn1.x509.BasicConstraints;
 import org.bouncycastle.asn1.x509.Extension;
+import org.bouncycastle.asn1.x509.GeneralName;
+import org.bouncycastle.asn1.x509.GeneralNames;
 import org.bouncycastle.asn1.x509.KeyUsage;
+import org.bouncycastle.cert.X509v3CertificateBuilder;
 import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
 import org.bouncycastle.operator.OperatorCreationException;
 import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
+import org.bouncycastle.util.IPAddress;
 import org.jspecify.annotations.Nullable;
 
 /** The issuer of one member's or auditor's TLS certificates. Its private key can stay offline. */
@@ -86,18 +91,37 @@ public final class CertificateAuthority {
         return issue(Role.AUDITOR, 0);
     }
 
+    /** Issues a certificate for ordinary TLS clients, which check that it names the host. */
+    public Credentials issueServer(List<String> hosts) {
+        return issue(new Subject(subject.owner(), Role.NODE, 0), validity, credentials, hosts);
+    }
+
+    /** Returns the authority's certificate in PEM, without its key. */
+    public String formatCertificate() {
+        return credentials.formatCertificate();
+    }
+
     private Credentials issue(Role role, int number) {
         return issue(new Subject(subject.owner(), role, number), validity, credentials);
     }
 
     /** Generates a key pair and certifies it; without an {@code issuer} the result is a self-signed authority. */
     static Credentials issue(Subject subject, Duration validity, @Nullable Credentials issuer) {
+        return issue(subject, validity, issuer, List.of());
+    }
+
+    private static GeneralName encodeHost(String host) {
+        return new GeneralName(IPAddress.isValid(host) ? GeneralName.iPAddress : GeneralName.dNSName, host);
+    }
+
+    private static Credentials issue(
+            Subject subject, Duration validity, @Nullable Credentials issuer, List<String> hosts) {
         try {
             KeyPairGenerator generator = KeyPairGenerator.getInstance("EC", Credentials.PROVIDER);
             generator.initialize(new ECGenParameterSpec("secp256r1"));
             KeyPair keyPair = generator.generateKeyPair();
             Instant now = Instant.now();
-            byte[] der = new JcaX509v3CertificateBuilder(
+            X509v3CertificateBuilder builder = new JcaX509v3CertificateBuilder(
                             issuer == null
                                     ? subject.toPrincipal()
                                     : issuer.certificate().getSubjectX500Principal(),
@@ -113,8 +137,16 @@ public final class CertificateAuthority {
                     .addExtension(
                             Extension.keyUsage,
                             true,
-                            new KeyUsage(issuer == null ? KeyUsage.keyCertSign : KeyUsage.digitalSignature))
-                    .build(new JcaContentSignerBuilder(Credentials.SIGNATURE_ALGORITHM)
+                            new KeyUsage(issuer == null ? KeyUsage.keyCertSign : KeyUsage.digitalSignature));
+            if (!hosts.isEmpty()) {
+                builder.addExtension(
+                        Extension.subjectAlternativeName,
+                        false,
+                        new GeneralNames(hosts.stream()
+                                .map(CertificateAuthority::encodeHost)
+                                .toArray(GeneralName[]::new)));
+            }
+            byte[] der = builder.build(new JcaContentSignerBuilder(Credentials.SIGNATURE_ALGORITHM)
                             .setProvider(Credentials.PROVIDER)
                             .build(issuer == null ? keyPair.getPrivate() : issuer.privateKey()))
                     .getEncoded();

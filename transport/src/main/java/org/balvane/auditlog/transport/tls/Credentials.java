@@ -47,8 +47,7 @@ public record Credentials(X509Certificate certificate, PrivateKey privateKey) {
 
     /** Replaces {@code file} atomically with a file that only its owner can read. */
     public void write(Path file) throws IOException {
-        String text = encodePem(CERTIFICATE_LABEL, getEncodedCertificate().toByteArray())
-                + encodePem(KEY_LABEL, privateKey.getEncoded());
+        String text = formatCertificate() + encodePem(KEY_LABEL, privateKey.getEncoded());
         Path directory = Files.createDirectories(file.toAbsolutePath().resolveSibling("."));
         Path temporaryFile = Files.createTempFile(directory, "tls", ".tmp");
         Files.writeString(temporaryFile, text, StandardOpenOption.WRITE, StandardOpenOption.DSYNC);
@@ -71,6 +70,10 @@ public record Credentials(X509Certificate certificate, PrivateKey privateKey) {
     @Override
     public String toString() {
         return certificate.getSubjectX500Principal().getName();
+    }
+
+    String formatCertificate() {
+        return encodePem(CERTIFICATE_LABEL, getEncodedCertificate().toByteArray());
     }
 
     static X509Certificate parseCertificate(Bytes der) throws CertificateException {

@@ -1,0 +1,151 @@
+package org.balvane.auditlog.gateway;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ExecutionException;
+import java.util.stream.Stream;
+import org.balvane.auditlog.client.AuditLogClient;
+import org.balvane.auditlog.client.ClientOptions;
+import org.balvane.auditlog.client.ClientRuntime;
+import org.balvane.auditlog.gateway.http.AppendEndpoints;
+import org.balvane.auditlog.gateway.http.Appender;
+import org.balvane.auditlog.gateway.http.HttpListener;
+import org.balvane.auditlog.gateway.http.MonitoringEndpoints;
+import org.balvane.auditlog.gateway.http.ReadEndpoints;
+import org.balvane.auditlog.gateway.http.ReceiptWriter;
+import org.balvane.auditlog.gateway.http.Router;
+import org.balvane.auditlog.gateway.http.StatusPage;
+import org.balvane.auditlog.gateway.source.FileFollower;
+import org.balvane.auditlog.gateway.source.Quarantine;
+import org.balvane.auditlog.gateway.source.SourceContext;
+import org.balvane.auditlog.gateway.source.SyslogListener;
+import org.balvane.auditlog.gateway.store.Database;
+import org.balvane.auditlog.gateway.store.ReceiptStore;
+import org.balvane.auditlog.gateway.store.Spool;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One member's front end: HTTP, syslog and followed files in, sealed entries out. It lives as long as its process. */
+public final class Gateway {
+    private static final Logger LOG = LoggerFactory.getLogger(Gateway.class);
+    // HTTP callers wait for their receipts, so they have a spool of their own, apart from any backlog of syslog and
+    // files.
+    private static final int REQUEST_SPOOL = 0;
+    private static final int SOURCE_SPOOL = 1;
+    private static final long REQUEST_SPOOL_BYTES = 256 << 20;
+    private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(3);
+    private static final int MAX_CLIENT_THREAD_COUNT = 4;
+
+    private final Supervisor supervisor = new Supervisor();
+    private final Database database;
+    private final Spool sourceSpool;
+    private final HttpListener httpListener;
+    private final @Nullable SyslogListener syslogListener;
+
+    private Gateway(GatewayFiles files) throws IOException, InterruptedException {
+        GatewaySettings settings = files.settings();
+        Files.createDirectories(
+                files.getDataDirectory(),
+                PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+        database = new Database(
+                files.getDataDirectory().resolve("database"),
+                files.client().getConfigurations().getGenesisHash());
+        ClientRuntime runtime = new ClientRuntime(
+                Math.min(MAX_CLIENT_THREAD_COUNT, Runtime.getRuntime().availableProcessors()));
+        AuditLogClient client = AuditLogClient.open(
+                files.client(),
+                ClientOptions.DEFAULT.withTimeout(
+                        Duration.ofSeconds(settings.http().timeoutSeconds())),
+                runtime);
+        var _ = client.prepareAppends();
+        ReceiptStore receipts = new ReceiptStore(database, supervisor);
+        int shardCount = client.getShardCount();
+        Spool requestSpool = new Spool(
+                database,
+                receipts,
+                REQUEST_SPOOL,
+                client.lockStream(settings.stream() + REQUEST_SPOOL),
+                shardCount,
+                Math.min(REQUEST_SPOOL_BYTES, settings.spoolBytes()),
+                supervisor);
+        sourceSpool = new Spool(
+                database,
+                receipts,
+                SOURCE_SPOOL,
+                client.lockStream(settings.stream() + SOURCE_SPOOL),
+                shardCount,
+                settings.spoolBytes(),
+                supervisor);
+        GatewayMetrics metrics =
+                new GatewayMetrics(files, receipts, Map.of("http", requestSpool, "sources", sourceSpool));
+
+        ReceiptWriter receiptWriter = new ReceiptWriter(client::getConfigurations);
+        Router router = new Router(
+                files.callers(),
+                new AppendEndpoints(new Appender(files, client, requestSpool, receipts), receiptWriter),
+                new ReadEndpoints(client, files.opener(), receipts, receiptWriter),
+                new MonitoringEndpoints(
+                        List.of(requestSpool, sourceSpool),
+                        metrics,
+                        new StatusPage(AuditLogClient.open(
+                                files.client(), ClientOptions.DEFAULT.withTimeout(STATUS_TIMEOUT), runtime))));
+        Quarantine quarantine = new Quarantine(files.getDataDirectory().resolve("rejected"), settings.spoolBytes());
+        SourceContext sources = new SourceContext(sourceSpool, files.sealing(), quarantine, metrics);
+        syslogListener = files.syslogTls() == null
+                ? null
+                : new SyslogListener(settings.syslog(), files.syslogTls(), sources, supervisor);
+        httpListener = new HttpListener(settings.http(), files.httpTls(), router, metrics);
+        for (GatewaySettings.FileSource source : settings.files()) {
+            supervisor.start(
+                    "files-" + source.name(),
+                    new FileFollower(source, files.file().resolveSibling(source.directory()), sources)::followForever);
+        }
+        Stream.of(files.httpTls(), files.syslogTls())
+                .filter(Objects::nonNull)
+                .forEach(tls -> supervisor.start("tls-reload", tls::reloadForever));
+        LOG.info(
+                "Serving {}://{}:{} for {} shards; {} bytes are spooled",
+                settings.http().useTls() ? "https" : "http",
+                settings.http().host(),
+                settings.http().port(),
+                shardCount,
+                requestSpool.getByteCount() + sourceSpool.getByteCount());
+    }
+
+    /**
+     * Runs the gateway of {@code settingsFile} until the process gets SIGTERM or SIGINT.
+     *
+     * @throws ExecutionException if the disk fails; the next start continues from what is durable
+     */
+    public static void run(Path settingsFile) throws IOException, InterruptedException, ExecutionException {
+        Gateway gateway = new Gateway(GatewayFiles.load(settingsFile));
+        Thread shutdownHook = new Thread(gateway::drain, "shutdown");
+        Runtime.getRuntime().addShutdownHook(shutdownHook);
+        try {
+            gateway.supervisor.awaitFailure();
+        } finally {
+            Runtime.getRuntime().removeShutdownHook(shutdownHook);
+        }
+    }
+
+    /** Answers the requests in progress, and spools what syslog senders have sent. */
+    private void drain() {
+        try {
+            httpListener.drain();
+            if (syslogListener != null) {
+                syslogListener.drain();
+            }
+            sourceSpool.flush();
+            database.prepareExit();
+        } catch (IOException | InterruptedException e) {
+            LOG.warn("The shutdown is incomplete: {}", e.toString());
+        }
+    }
+}

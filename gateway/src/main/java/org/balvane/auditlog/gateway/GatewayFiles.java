@@ -1,0 +1,80 @@
+package org.balvane.auditlog.gateway;
+
+import java.io.IOException;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.function.UnaryOperator;
+import java.util.regex.PatternSyntaxException;
+import org.balvane.auditlog.client.ClientConfig;
+import org.balvane.auditlog.client.seal.Opener;
+import org.balvane.auditlog.format.Entry;
+import org.balvane.auditlog.format.FormatException;
+import org.balvane.auditlog.gateway.http.Callers;
+import org.balvane.auditlog.transport.Sockets;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A gateway.toml with the keys, tokens and certificates that it names, loaded and checked. Loading changes nothing.
+ *
+ * @param sealing the identity function if the settings choose plaintext
+ */
+public record GatewayFiles(
+        Path file,
+        GatewaySettings settings,
+        ClientConfig client,
+        UnaryOperator<Entry> sealing,
+        Opener opener,
+        Callers callers,
+        @Nullable ServerTls httpTls,
+        @Nullable ServerTls syslogTls) {
+    public static GatewayFiles load(Path file) throws IOException {
+        GatewaySettings settings = GatewaySettings.read(file);
+        GatewaySettings.Http http = settings.http();
+        if (!http.useTls()
+                && !Sockets.resolveAddress(http.host() + ":" + http.port())
+                        .getAddress()
+                        .isLoopbackAddress()) {
+            throw new FormatException(
+                    file + ": http.use_tls is false, so http.host must be a loopback address, not " + http.host());
+        }
+        for (GatewaySettings.FileSource source : settings.files()) {
+            try (DirectoryStream<Path> _ =
+                    Files.newDirectoryStream(file.resolveSibling(source.directory()), source.pattern())) {
+                // Opening it checks the directory and the pattern.
+            } catch (PatternSyntaxException e) {
+                throw new FormatException(
+                        file + ": files.pattern '" + source.pattern() + "': " + e.getDescription(), e);
+            }
+        }
+        ClientConfig client = ClientConfig.read(file.resolveSibling(settings.client()));
+        int shardCount = client.getConfigurations().getNewest().shardCount();
+        return new GatewayFiles(
+                file,
+                settings,
+                client,
+                settings.plaintext()
+                        ? GatewayFiles::checkPlaintext
+                        : client.getSealingDirectory().createSealer(shardCount)::seal,
+                client.getSealingDirectory().createOpener(),
+                new Callers(file, settings.callers()),
+                http.useTls() ? ServerTls.createForHttp(file, settings.tls()) : null,
+                settings.syslog().port() == 0 ? null : ServerTls.createForSyslog(file, settings.tls()));
+    }
+
+    public Path getDataDirectory() {
+        return file.resolveSibling(settings.dataDirectory());
+    }
+
+    /** Returns the file of the certificate that the listeners present, or null if none uses TLS. */
+    public @Nullable Path findCertificateFile() {
+        return httpTls == null && syslogTls == null
+                ? null
+                : file.resolveSibling(settings.tls().certificateFile());
+    }
+
+    private static Entry checkPlaintext(Entry entry) {
+        Entry.checkLength(entry.data().length());
+        return entry;
+    }
+}

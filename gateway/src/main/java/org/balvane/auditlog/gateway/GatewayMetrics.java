@@ -1,0 +1,120 @@
+package org.balvane.auditlog.gateway;
+
+import io.prometheus.metrics.core.metrics.Counter;
+import io.prometheus.metrics.core.metrics.CounterWithCallback;
+import io.prometheus.metrics.core.metrics.GaugeWithCallback;
+import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
+import io.prometheus.metrics.instrumentation.jvm.JvmMemoryMetrics;
+import io.prometheus.metrics.instrumentation.jvm.ProcessMetrics;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.function.LongSupplier;
+import java.util.function.ToDoubleFunction;
+import org.balvane.auditlog.format.FormatException;
+import org.balvane.auditlog.gateway.store.ReceiptStore;
+import org.balvane.auditlog.gateway.store.Spool;
+
+/** The gateway's Prometheus metrics. No label holds anything that a caller sent. */
+public final class GatewayMetrics {
+    private static final String PREFIX = "auditlog_gateway_";
+
+    private final PrometheusRegistry registry = new PrometheusRegistry();
+    private final Counter responses = createCounter("responses", "HTTP responses", "status");
+    private final Counter sourceRecords =
+            createCounter("source_records", "Records taken from syslog and files", "source");
+    private final Counter sourceProblems =
+            createCounter("source_problems", "Oversize, malformed or unreadable input", "source");
+
+    GatewayMetrics(GatewayFiles files, ReceiptStore receipts, Map<String, Spool> spools) {
+        CounterWithCallback.builder()
+                .name(PREFIX + "receipts")
+                .help("Receipts verified and stored")
+                .callback(callback -> callback.call((double) receipts.getStoredCount()))
+                .register(registry);
+        addSpoolGauge(
+                "spool_bytes", "Spooled entries without a receipt", spools, spool -> (double) spool.getByteCount());
+        addSpoolGauge("spool_limit_bytes", "The spool's capacity", spools, spool -> (double) spool.getMaxBytes());
+        addSpoolGauge(
+                "spool_stall_seconds",
+                "How long a shard with waiting entries has given no receipt",
+                spools,
+                spool -> spool.getStallTime().toMillis() / 1000.0);
+        addGauge(
+                "disk_free_bytes",
+                "Free space of the data directory",
+                () -> files.getDataDirectory().toFile().getUsableSpace());
+        addGauge(
+                "client_tls_expiry_timestamp_seconds",
+                "When the certificate that nodes see expires",
+                () -> files.client().getTlsExpiry().getEpochSecond());
+        Path certificateFile = files.findCertificateFile();
+        if (certificateFile != null) {
+            addGauge(
+                    "tls_expiry_timestamp_seconds",
+                    "When the listeners' certificate expires; 0 if it is unreadable",
+                    () -> readExpirySeconds(certificateFile));
+        }
+        ProcessMetrics.builder().register(registry);
+        JvmMemoryMetrics.builder().register(registry);
+    }
+
+    public void addGauge(String name, String help, LongSupplier value) {
+        GaugeWithCallback.builder()
+                .name(PREFIX + name)
+                .help(help)
+                .callback(callback -> callback.call((double) value.getAsLong()))
+                .register(registry);
+    }
+
+    /** Starts the counters of {@code source} at 0, so that an alert sees their first increase. */
+    public void addSource(String source) {
+        sourceRecords.initLabelValues(source);
+        sourceProblems.initLabelValues(source);
+    }
+
+    public void recordResponse(int status) {
+        responses.labelValues(Integer.toString(status)).inc();
+    }
+
+    public void recordSourceRecords(String source, int count) {
+        sourceRecords.labelValues(source).inc(count);
+    }
+
+    public void recordSourceProblem(String source) {
+        sourceProblems.labelValues(source).inc();
+    }
+
+    public void writeText(OutputStream output) throws IOException {
+        PrometheusTextFormatWriter.create().write(output, registry.scrape());
+    }
+
+    private Counter createCounter(String name, String help, String label) {
+        return Counter.builder()
+                .name(PREFIX + name)
+                .help(help)
+                .labelNames(label)
+                .withoutExemplars()
+                .register(registry);
+    }
+
+    private void addSpoolGauge(String name, String help, Map<String, Spool> spools, ToDoubleFunction<Spool> value) {
+        GaugeWithCallback.builder()
+                .name(PREFIX + name)
+                .help(help)
+                .labelNames("spool")
+                .callback(
+                        callback -> spools.forEach((label, spool) -> callback.call(value.applyAsDouble(spool), label)))
+                .register(registry);
+    }
+
+    private static long readExpirySeconds(Path certificateFile) {
+        try {
+            return ServerTls.readExpiry(certificateFile).getEpochSecond();
+        } catch (IOException | FormatException e) {
+            return 0;
+        }
+    }
+}

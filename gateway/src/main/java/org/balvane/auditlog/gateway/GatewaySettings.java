@@ -1,0 +1,109 @@
+package org.balvane.auditlog.gateway;
+
+import com.fasterxml.jackson.annotation.JsonProperty;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.regex.Pattern;
+import org.balvane.auditlog.client.ProducerStream;
+import org.balvane.auditlog.format.FormatException;
+import org.balvane.auditlog.format.json.Json;
+import org.balvane.auditlog.format.json.Toml;
+
+/**
+ * The content of gateway.toml, which docs/gateway.md describes. Paths are relative to that file.
+ *
+ * @param stream the first of the two producer streams that the spools use
+ */
+public record GatewaySettings(
+        int version,
+        String client,
+        String dataDirectory,
+        long spoolBytes,
+        int stream,
+        boolean plaintext,
+        Http http,
+        Syslog syslog,
+        Tls tls,
+        List<Caller> callers,
+        List<FileSource> files) {
+    private static final long MIN_SPOOL_BYTES = 8 << 20;
+    private static final Pattern NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0,62}");
+    private static final Map<String, ?> DEFAULTS = Map.ofEntries(
+            Map.entry("data_directory", "gateway-data"),
+            Map.entry("spool_bytes", 4L << 30),
+            Map.entry("stream", ProducerStream.FIRST_RESERVED_STREAM),
+            Map.entry("plaintext", false),
+            Map.entry("http", new Http("127.0.0.1", 8443, true, 16_384, 15)),
+            Map.entry("syslog", new Syslog("127.0.0.1", 0)),
+            Map.entry("tls", new Tls("gateway.pem", "gateway.pem", "authority.crt")),
+            Map.entry("callers", List.of()),
+            Map.entry("files", List.of()));
+
+    public record Http(String host, int port, boolean useTls, int maxConnections, int timeoutSeconds) {
+        public Http {
+            FormatException.checkRange("http.port", port, 1, 65535);
+            FormatException.checkRange("http.max_connections", maxConnections, 1, 1_000_000);
+            FormatException.checkRange("http.timeout_seconds", timeoutSeconds, 1, 3600);
+        }
+    }
+
+    /** Port 0 turns the listener off. */
+    public record Syslog(String host, int port) {
+        public Syslog {
+            FormatException.checkRange("syslog.port", port, 0, 65535);
+        }
+    }
+
+    /** PEM files. {@code senderAuthorityFile} holds the issuers of syslog senders' certificates. */
+    public record Tls(String certificateFile, String keyFile, String senderAuthorityFile) {}
+
+    public enum Permission {
+        @JsonProperty("append")
+        APPEND,
+        @JsonProperty("read")
+        READ,
+        @JsonProperty("status")
+        STATUS
+    }
+
+    public record Caller(String name, String tokenFile, Set<Permission> permissions) {}
+
+    public enum LogFormat {
+        @JsonProperty("jsonlog")
+        JSONLOG,
+        @JsonProperty("csvlog")
+        CSVLOG,
+        @JsonProperty("lines")
+        LINES
+    }
+
+    /** The files in {@code directory} whose names match the glob {@code pattern}. */
+    public record FileSource(String name, String directory, String pattern, LogFormat format) {}
+
+    public GatewaySettings {
+        Json.checkVersion(version);
+        FormatException.checkRange("stream", stream, ProducerStream.FIRST_RESERVED_STREAM, 0xfffe);
+        if (spoolBytes < MIN_SPOOL_BYTES) {
+            throw new FormatException("spool_bytes is " + spoolBytes + "; expected at least " + MIN_SPOOL_BYTES);
+        }
+        checkNames("callers", callers.stream().map(Caller::name).toList());
+        checkNames("files", files.stream().map(FileSource::name).toList());
+    }
+
+    public static GatewaySettings read(Path file) throws IOException {
+        return Toml.read(file, GatewaySettings.class, DEFAULTS);
+    }
+
+    private static void checkNames(String table, List<String> names) {
+        Set<String> seen = new HashSet<>();
+        for (String name : names) {
+            if (!NAME.matcher(name).matches() || !seen.add(name)) {
+                throw new FormatException(table + ".name is '" + name + "'; expected a unique match of " + NAME);
+            }
+        }
+    }
+}

@@ -1,0 +1,96 @@
+package org.balvane.auditlog.gateway;
+
+import java.io.IOException;
+import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.util.List;
+import java.util.Map;
+import org.balvane.auditlog.format.Bytes;
+import org.balvane.auditlog.format.Domain;
+import org.balvane.auditlog.format.FormatException;
+import org.balvane.auditlog.format.json.AtomicFiles;
+import org.balvane.auditlog.format.json.Toml;
+import org.balvane.auditlog.transport.tls.CertificateAuthority;
+
+/** Writes a gateway directory that is ready to run: settings, tokens, and certificates from a new private authority. */
+public final class GatewaySetup {
+    public static final String SETTINGS_FILE_NAME = "gateway.toml";
+
+    private static final int TOKEN_BYTES = 32;
+    private static final SecureRandom RANDOM = new SecureRandom();
+
+    private GatewaySetup() {}
+
+    /**
+     * Fills {@code directory}. For a loopback {@code host}, HTTP is plain; any other host gets HTTPS on all interfaces.
+     *
+     * @param host the name or address under which callers reach the gateway
+     */
+    public static void create(Path directory, Path clientFile, String host, int httpPort, int syslogPort)
+            throws IOException {
+        Path settingsFile = Files.createDirectories(directory).resolve(SETTINGS_FILE_NAME);
+        if (Files.exists(settingsFile)) {
+            throw new FileAlreadyExistsException(settingsFile.toString());
+        }
+        FormatException.checkRange("HTTP port", httpPort, 1, 65535);
+        FormatException.checkRange("syslog port", syslogPort, 0, 65535);
+        boolean isLoopback = host.equals("localhost") || host.startsWith("127.");
+        CertificateAuthority authority = CertificateAuthority.create("gateway");
+        authority.issueServer(List.of(host, "localhost")).write(directory.resolve("gateway.pem"));
+        authority.issueClient(0).write(directory.resolve("sender.pem"));
+        authority.write(directory.resolve("authority.pem"));
+        AtomicFiles.write(directory.resolve("authority.crt"), authority.formatCertificate());
+        for (String caller : List.of("shipper", "reader", "monitor")) {
+            byte[] token = new byte[TOKEN_BYTES];
+            RANDOM.nextBytes(token);
+            AtomicFiles.writePrivate(
+                    directory.resolve(caller + ".token"), Bytes.wrap(token).toHex() + "\n");
+        }
+        String clientPath = directory
+                .toAbsolutePath()
+                .normalize()
+                .relativize(clientFile.toAbsolutePath().normalize())
+                .toString();
+        AtomicFiles.write(settingsFile, """
+                version = %1$d
+                %2$s
+                [http]
+                host = '%3$s'
+                port = %4$d
+                use_tls = %5$b
+
+                [syslog]
+                host = '%3$s'
+                port = %6$d
+
+                [[callers]]
+                name = 'shipper'
+                token_file = 'shipper.token'
+                permissions = ['append']
+
+                [[callers]]
+                name = 'reader'
+                token_file = 'reader.token'
+                permissions = ['read']
+
+                [[callers]]
+                name = 'monitor'
+                token_file = 'monitor.token'
+                permissions = ['status']
+
+                # [[files]]
+                # name = 'ehr-database'
+                # directory = '/var/lib/postgresql/15/main/log'
+                # pattern = '*.json'
+                # format = 'jsonlog'
+                """.formatted(
+                        Domain.FORMAT_VERSION,
+                        Toml.format(Map.of("client", clientPath)),
+                        isLoopback ? host : "0.0.0.0",
+                        httpPort,
+                        !isLoopback,
+                        syslogPort));
+    }
+}

@@ -1,0 +1,79 @@
+package org.balvane.auditlog.gateway.http;
+
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaders;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import java.util.regex.Pattern;
+import org.balvane.auditlog.format.Bytes;
+import org.balvane.auditlog.format.FormatException;
+import org.balvane.auditlog.format.Hash;
+import org.balvane.auditlog.gateway.GatewaySettings;
+import org.balvane.auditlog.gateway.GatewaySettings.Permission;
+
+/** The HTTP callers and their tokens. A token arrives as a bearer token, or as the password of Basic authentication. */
+public final class Callers {
+    private static final Pattern TOKEN = Pattern.compile("[A-Za-z0-9._~+/=-]{32,512}");
+
+    /** Keyed by hash, so that the time of a lookup reveals nothing about a token. */
+    private final Map<Hash, GatewaySettings.Caller> callersByTokenHash = new HashMap<>();
+
+    public Callers(Path settingsFile, List<GatewaySettings.Caller> callers) throws IOException {
+        for (GatewaySettings.Caller caller : callers) {
+            Path file = settingsFile.resolveSibling(caller.tokenFile());
+            String token = Bytes.wrap(Files.readAllBytes(file)).toUtf8().strip();
+            if (!TOKEN.matcher(token).matches()) {
+                throw new FormatException(
+                        file + ": expected a token that matches " + TOKEN + ", as 'openssl rand -hex 32' prints");
+            }
+            if (callersByTokenHash.put(Hash.compute(Bytes.fromUtf8(token)), caller) != null) {
+                throw new FormatException(file + ": another caller has the same token");
+            }
+        }
+    }
+
+    /** Returns the name of the caller, who has one of {@code permissions}. */
+    String authorize(HttpHeaders headers, Set<Permission> permissions) throws HttpError {
+        GatewaySettings.Caller caller = callersByTokenHash.get(
+                Hash.compute(Bytes.fromUtf8(extractToken(headers.get(HttpHeaderNames.AUTHORIZATION, "")))));
+        if (caller == null) {
+            throw new HttpError(
+                    HttpResponseStatus.UNAUTHORIZED,
+                    "expected the header 'Authorization: Bearer TOKEN' with a token from gateway.toml");
+        }
+        if (Collections.disjoint(caller.permissions(), permissions)) {
+            throw new HttpError(
+                    HttpResponseStatus.FORBIDDEN,
+                    "caller " + caller.name() + " needs one of the permissions "
+                            + permissions.toString().toLowerCase(Locale.ROOT));
+        }
+        return caller.name();
+    }
+
+    private static String extractToken(String authorization) {
+        int separator = authorization.indexOf(' ');
+        String credentials = authorization.substring(separator + 1).strip();
+        return switch (authorization.substring(0, separator + 1).toLowerCase(Locale.ROOT)) {
+            case "bearer " -> credentials;
+            case "basic " -> extractPassword(credentials);
+            default -> "";
+        };
+    }
+
+    private static String extractPassword(String base64) {
+        try {
+            String userAndPassword = Bytes.fromBase64(base64).toUtf8();
+            return userAndPassword.substring(userAndPassword.indexOf(':') + 1);
+        } catch (FormatException e) {
+            return "";
+        }
+    }
+}

@@ -1,0 +1,48 @@
+package org.balvane.auditlog.gateway.http;
+
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import org.balvane.auditlog.format.json.Json;
+
+/** A request that failed. The message goes to the caller only, never to the log. */
+final class HttpError extends Exception {
+    private static final long serialVersionUID = 1;
+
+    private final int statusCode;
+    private final boolean mayBeSaved;
+
+    HttpError(HttpResponseStatus status, String message) {
+        this(status, message, false);
+    }
+
+    HttpError(HttpResponseStatus status, String message, boolean mayBeSaved) {
+        super(message, null, false, false);
+        this.statusCode = status.code();
+        this.mayBeSaved = mayBeSaved;
+    }
+
+    private record Problem(int status, String title, String detail, boolean mayBeSaved) {}
+
+    /** Returns an RFC 9457 problem or, for a FHIR path, an OperationOutcome. */
+    Reply toReply(boolean isFhir) {
+        HttpResponseStatus status = HttpResponseStatus.valueOf(statusCode);
+        String detail = String.valueOf(getMessage());
+        Reply reply = isFhir
+                ? Fhir.createError(status, detail)
+                : Reply.createText(
+                        status,
+                        "application/problem+json",
+                        Json.format(new Problem(statusCode, status.reasonPhrase(), detail, mayBeSaved)));
+        if (status.equals(HttpResponseStatus.TOO_MANY_REQUESTS)
+                || status.equals(HttpResponseStatus.SERVICE_UNAVAILABLE)) {
+            reply.headers()
+                    .setInt(HttpHeaderNames.RETRY_AFTER, status.equals(HttpResponseStatus.TOO_MANY_REQUESTS) ? 1 : 5);
+        }
+        if (status.equals(HttpResponseStatus.UNAUTHORIZED)) {
+            reply.headers()
+                    .add(HttpHeaderNames.WWW_AUTHENTICATE, "Bearer realm=\"auditlog\"")
+                    .add(HttpHeaderNames.WWW_AUTHENTICATE, "Basic realm=\"auditlog\"");
+        }
+        return reply;
+    }
+}

@@ -1,0 +1,80 @@
+package org.balvane.auditlog.gateway.http;
+
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFactory;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.ChannelPipeline;
+import io.netty.channel.ServerChannel;
+import io.netty.handler.codec.http.HttpServerCodec;
+import io.netty.handler.timeout.IdleStateHandler;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.balvane.auditlog.gateway.GatewayMetrics;
+import org.balvane.auditlog.gateway.GatewaySettings;
+import org.balvane.auditlog.gateway.ServerTls;
+import org.balvane.auditlog.transport.Sockets;
+import org.jspecify.annotations.Nullable;
+
+/** The HTTP/1.1 server. */
+public final class HttpListener {
+    private static final int MAX_THREAD_COUNT = 4;
+    private static final int IDLE_TIMEOUT_SECONDS = 120;
+    private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(5);
+
+    private final MemoryBudget budget = new MemoryBudget();
+    private final AtomicInteger connectionCount = new AtomicInteger();
+    private final Channel server;
+    private volatile boolean isDraining;
+
+    public HttpListener(GatewaySettings.Http settings, @Nullable ServerTls tls, Router router, GatewayMetrics metrics)
+            throws IOException, InterruptedException {
+        ChannelFuture bound = new ServerBootstrap()
+                .group(Sockets.createEventLoops(
+                        "http", Math.min(MAX_THREAD_COUNT, Runtime.getRuntime().availableProcessors())))
+                .channelFactory((ChannelFactory<ServerChannel>) Sockets::createServerChannel)
+                .option(ChannelOption.SO_REUSEADDR, true)
+                .childHandler(new ChannelInitializer<Channel>() {
+                    @Override
+                    protected void initChannel(Channel channel) {
+                        var _ = channel.closeFuture().addListener(_ -> connectionCount.decrementAndGet());
+                        if (connectionCount.incrementAndGet() > settings.maxConnections()) {
+                            var _ = channel.close();
+                            return;
+                        }
+                        ChannelPipeline pipeline = channel.pipeline();
+                        if (tls != null) {
+                            pipeline.addLast(tls.getContext().newHandler(channel.alloc()));
+                        }
+                        pipeline.addLast(
+                                new IdleStateHandler(0, 0, IDLE_TIMEOUT_SECONDS + settings.timeoutSeconds()),
+                                new HttpServerCodec(),
+                                new ConnectionHandler(router, budget, metrics, () -> isDraining));
+                    }
+                })
+                .bind(new InetSocketAddress(settings.host(), settings.port()))
+                .await();
+        if (!bound.isSuccess()) {
+            throw new IOException(
+                    "cannot listen on " + settings.host() + ":" + settings.port() + " (http): " + bound.cause(),
+                    bound.cause());
+        }
+        server = bound.channel();
+        metrics.addGauge("connections", "Open HTTP connections", connectionCount::get);
+        metrics.addGauge("request_bytes", "Memory reserved for requests in progress", budget::getUsedBytes);
+    }
+
+    /** Refuses new requests, and waits for the responses to those in progress. */
+    public void drain() throws InterruptedException {
+        isDraining = true;
+        server.close().await();
+        long deadline = System.nanoTime() + DRAIN_TIMEOUT.toNanos();
+        while (budget.getUsedBytes() > 0 && deadline - System.nanoTime() > 0) {
+            Thread.sleep(10);
+        }
+    }
+}

@@ -1,0 +1,74 @@
+package org.balvane.auditlog.gateway.http;
+
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import org.balvane.auditlog.format.Bytes;
+import org.balvane.auditlog.gateway.GatewayMetrics;
+import org.balvane.auditlog.gateway.store.Spool;
+
+/** Health, readiness, metrics, the status page and the API descriptions. */
+public final class MonitoringEndpoints {
+    private static final String TEXT = "text/plain; charset=utf-8";
+
+    private final List<Spool> spools;
+    private final GatewayMetrics metrics;
+    private final StatusPage statusPage;
+
+    public MonitoringEndpoints(List<Spool> spools, GatewayMetrics metrics, StatusPage statusPage) {
+        this.spools = spools;
+        this.metrics = metrics;
+        this.statusPage = statusPage;
+    }
+
+    static Router.Endpoint serveResource(String name, String contentType) {
+        String text = readResource(name);
+        return _ -> Reply.createText(HttpResponseStatus.OK, contentType, text);
+    }
+
+    static String readResource(String name) {
+        try (InputStream input =
+                Objects.requireNonNull(MonitoringEndpoints.class.getResourceAsStream("/gateway/" + name))) {
+            return Bytes.wrap(input.readAllBytes()).toUtf8();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    Reply showHealth(Call call) {
+        return Reply.createText(HttpResponseStatus.OK, TEXT, "ok\n");
+    }
+
+    Reply showReadiness(Call call) throws HttpError {
+        for (Spool spool : spools) {
+            Duration stallTime = spool.getStallTime();
+            if (stallTime.compareTo(Spool.STALL_LIMIT) > 0) {
+                throw new HttpError(
+                        HttpResponseStatus.SERVICE_UNAVAILABLE,
+                        "spooled entries have had no receipt for " + stallTime.toSeconds() + " s");
+            }
+        }
+        return showHealth(call);
+    }
+
+    Reply showMetrics(Call call) {
+        return Reply.create(HttpResponseStatus.OK, "text/plain; version=0.0.4; charset=utf-8", output -> {
+            ByteArrayOutputStream text = new ByteArrayOutputStream();
+            metrics.writeText(text);
+            text.writeTo(output);
+        });
+    }
+
+    Reply showStatus(Call call) {
+        return Reply.createText(HttpResponseStatus.OK, "text/html; charset=utf-8", statusPage.render())
+                .withHeader(
+                        HttpHeaderNames.CONTENT_SECURITY_POLICY,
+                        "default-src 'none'; style-src 'unsafe-inline'; frame-ancestors 'none'");
+    }
+}

@@ -1,0 +1,141 @@
+package org.balvane.auditlog.gateway.http;
+
+import io.netty.handler.codec.http.HttpResponseStatus;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import org.balvane.auditlog.client.AuditLogClient;
+import org.balvane.auditlog.client.LogEntry;
+import org.balvane.auditlog.client.LogReader;
+import org.balvane.auditlog.client.ReadOptions;
+import org.balvane.auditlog.client.seal.EntryPrinter;
+import org.balvane.auditlog.client.seal.EntryView;
+import org.balvane.auditlog.client.seal.Opener;
+import org.balvane.auditlog.format.Bytes;
+import org.balvane.auditlog.format.FormatException;
+import org.balvane.auditlog.format.VerificationException;
+import org.balvane.auditlog.format.receipt.Receipt;
+import org.balvane.auditlog.gateway.store.ReceiptStore;
+
+/** The endpoints that return verified entries from the cluster, and receipts from the gateway's store. */
+public final class ReadEndpoints {
+    private static final int DEFAULT_LIMIT = 1000;
+    private static final int MAX_LIMIT = 10_000;
+    private static final long MAX_INDEX = (1L << 62) - 1;
+    private static final int MAX_PAGE_BYTES = 16 << 20;
+    /** The entries of a response, and the pages that the reader holds beyond them. */
+    private static final int READ_RESERVATION_BYTES = 2 * MAX_PAGE_BYTES;
+
+    private static final int RECEIPT_RESERVATION_BYTES = 8 * 1024;
+
+    private final AuditLogClient client;
+    private final Opener opener;
+    private final ReceiptStore receipts;
+    private final ReceiptWriter receiptWriter;
+
+    public ReadEndpoints(AuditLogClient client, Opener opener, ReceiptStore receipts, ReceiptWriter receiptWriter) {
+        this.client = client;
+        this.opener = opener;
+        this.receipts = receipts;
+        this.receiptWriter = receiptWriter;
+    }
+
+    Reply listEntries(Call call) throws HttpError, InterruptedException {
+        List<LogEntry> entries = fetchEntries(call, getFirstIndex(call), getLimit(call));
+        return Reply.create(
+                HttpResponseStatus.OK, Reply.NDJSON, output -> new EntryPrinter(output, opener).print(entries));
+    }
+
+    Reply readEntry(Call call) throws HttpError, InterruptedException {
+        return createContentReply("application/octet-stream", fetchContent(call));
+    }
+
+    Reply readAuditEvent(Call call) throws HttpError, InterruptedException {
+        Bytes content = fetchContent(call);
+        try {
+            Fhir.parseAuditEvent(content);
+        } catch (FormatException e) {
+            throw new HttpError(HttpResponseStatus.NOT_FOUND, "the entry is not an AuditEvent");
+        }
+        return createContentReply(Fhir.MEDIA_TYPE, content);
+    }
+
+    Reply listReceipts(Call call) throws HttpError {
+        int limit = getLimit(call);
+        call.reservation().add((long) limit * RECEIPT_RESERVATION_BYTES);
+        return receiptWriter.createReply(
+                HttpResponseStatus.OK,
+                Reply.NDJSON,
+                receipts.list(getShard(call), getFirstIndex(call), limit).iterator());
+    }
+
+    Reply readReceipt(Call call) throws HttpError {
+        Receipt receipt = receipts.find(getShard(call), call.getPathNumber("index"));
+        if (receipt == null) {
+            throw new HttpError(HttpResponseStatus.NOT_FOUND, "this gateway holds no receipt for that index");
+        }
+        return receiptWriter.createReply(
+                HttpResponseStatus.OK, Reply.JSON, List.of(receipt).iterator());
+    }
+
+    private Bytes fetchContent(Call call) throws HttpError, InterruptedException {
+        List<LogEntry> entries = fetchEntries(call, call.getPathNumber("index"), 1);
+        if (entries.isEmpty()) {
+            throw new HttpError(HttpResponseStatus.NOT_FOUND, "the log ends before that index");
+        }
+        EntryView view = opener.open(
+                entries.getFirst().getLeaf().key(), entries.getFirst().getData());
+        return switch (view.seal()) {
+            case NONE, OPENED -> view.data();
+            case CLOSED, INVALID ->
+                throw new HttpError(
+                        HttpResponseStatus.FORBIDDEN, "the gateway has no identity that opens this sealed entry");
+        };
+    }
+
+    private List<LogEntry> fetchEntries(Call call, long firstIndex, int limit) throws HttpError, InterruptedException {
+        int shard = getShard(call);
+        call.reservation().add(READ_RESERVATION_BYTES);
+        List<LogEntry> entries = new ArrayList<>();
+        try (LogReader reader = client.read(shard, ReadOptions.from(firstIndex))) {
+            long byteCount = 0;
+            for (List<LogEntry> page = reader.readNext(); !page.isEmpty(); page = reader.readNext()) {
+                for (LogEntry entry : page) {
+                    entries.add(entry);
+                    byteCount += entry.getData().length();
+                    if (entries.size() == limit || byteCount >= MAX_PAGE_BYTES) {
+                        return entries;
+                    }
+                }
+            }
+            return entries;
+        } catch (IOException | VerificationException e) {
+            throw new HttpError(HttpResponseStatus.SERVICE_UNAVAILABLE, String.valueOf(e.getMessage()));
+        }
+    }
+
+    private int getShard(Call call) throws HttpError {
+        long shard = call.getPathNumber("shard");
+        if (shard >= client.getShardCount()) {
+            throw new HttpError(
+                    HttpResponseStatus.NOT_FOUND,
+                    "shard is " + shard + "; expected 0 to " + (client.getShardCount() - 1));
+        }
+        return (int) shard;
+    }
+
+    private static long getFirstIndex(Call call) {
+        return call.getNumberParameter("from", 0, 0, MAX_INDEX);
+    }
+
+    private static int getLimit(Call call) {
+        return (int) call.getNumberParameter("limit", DEFAULT_LIMIT, 1, MAX_LIMIT);
+    }
+
+    private static Reply createContentReply(String contentType, Bytes content) {
+        return Reply.create(
+                HttpResponseStatus.OK,
+                contentType,
+                output -> output.write(content.array(), content.offset(), content.length()));
+    }
+}

@@ -1,0 +1,39 @@
+package org.balvane.auditlog.gateway.http;
+
+import io.netty.handler.codec.http.DefaultHttpHeaders;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaderValues;
+import io.netty.handler.codec.http.HttpHeaders;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.charset.StandardCharsets;
+
+/** A response whose {@code body} is produced while it is sent. */
+record Reply(HttpResponseStatus status, HttpHeaders headers, Body body) {
+    static final String JSON = "application/json";
+    static final String NDJSON = "application/x-ndjson";
+
+    interface Body {
+        void writeTo(OutputStream output) throws IOException;
+    }
+
+    static Reply create(HttpResponseStatus status, String contentType, Body body) {
+        return new Reply(
+                status,
+                new DefaultHttpHeaders()
+                        .set(HttpHeaderNames.CONTENT_TYPE, contentType)
+                        .set(HttpHeaderNames.CACHE_CONTROL, HttpHeaderValues.NO_STORE)
+                        .set("x-content-type-options", "nosniff"),
+                body);
+    }
+
+    static Reply createText(HttpResponseStatus status, String contentType, String text) {
+        return create(status, contentType, output -> output.write(text.getBytes(StandardCharsets.UTF_8)));
+    }
+
+    Reply withHeader(CharSequence name, String value) {
+        headers.set(name, value);
+        return this;
+    }
+}

@@ -1,0 +1,68 @@
+package org.balvane.auditlog.gateway.http;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.Arrays;
+import java.util.zip.GZIPInputStream;
+import org.balvane.auditlog.format.Bytes;
+import org.balvane.auditlog.format.Limits;
+
+/** A growing request body, within the size limit and the memory budget. */
+final class RequestBody {
+    static final int MAX_BYTES = 16 << 20;
+    /** The body, its records and their sealed forms are alive together. */
+    private static final int COPY_COUNT = 3;
+
+    private final MemoryBudget.Reservation reservation;
+    private byte[] array = new byte[0];
+    private int length;
+
+    RequestBody(MemoryBudget.Reservation reservation) {
+        this.reservation = reservation;
+    }
+
+    static void checkLength(long length) throws HttpError {
+        if (length > MAX_BYTES) {
+            throw new HttpError(
+                    HttpResponseStatus.REQUEST_ENTITY_TOO_LARGE,
+                    "the body has at least " + length + " bytes; the limit is " + MAX_BYTES
+                            + " bytes for a request and " + Limits.MAX_ENTRY_BYTES + " for an entry");
+        }
+    }
+
+    void append(ByteBuf content) throws HttpError {
+        int count = content.readableBytes();
+        ensureCapacity(length + count);
+        content.readBytes(array, length, count);
+        length += count;
+    }
+
+    Bytes toBytes() {
+        return Bytes.wrap(array, 0, length);
+    }
+
+    Bytes decompressGzip() throws HttpError {
+        RequestBody result = new RequestBody(reservation);
+        try (InputStream input = new GZIPInputStream(new ByteArrayInputStream(array, 0, length))) {
+            for (byte[] part = input.readNBytes(64 * 1024); part.length > 0; part = input.readNBytes(64 * 1024)) {
+                result.append(Unpooled.wrappedBuffer(part));
+            }
+        } catch (IOException e) {
+            throw new HttpError(HttpResponseStatus.BAD_REQUEST, "the body is not valid gzip: " + e);
+        }
+        return result.toBytes();
+    }
+
+    private void ensureCapacity(int needed) throws HttpError {
+        checkLength(needed);
+        if (needed > array.length) {
+            int capacity = Math.clamp(2L * array.length, needed, MAX_BYTES);
+            reservation.add((long) COPY_COUNT * (capacity - array.length));
+            array = Arrays.copyOf(array, capacity);
+        }
+    }
+}

@@ -1,0 +1,73 @@
+package org.balvane.auditlog.gateway.source;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.security.DigestInputStream;
+import java.util.stream.Stream;
+import org.balvane.auditlog.format.Bytes;
+import org.balvane.auditlog.format.Domain;
+import org.balvane.auditlog.format.Hash;
+
+/** Keeps records that are too large for an entry, unsealed, under their SHA-256. Thread-safe. */
+public final class Quarantine {
+    /** The entry that stands for an oversize record. It commits to the record's bytes. */
+    record Notice(int version, String auditlogNotice, String location, long length, String sha256, boolean kept) {}
+
+    private final Path directory;
+    private final long maxBytes;
+
+    public Quarantine(Path directory, long maxBytes) throws IOException {
+        this.directory = Files.createDirectories(directory);
+        this.maxBytes = maxBytes;
+        try (DirectoryStream<Path> leftovers = Files.newDirectoryStream(directory, "*.tmp")) {
+            for (Path file : leftovers) {
+                Files.delete(file);
+            }
+        }
+    }
+
+    Path getFile(String sha256) {
+        return directory.resolve(sha256);
+    }
+
+    Notice store(String location, InputStream record) throws IOException {
+        long freeBytes = maxBytes - measureUsedBytes();
+        DigestInputStream input = new DigestInputStream(record, Hash.createDigest());
+        Path temporaryFile = Files.createTempFile(directory, "record", ".tmp");
+        try (FileChannel output = FileChannel.open(temporaryFile, StandardOpenOption.WRITE)) {
+            long keptLength = output.transferFrom(Channels.newChannel(input), 0, Math.max(0, freeBytes));
+            long excessLength = input.transferTo(OutputStream.nullOutputStream());
+            String sha256 = Bytes.wrap(input.getMessageDigest().digest()).toHex();
+            if (excessLength == 0) {
+                output.force(true);
+                Files.move(temporaryFile, getFile(sha256), StandardCopyOption.ATOMIC_MOVE);
+                try (FileChannel parent = FileChannel.open(directory)) {
+                    parent.force(true);
+                }
+            }
+            return new Notice(
+                    Domain.FORMAT_VERSION,
+                    "record_too_large",
+                    location,
+                    keptLength + excessLength,
+                    sha256,
+                    excessLength == 0);
+        } finally {
+            Files.deleteIfExists(temporaryFile);
+        }
+    }
+
+    private long measureUsedBytes() throws IOException {
+        try (Stream<Path> files = Files.list(directory)) {
+            return files.mapToLong(file -> file.toFile().length()).sum();
+        }
+    }
+}

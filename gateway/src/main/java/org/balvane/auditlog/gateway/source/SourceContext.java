@@ -1,0 +1,36 @@
+package org.balvane.auditlog.gateway.source;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.function.UnaryOperator;
+import org.balvane.auditlog.client.input.RecordReader;
+import org.balvane.auditlog.format.Bytes;
+import org.balvane.auditlog.format.Entry;
+import org.balvane.auditlog.format.json.Json;
+import org.balvane.auditlog.gateway.GatewayMetrics;
+import org.balvane.auditlog.gateway.store.Spool;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** What the inputs that cannot answer their senders, syslog and files, share. */
+public record SourceContext(Spool spool, UnaryOperator<Entry> sealing, Quarantine quarantine, GatewayMetrics metrics) {
+    private static final Logger LOG = LoggerFactory.getLogger(SourceContext.class);
+
+    /** Logs and counts {@code problem}, which must not quote the input. */
+    void reportProblem(String source, String problem) {
+        metrics.recordSourceProblem(source);
+        LOG.error("{}: {}", source, problem);
+    }
+
+    /** Quarantines a record that is over the entry limit, and returns the notice to append in its place. */
+    Bytes replaceOversize(String source, String location, InputStream record) throws IOException {
+        Quarantine.Notice notice = quarantine.store(location, record);
+        reportProblem(
+                source,
+                location + ": " + RecordReader.describeOversize(notice.length()) + ". Its SHA-256 is appended, and "
+                        + (notice.kept()
+                                ? "it is kept in " + quarantine.getFile(notice.sha256())
+                                : "the quarantine is too full to keep it"));
+        return Bytes.fromUtf8(Json.format(notice));
+    }
+}

@@ -1,0 +1,36 @@
+package org.balvane.auditlog.gateway.store;
+
+import org.balvane.auditlog.format.Bytes;
+import org.balvane.auditlog.format.Decoder;
+import org.balvane.auditlog.format.Encodable;
+import org.balvane.auditlog.format.Encoder;
+import org.balvane.auditlog.format.ProducerId;
+import org.balvane.auditlog.format.ProducerState;
+
+/**
+ * How far a {@link ShardQueue} is saved, and the numbering of its remaining entries.
+ *
+ * @param state the producer's state before the entry at {@code next}
+ */
+record Progress(Position next, ProducerId producer, ProducerState state) implements Encodable {
+    static Bytes encodeKey(int spool, int shard) {
+        return new Encoder(16)
+                .writeString("progress")
+                .writeU8(spool)
+                .writeU16(shard)
+                .toBytes();
+    }
+
+    static Progress readFrom(Decoder decoder) {
+        return new Progress(Position.readFrom(decoder), ProducerId.readFrom(decoder), ProducerState.readFrom(decoder));
+    }
+
+    void putInto(Database.Batch batch) {
+        batch.put(Database.Table.DEFAULT, encodeKey(next.spool(), next.shard()), encode());
+    }
+
+    @Override
+    public void writeTo(Encoder encoder) {
+        encoder.write(next).write(producer).write(state);
+    }
+}

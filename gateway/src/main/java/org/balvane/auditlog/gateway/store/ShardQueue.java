@@ -1,0 +1,281 @@
+package org.balvane.auditlog.gateway.store;
+
+import java.time.Duration;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.IntConsumer;
+import org.balvane.auditlog.client.AppendException;
+import org.balvane.auditlog.client.ClientOptions;
+import org.balvane.auditlog.client.Producer;
+import org.balvane.auditlog.client.ProducerStream;
+import org.balvane.auditlog.client.SavedEntry;
+import org.balvane.auditlog.format.Bytes;
+import org.balvane.auditlog.format.Decoder;
+import org.balvane.auditlog.format.Encoder;
+import org.balvane.auditlog.format.Entry;
+import org.balvane.auditlog.format.Limits;
+import org.balvane.auditlog.format.ProducerState;
+import org.balvane.auditlog.gateway.store.Database.Table;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Delivers one spool's entries to one shard exactly once. An entry is sent only after it and its numbering are durable,
+ * so a restart signs the same leaves again, and the shard answers with the original indexes.
+ */
+final class ShardQueue {
+    private static final Logger LOG = LoggerFactory.getLogger(ShardQueue.class);
+    /** With {@link #ENTRY_OVERHEAD_BYTES}, this keeps the client's buffer from ever filling. */
+    private static final int MAX_SENT_BYTES =
+            ClientOptions.DEFAULT.maxBufferedBytes() - Limits.MAX_SUBMITTED_BUNDLE_BYTES;
+
+    private static final int ENTRY_OVERHEAD_BYTES = 256;
+    private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
+
+    private final Database database;
+    private final ReceiptStore receipts;
+    private final ProducerStream stream;
+    private final int spool;
+    private final int shard;
+    private final IntConsumer onBytesFreed;
+    private final long recoveredByteCount;
+
+    /** Used by the spool's writer thread only. */
+    private long assignedEnd;
+
+    /** Used by the delivery thread only: completes once the result of every sent entry is handled. */
+    private CompletableFuture<Void> lastQueued = CompletableFuture.completedFuture(null);
+
+    // Guarded by this.
+    private final NavigableMap<Long, CompletableFuture<Void>> waitersByNumber = new TreeMap<>();
+    private @Nullable Progress progress;
+    private @Nullable Throwable failure;
+    private long savedEnd;
+    private long durableEnd;
+    private long sentBytes;
+    private long unresolvedCount;
+    private long progressNanos = System.nanoTime();
+
+    ShardQueue(
+            Database database,
+            ReceiptStore receipts,
+            ProducerStream stream,
+            int spool,
+            int shard,
+            IntConsumer onBytesFreed) {
+        this.database = database;
+        this.receipts = receipts;
+        this.stream = stream;
+        this.spool = spool;
+        this.shard = shard;
+        this.onBytesFreed = onBytesFreed;
+        Bytes stored = database.find(Table.DEFAULT, Progress.encodeKey(spool, shard));
+        progress = stored == null ? null : Decoder.decode(stored, Progress::readFrom);
+        savedEnd = progress == null ? 0 : progress.next().number();
+        assignedEnd = savedEnd;
+        LongAdder byteCount = new LongAdder();
+        database.scan(Table.SPOOL, getPosition(savedEnd).encode(), (key, value) -> {
+            if (!key.equals(getPosition(assignedEnd).encode())) {
+                return false;
+            }
+            assignedEnd++;
+            byteCount.add(value.length());
+            return true;
+        });
+        durableEnd = assignedEnd;
+        recoveredByteCount = byteCount.sum();
+    }
+
+    long getRecoveredByteCount() {
+        return recoveredByteCount;
+    }
+
+    /** Adds {@code entry} to {@code batch}. It is sent after {@link #publishDurable}. */
+    Position add(Database.Batch batch, Entry entry) {
+        Position position = getPosition(assignedEnd++);
+        batch.put(
+                Table.SPOOL,
+                position.encode(),
+                new Encoder(entry.getEncodedLength()).write(entry).toBytes());
+        return position;
+    }
+
+    synchronized void publishDurable() {
+        if (durableEnd < assignedEnd) {
+            if (savedEnd == durableEnd) {
+                progressNanos = System.nanoTime();
+            }
+            durableEnd = assignedEnd;
+            notifyAll();
+        }
+    }
+
+    /** Returns how long entries have waited without any receipt. */
+    synchronized Duration getStallTime() {
+        return savedEnd == durableEnd ? Duration.ZERO : Duration.ofNanos(System.nanoTime() - progressNanos);
+    }
+
+    /** Completes once the receipts of entry {@code number} and all earlier ones are stored. */
+    synchronized CompletableFuture<Void> awaitSaved(long number) {
+        return number < savedEnd
+                ? CompletableFuture.completedFuture(null)
+                : waitersByNumber.computeIfAbsent(number, _ -> new CompletableFuture<>());
+    }
+
+    void deliverForever() throws InterruptedException {
+        boolean isSuperseded = false;
+        String lastProblem = "";
+        while (true) {
+            Throwable problem;
+            try {
+                Progress start = isSuperseded ? startNumbering() : findNumbering();
+                isSuperseded = false;
+                problem = deliverFrom(start);
+            } catch (ExecutionException e) {
+                problem = Objects.requireNonNullElse(e.getCause(), e);
+            }
+            // A conflict proves that no remaining entry can be included under its number, so new numbers are safe.
+            if (problem instanceof AppendException error && error.getReason() == AppendException.Reason.CONFLICT) {
+                isSuperseded = true;
+            }
+            if (!lastProblem.equals(problem.getMessage())) {
+                lastProblem = String.valueOf(problem.getMessage());
+                LOG.warn("Shard {}: producer {} keeps its entries and retries: {}", shard, stream.getId(), lastProblem);
+            }
+            Thread.sleep(RETRY_DELAY);
+        }
+    }
+
+    private Progress findNumbering() throws ExecutionException, InterruptedException {
+        synchronized (this) {
+            if (progress != null && progress.producer().equals(stream.getId())) {
+                return progress;
+            }
+            if (progress != null && savedEnd < durableEnd) {
+                LOG.warn(
+                        "Shard {}: the producer changed from {} to {}; entries that were in flight may be saved twice",
+                        shard,
+                        progress.producer(),
+                        stream.getId());
+            }
+        }
+        return startNumbering();
+    }
+
+    private Progress startNumbering() throws ExecutionException, InterruptedException {
+        ProducerState state = stream.fetchState(shard).get();
+        Progress start;
+        synchronized (this) {
+            start = new Progress(getPosition(savedEnd), stream.getId(), state);
+            progress = start;
+        }
+        database.write(start::putInto);
+        database.sync();
+        return start;
+    }
+
+    /** Returns the failure that stopped the producer, once every entry that it took has failed or is stored. */
+    private Throwable deliverFrom(Progress start) throws InterruptedException {
+        try (Producer producer = stream.openProducer(shard, start.state())) {
+            for (long number = start.next().number(); awaitSendable(number); number++) {
+                send(producer, getPosition(number));
+            }
+        }
+        synchronized (this) {
+            while (unresolvedCount > 0) {
+                wait();
+            }
+            Throwable cause = Objects.requireNonNull(failure);
+            failure = null;
+            return cause;
+        }
+    }
+
+    private synchronized boolean awaitSendable(long number) throws InterruptedException {
+        while (failure == null && (number == durableEnd || sentBytes >= MAX_SENT_BYTES)) {
+            wait();
+        }
+        return failure == null;
+    }
+
+    private void send(Producer producer, Position position) throws InterruptedException {
+        Bytes encoded = database.get(Table.SPOOL, position.encode());
+        int length = encoded.length();
+        CompletableFuture<SavedEntry> result;
+        try {
+            result = producer.append(producer.getNextSequence(), Decoder.decode(encoded, Entry::readFrom));
+        } catch (AppendException e) {
+            result = CompletableFuture.failedFuture(e);
+        }
+        synchronized (this) {
+            sentBytes += length + ENTRY_OVERHEAD_BYTES;
+            unresolvedCount++;
+        }
+        // The callbacks are attached before the next entry is sent, but an early result runs them on this thread, while
+        // the client's thread may still be running those of its predecessor. The chain restores the order.
+        CompletableFuture<SavedEntry> saved = result;
+        lastQueued = lastQueued.thenCompose(_ -> saved.<Void>handle((entry, error) -> {
+            if (error == null) {
+                storeReceipt(position, length, entry);
+            } else {
+                recordFailure(length, error);
+            }
+            return null;
+        }));
+    }
+
+    private void storeReceipt(Position position, int length, SavedEntry saved) {
+        Progress after =
+                new Progress(getPosition(position.number() + 1), saved.getProducer(), saved.getProducerState());
+        var _ = receipts.store(saved, batch -> {
+                    Bytes key = position.encode();
+                    batch.delete(Table.SPOOL, key);
+                    batch.put(
+                            Table.INDEXES,
+                            key,
+                            new Encoder(Long.BYTES).writeI64(saved.getIndex()).toBytes());
+                    after.putInto(batch);
+                })
+                .thenRun(() -> recordSaved(after, length));
+    }
+
+    private void recordSaved(Progress after, int length) {
+        synchronized (this) {
+            if (after.next().number() > savedEnd) {
+                progress = after;
+                savedEnd = after.next().number();
+            }
+            progressNanos = System.nanoTime();
+            while (!waitersByNumber.isEmpty() && waitersByNumber.firstKey() < savedEnd) {
+                waitersByNumber.pollFirstEntry().getValue().complete(null);
+            }
+            resolveEntry(length);
+        }
+        onBytesFreed.accept(length);
+    }
+
+    private synchronized void recordFailure(int length, Throwable error) {
+        if (failure == null) {
+            failure = error;
+        }
+        resolveEntry(length);
+    }
+
+    private synchronized void resolveEntry(int length) {
+        boolean wasFull = sentBytes >= MAX_SENT_BYTES;
+        sentBytes -= length + ENTRY_OVERHEAD_BYTES;
+        unresolvedCount--;
+        if (wasFull || failure != null) {
+            notifyAll();
+        }
+    }
+
+    private Position getPosition(long number) {
+        return new Position(spool, shard, number);
+    }
+}

@@ -1,0 +1,239 @@
+package org.balvane.auditlog.gateway.store;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.Semaphore;
+import java.util.function.Consumer;
+import org.balvane.auditlog.client.ProducerStream;
+import org.balvane.auditlog.format.Bytes;
+import org.balvane.auditlog.format.Decoder;
+import org.balvane.auditlog.format.Encodable;
+import org.balvane.auditlog.format.Encoder;
+import org.balvane.auditlog.format.Entry;
+import org.balvane.auditlog.format.Hash;
+import org.balvane.auditlog.format.receipt.Receipt;
+import org.balvane.auditlog.gateway.Supervisor;
+import org.balvane.auditlog.gateway.store.Database.Table;
+import org.jspecify.annotations.Nullable;
+
+/** A bounded, durable queue of sealed entries. Concurrent submissions share one disk sync. Thread-safe. */
+public final class Spool {
+    /** Longer than a change of leader. A caller that waits for receipts is then refused, so that retries do not pile up. */
+    public static final Duration STALL_LIMIT = Duration.ofSeconds(10);
+
+    private static final int MAX_UNWRITTEN_BYTES = 16 << 20;
+
+    /** {@code write} runs on the writer thread and returns what to do once the batch is durable. */
+    private interface Submission {
+        Runnable write(Database.Batch batch);
+    }
+
+    private record StoredRequest(Hash contentHash, List<Position> positions) implements Encodable {
+        static StoredRequest readFrom(Decoder decoder) {
+            return new StoredRequest(
+                    decoder.readHash(), decoder.readList("position", Integer.MAX_VALUE, Position::readFrom));
+        }
+
+        @Override
+        public void writeTo(Encoder encoder) {
+            encoder.write(contentHash).writeList(positions);
+        }
+    }
+
+    private final Database database;
+    private final ReceiptStore receipts;
+    private final long maxBytes;
+    private final List<ShardQueue> shards = new ArrayList<>();
+    private final BlockingQueue<Submission> submissions = new LinkedBlockingQueue<>();
+    private final Semaphore unwrittenBytes = new Semaphore(MAX_UNWRITTEN_BYTES);
+    /** The requests of the batch being built, which the database does not have yet. */
+    private final Map<Hash, StoredRequest> batchRequests = new HashMap<>();
+
+    private long byteCount;
+
+    /** Recovers spool number {@code spool} and starts delivering it through {@code stream}. */
+    public Spool(
+            Database database,
+            ReceiptStore receipts,
+            int spool,
+            ProducerStream stream,
+            int shardCount,
+            long maxBytes,
+            Supervisor supervisor) {
+        this.database = database;
+        this.receipts = receipts;
+        this.maxBytes = maxBytes;
+        for (int shard = 0; shard < shardCount; shard++) {
+            shards.add(new ShardQueue(database, receipts, stream, spool, shard, this::releaseBytes));
+            byteCount += shards.getLast().getRecoveredByteCount();
+        }
+        for (int shard = 0; shard < shardCount; shard++) {
+            supervisor.start("spool-" + spool + "-shard-" + shard, shards.get(shard)::deliverForever);
+        }
+        supervisor.startDraining("spool-" + spool, submissions, this::writeSubmissions);
+    }
+
+    public synchronized long getByteCount() {
+        return byteCount;
+    }
+
+    public long getMaxBytes() {
+        return maxBytes;
+    }
+
+    /** Returns the longest time for which a shard with waiting entries has given no receipt. */
+    public Duration getStallTime() {
+        return shards.stream()
+                .map(ShardQueue::getStallTime)
+                .max(Comparator.naturalOrder())
+                .orElseThrow();
+    }
+
+    /**
+     * Takes all of {@code entries} or, failing with a {@link SpoolRefusal}, none. A repeated request gets its original
+     * positions. The caller bounds the memory of its pending requests.
+     */
+    public CompletableFuture<List<Position>> offer(List<Entry> entries, @Nullable Idempotency idempotency) {
+        CompletableFuture<List<Position>> result = new CompletableFuture<>();
+        submissions.add(batch -> {
+            try {
+                List<Position> positions =
+                        idempotency == null ? admit(batch, entries) : admitOnce(batch, entries, idempotency);
+                return () -> result.complete(positions);
+            } catch (SpoolRefusal e) {
+                return () -> result.completeExceptionally(e);
+            }
+        });
+        return result;
+    }
+
+    /** Waits for room and queues {@code entry}, without waiting for the disk. */
+    public void put(Entry entry) throws InterruptedException {
+        put(List.of(entry), _ -> {});
+    }
+
+    /** Like {@link #put(Entry)}, and stores {@code cursor} atomically with the entries. */
+    public void put(List<Entry> entries, Bytes cursorName, Bytes cursor) throws InterruptedException {
+        put(entries, batch -> batch.put(Table.CURSORS, cursorName, cursor));
+    }
+
+    /** Returns the cursor that was last put under {@code cursorName}, or null. */
+    public @Nullable Bytes findCursor(Bytes cursorName) {
+        flush();
+        return database.find(Table.CURSORS, cursorName);
+    }
+
+    /** Waits until everything that was put is durable. */
+    public void flush() {
+        CompletableFuture<Void> durable = new CompletableFuture<>();
+        submissions.add(_ -> () -> durable.complete(null));
+        durable.join();
+    }
+
+    /** Completes once {@link #getReceipt} knows all of {@code positions}, a result of {@link #offer}. */
+    public CompletableFuture<Void> awaitSaved(List<Position> positions) {
+        Map<Integer, Long> lastNumbers = new HashMap<>();
+        positions.forEach(position -> lastNumbers.put(position.shard(), position.number()));
+        return CompletableFuture.allOf(lastNumbers.entrySet().stream()
+                .map(last -> shards.get(last.getKey()).awaitSaved(last.getValue()))
+                .toArray(CompletableFuture[]::new));
+    }
+
+    public Receipt getReceipt(Position position) {
+        long index = Decoder.decode(database.get(Table.INDEXES, position.encode()), Decoder::readU64);
+        return Objects.requireNonNull(receipts.find(position.shard(), index));
+    }
+
+    private void put(List<Entry> entries, Consumer<Database.Batch> changes) throws InterruptedException {
+        int length = computeLength(entries);
+        synchronized (this) {
+            while (!tryReserveBytes(length)) {
+                wait();
+            }
+        }
+        unwrittenBytes.acquire(length);
+        submissions.add(batch -> {
+            entries.forEach(entry -> getQueue(entry).add(batch, entry));
+            changes.accept(batch);
+            return () -> unwrittenBytes.release(length);
+        });
+    }
+
+    private void writeSubmissions(List<Submission> pending) {
+        List<Runnable> completions = new ArrayList<>();
+        database.write(batch -> pending.forEach(submission -> completions.add(submission.write(batch))));
+        batchRequests.clear();
+        database.sync();
+        shards.forEach(ShardQueue::publishDurable);
+        completions.forEach(Runnable::run);
+    }
+
+    private List<Position> admitOnce(Database.Batch batch, List<Entry> entries, Idempotency idempotency)
+            throws SpoolRefusal {
+        Bytes key = idempotency.keyHash().toBytes();
+        Bytes stored = database.find(Table.REQUESTS, key);
+        StoredRequest request = stored == null
+                ? batchRequests.get(idempotency.keyHash())
+                : Decoder.decode(stored, StoredRequest::readFrom);
+        if (request == null) {
+            request = new StoredRequest(idempotency.contentHash(), admit(batch, entries));
+            batch.put(Table.REQUESTS, key, request.encode());
+            batchRequests.put(idempotency.keyHash(), request);
+        } else if (!request.contentHash().equals(idempotency.contentHash())) {
+            throw new SpoolRefusal(
+                    SpoolRefusal.Reason.KEY_REUSED, "the Idempotency-Key was used for other entries or routing keys");
+        }
+        return request.positions();
+    }
+
+    private List<Position> admit(Database.Batch batch, List<Entry> entries) throws SpoolRefusal {
+        List<ShardQueue> targets = entries.stream().map(this::getQueue).toList();
+        for (ShardQueue target : new HashSet<>(targets)) {
+            Duration stallTime = target.getStallTime();
+            if (stallTime.compareTo(STALL_LIMIT) > 0) {
+                throw new SpoolRefusal(
+                        SpoolRefusal.Reason.STALLED,
+                        "shard " + shards.indexOf(target) + " has given no receipt for " + stallTime.toSeconds()
+                                + " s");
+            }
+        }
+        if (!tryReserveBytes(computeLength(entries))) {
+            throw new SpoolRefusal(SpoolRefusal.Reason.FULL, "the spool is at its limit of " + maxBytes + " bytes");
+        }
+        List<Position> positions = new ArrayList<>(entries.size());
+        for (int i = 0; i < entries.size(); i++) {
+            positions.add(targets.get(i).add(batch, entries.get(i)));
+        }
+        return positions;
+    }
+
+    private ShardQueue getQueue(Entry entry) {
+        return shards.get(Entry.computeShard(entry.key(), shards.size()));
+    }
+
+    private static int computeLength(List<Entry> entries) {
+        return entries.stream().mapToInt(Entry::getEncodedLength).sum();
+    }
+
+    private synchronized boolean tryReserveBytes(int length) {
+        if (byteCount + length > maxBytes) {
+            return false;
+        }
+        byteCount += length;
+        return true;
+    }
+
+    private synchronized void releaseBytes(int length) {
+        byteCount -= length;
+        notifyAll();
+    }
+}

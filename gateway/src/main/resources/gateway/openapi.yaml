@@ -1,0 +1,290 @@
+openapi: 3.0.3
+info:
+  title: auditlog gateway
+  version: "1"
+  description: >-
+    A 2xx answer to an append means that the entries are saved, and carries their verified receipts.
+    429 and 503 are temporary and have Retry-After. Request bodies may use Content-Encoding gzip.
+servers:
+  - url: /
+security:
+  - bearer: []
+  - basic: []
+paths:
+  /v1/entries:
+    post:
+      operationId: appendEntry
+      summary: Appends the body as one entry. Needs the permission append.
+      parameters:
+        - $ref: "#/components/parameters/RoutingKey"
+        - $ref: "#/components/parameters/IdempotencyKey"
+      requestBody:
+        required: true
+        content:
+          application/octet-stream:
+            schema: {type: string, format: binary, minLength: 1, maxLength: 262144}
+      responses:
+        "201":
+          $ref: "#/components/responses/Receipt"
+        default:
+          $ref: "#/components/responses/Problem"
+  /v1/batches:
+    post:
+      operationId: appendBatch
+      summary: Appends each record of the body, or none if one is invalid. Needs the permission append.
+      description: >-
+        At most 16 MiB and 100,000 records. A leading byte order mark, line terminators and empty lines are not stored.
+      parameters:
+        - $ref: "#/components/parameters/RoutingKey"
+        - $ref: "#/components/parameters/IdempotencyKey"
+        - name: key_pointer
+          in: query
+          description: A JSON Pointer to each NDJSON record's routing key. A record without it takes the request's key.
+          schema: {type: string, example: /patient/id}
+      requestBody:
+        required: true
+        content:
+          application/x-ndjson:
+            schema: {type: string}
+          text/csv:
+            schema: {type: string}
+          text/plain:
+            schema: {type: string}
+      responses:
+        "200":
+          $ref: "#/components/responses/Receipts"
+        default:
+          $ref: "#/components/responses/Problem"
+  /v1/shards/{shard}/entries:
+    get:
+      operationId: listEntries
+      summary: Returns consecutive verified entries, up to 16 MiB; none at the end of the log. Needs the permission read.
+      parameters:
+        - $ref: "#/components/parameters/Shard"
+        - $ref: "#/components/parameters/From"
+        - $ref: "#/components/parameters/Limit"
+      responses:
+        "200":
+          description: One entry per line.
+          content:
+            application/x-ndjson:
+              schema:
+                $ref: "#/components/schemas/Entry"
+        default:
+          $ref: "#/components/responses/Problem"
+  /v1/shards/{shard}/entries/{index}:
+    get:
+      operationId: readEntry
+      summary: Returns the original bytes of one entry. Needs the permission read.
+      parameters:
+        - $ref: "#/components/parameters/Shard"
+        - $ref: "#/components/parameters/Index"
+      responses:
+        "200":
+          description: The entry.
+          content:
+            application/octet-stream:
+              schema: {type: string, format: binary}
+        default:
+          $ref: "#/components/responses/Problem"
+  /v1/shards/{shard}/receipts:
+    get:
+      operationId: listReceipts
+      summary: Returns this gateway's stored receipts in index order. Needs the permission append or read.
+      parameters:
+        - $ref: "#/components/parameters/Shard"
+        - $ref: "#/components/parameters/From"
+        - $ref: "#/components/parameters/Limit"
+      responses:
+        "200":
+          $ref: "#/components/responses/Receipts"
+        default:
+          $ref: "#/components/responses/Problem"
+  /v1/shards/{shard}/receipts/{index}:
+    get:
+      operationId: readReceipt
+      summary: Returns one stored receipt. Needs the permission append or read.
+      parameters:
+        - $ref: "#/components/parameters/Shard"
+        - $ref: "#/components/parameters/Index"
+      responses:
+        "200":
+          $ref: "#/components/responses/Receipt"
+        default:
+          $ref: "#/components/responses/Problem"
+  /fhir/AuditEvent:
+    post:
+      operationId: appendAuditEvent
+      summary: Appends a FHIR R4 AuditEvent unchanged, keyed by its first Patient entity. Needs the permission append.
+      parameters:
+        - $ref: "#/components/parameters/RoutingKey"
+        - $ref: "#/components/parameters/IdempotencyKey"
+      requestBody:
+        required: true
+        content:
+          application/fhir+json:
+            schema: {type: object}
+      responses:
+        "201":
+          description: An OperationOutcome whose extension urn:balvane:auditlog:receipt holds the receipt as valueString.
+          headers:
+            Location:
+              schema: {type: string}
+          content:
+            application/fhir+json:
+              schema: {type: object}
+        default:
+          $ref: "#/components/responses/Resource"
+  /fhir/AuditEvent/{shard}-{index}:
+    get:
+      operationId: readAuditEvent
+      summary: Returns an AuditEvent as it was posted. Needs the permission read.
+      parameters:
+        - $ref: "#/components/parameters/Shard"
+        - $ref: "#/components/parameters/Index"
+      responses:
+        default:
+          $ref: "#/components/responses/Resource"
+  /fhir/metadata:
+    get:
+      operationId: showCapabilities
+      summary: Returns the CapabilityStatement.
+      security: []
+      responses:
+        "200":
+          $ref: "#/components/responses/Resource"
+  /:
+    get:
+      operationId: showStatus
+      summary: Returns the status page. Needs the permission status.
+      responses:
+        "200":
+          description: The page.
+          content:
+            text/html:
+              schema: {type: string}
+  /metrics:
+    get:
+      operationId: showMetrics
+      summary: Returns Prometheus metrics. Needs the permission status.
+      responses:
+        "200":
+          $ref: "#/components/responses/Text"
+  /health:
+    get:
+      operationId: showHealth
+      summary: Succeeds while the process serves requests.
+      security: []
+      responses:
+        "200":
+          $ref: "#/components/responses/Text"
+  /ready:
+    get:
+      operationId: showReadiness
+      summary: Fails while the gateway stops, or spooled entries have had no receipt for 10 s.
+      security: []
+      responses:
+        "200":
+          $ref: "#/components/responses/Text"
+        "503":
+          $ref: "#/components/responses/Problem"
+components:
+  securitySchemes:
+    bearer: {type: http, scheme: bearer}
+    basic: {type: http, scheme: basic, description: The password is the token; the user name is ignored.}
+  parameters:
+    RoutingKey:
+      name: Routing-Key
+      in: header
+      description: Selects the shard. The default is the caller's name.
+      schema: {type: string, maxLength: 256}
+    IdempotencyKey:
+      name: Idempotency-Key
+      in: header
+      description: The same caller, key and entries get the original receipts. Other entries under that key get 422.
+      schema: {type: string, minLength: 1, maxLength: 256}
+    Shard:
+      name: shard
+      in: path
+      required: true
+      schema: {type: integer, minimum: 0}
+    Index:
+      name: index
+      in: path
+      required: true
+      schema: {type: integer, format: int64, minimum: 0}
+    From:
+      name: from
+      in: query
+      schema: {type: integer, format: int64, minimum: 0, default: 0}
+    Limit:
+      name: limit
+      in: query
+      schema: {type: integer, minimum: 1, maximum: 10000, default: 1000}
+  responses:
+    Receipt:
+      description: A verified receipt.
+      content:
+        application/json:
+          schema:
+            $ref: "#/components/schemas/Receipt"
+    Receipts:
+      description: One verified receipt per line; those of a batch are in input order.
+      content:
+        application/x-ndjson:
+          schema:
+            $ref: "#/components/schemas/Receipt"
+    Problem:
+      description: 400, 401, 403, 404, 405, 413, 415 and 422 are permanent. 429 and 503 are temporary.
+      headers:
+        Retry-After:
+          description: Seconds to wait, with 429 and 503.
+          schema: {type: integer}
+      content:
+        application/problem+json:
+          schema:
+            $ref: "#/components/schemas/Problem"
+    Resource:
+      description: A FHIR resource, or an OperationOutcome with the status codes of a problem.
+      content:
+        application/fhir+json:
+          schema: {type: object}
+    Text:
+      description: Plain text.
+      content:
+        text/plain:
+          schema: {type: string}
+  schemas:
+    Receipt:
+      type: object
+      required: [shard, index, leaf, proof, checkpoint]
+      properties:
+        shard: {type: integer}
+        index: {type: integer, format: int64}
+        leaf: {type: string, format: byte}
+        proof: {type: array, items: {type: string, format: byte}}
+        checkpoint: {type: string, description: A C2SP signed note.}
+    Entry:
+      type: object
+      required: [shard, index, member, producer, sequence, time, seal, key, entry]
+      properties:
+        shard: {type: integer}
+        index: {type: integer, format: int64}
+        member: {type: integer}
+        producer: {type: string}
+        sequence: {type: integer, format: int64}
+        time: {type: string, format: date-time}
+        seal:
+          type: string
+          enum: [none, opened, closed, invalid]
+          description: With closed and invalid, key and entry are the stored bytes.
+        key: {type: string, format: byte}
+        entry: {type: string, format: byte}
+    Problem:
+      type: object
+      required: [status, title, detail, may_be_saved]
+      properties:
+        status: {type: integer}
+        title: {type: string}
+        detail: {type: string}
+        may_be_saved: {type: boolean, description: False if this request's entries can never enter the log.}
