@@ -34,6 +34,9 @@ record NodeMonitor(NodeContext context, Dispatcher dispatcher) implements Monito
                                 session.getReplica().getCheckpointedState(),
                                 session.countMissingBlocks());
             }
+            context.metrics()
+                    .updateDatagramPeerCount(
+                            dispatcher.getMesh().getDatagramPeers().size());
             dispatcher.getRelay().getAnchoredTreeSizes().forEach(context.metrics()::updateAnchor);
             return true;
         });

@@ -5,10 +5,10 @@ import java.util.concurrent.LinkedBlockingQueue;
 import org.balvane.auditlog.format.Bytes;
 
 /** Records the events of a connection. */
-final class RecordingHandler implements ConnectionHandler {
-    final BlockingQueue<Bytes> messages = new LinkedBlockingQueue<>();
-    final BlockingQueue<String> closeReasons = new LinkedBlockingQueue<>();
-    final BlockingQueue<Connection> writableSignals = new LinkedBlockingQueue<>();
+public final class RecordingHandler implements ConnectionHandler {
+    public final BlockingQueue<Bytes> messages = new LinkedBlockingQueue<>();
+    public final BlockingQueue<String> closeReasons = new LinkedBlockingQueue<>();
+    public final BlockingQueue<Connection> writableSignals = new LinkedBlockingQueue<>();
 
     @Override
     public void onMessage(Connection connection, int channel, Bytes message) {

@@ -108,6 +108,10 @@ public final class NodeMetrics {
                 .set((System.nanoTime() - checkpointNanos) / NANOS_PER_SECOND);
     }
 
+    public void updateDatagramPeerCount(int peerCount) {
+        getGauge("datagram_peers", "Peers that datagrams reach").set(peerCount);
+    }
+
     public void updateReplica(ReplicaStatus status, LedgerState state, long missingBlockCount) {
         getGauge("missing_blocks", "Old blocks that await backfill or repair").set((double) missingBlockCount);
         getGauge("epoch", "The configuration epoch").set(status.epoch());

@@ -124,15 +124,16 @@ public final class DatagramSession {
         int dataCount = pendingMessages.isEmpty()
                 ? 1
                 : Math.ceilDiv(batchLength, path.getDatagramLength() - FragmentHeader.LENGTH);
-        sendBatch(pendingMessages, dataCount, protection.computeParityCount(dataCount, path.getLossRate()));
+        int parityCount = protection.computeParityCount(dataCount, path.getLossRate());
+        sendBatch(pendingMessages, dataCount, parityCount);
         if (!pendingMessages.isEmpty()) {
             List<DatagramMessage> reliableMessages = protection == Protection.RELIABLE
                     ? pendingMessages.stream()
                             .filter(message -> message.protection() == Protection.RELIABLE)
                             .toList()
                     : List.of();
-            path.recordBatch(
-                    new PathMonitor.SentBatch(sentBatchCount, batchLength, sentFragmentCount, 0, reliableMessages));
+            path.recordBatch(new PathMonitor.SentBatch(
+                    sentBatchCount, batchLength, sentFragmentCount - parityCount, 0, reliableMessages));
         }
         pendingMessages.clear();
         pendingLength = 0;

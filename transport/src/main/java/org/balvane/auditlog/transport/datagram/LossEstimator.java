@@ -8,16 +8,19 @@ final class LossEstimator {
     private static final int SAMPLE_FRAGMENT_COUNT = 400;
     private static final double SAMPLE_WEIGHT = 0.2;
 
-    /** The rate that the system is designed for; the first samples replace it quickly. */
+    /** A moving average never returns to 0, and would keep parity on a path that lost one packet long ago. */
+    private static final double MIN_LOSS_RATE = 0.0002;
+
+    /** The rate that the system is designed for; the first sample replaces it. */
     private double lossRate = 0.02;
 
-    private int sampleCount;
+    private long sampleCount;
     private boolean hasBaseline;
     private int baselineSentCount;
     private int baselineReceivedCount;
 
     double getLossRate() {
-        return lossRate;
+        return lossRate < MIN_LOSS_RATE ? 0 : lossRate;
     }
 
     /** Excludes the fragments sent so far, such as those lost in an outage, from the next sample. */
@@ -36,7 +39,7 @@ final class LossEstimator {
             double sample = Math.clamp(1 - (double) (receivedCount - baselineReceivedCount) / sampleSize, 0, 1);
             isCongested = sample > CONGESTION_LOSS_RATE;
             if (!isCongested) {
-                lossRate += (sample - lossRate) * Math.max(SAMPLE_WEIGHT, 0.8 / ++sampleCount);
+                lossRate += (sample - lossRate) * Math.max(SAMPLE_WEIGHT, 1.0 / ++sampleCount);
             }
         }
         hasBaseline = true;

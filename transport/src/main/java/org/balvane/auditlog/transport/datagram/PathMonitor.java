@@ -24,7 +24,8 @@ final class PathMonitor {
     /**
      * A batch that the peer must acknowledge.
      *
-     * @param fragmentCount the fragments sent up to and including this batch, modulo 2^32
+     * @param fragmentCount the fragments sent up to the last data fragment of this batch, modulo 2^32; the receiver
+     *     counts as far on a lossless path
      * @param probeLength the datagram length that this batch tests, or 0
      */
     record SentBatch(
@@ -91,7 +92,8 @@ final class PathMonitor {
         ticksWithoutProgress = 0;
         if (newest.probeLength() > 0) {
             lossEstimator.discardSample();
-        } else if (!lossEstimator.recordCounts(newest.fragmentCount(), feedback.fragmentCount())) {
+        } else if (newest.number() == feedback.newestBatch()
+                && !lossEstimator.recordCounts(newest.fragmentCount(), feedback.fragmentCount())) {
             tripBreaker(holdTicks);
             holdTicks = Math.min(2 * holdTicks, MAX_HOLD_TICKS);
         }

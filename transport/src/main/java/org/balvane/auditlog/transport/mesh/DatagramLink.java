@@ -22,7 +22,7 @@ final class DatagramLink {
     static final int KEY_CHANNEL = Mesh.CHANNEL_COUNT;
 
     /** Bounds the replies and lookups that a peer can cause. An honest peer sends about one key a day. */
-    private static final int MAX_KEY_COUNT = 100;
+    static final int MAX_KEY_COUNT = 100;
 
     private final Endpoint endpoint;
     private final DatagramTransport transport;

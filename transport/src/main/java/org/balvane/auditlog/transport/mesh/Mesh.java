@@ -118,15 +118,7 @@ public final class Mesh {
         }
     }
 
-    /** Sends a small message to this member's nodes in all other shards. */
-    public void sendToSiblings(int channel, Bytes message) {
-        for (int shard = 0; shard < siblings.length; shard++) {
-            if (shard != self.shard()) {
-                sendToSibling(shard, channel, message);
-            }
-        }
-    }
-
+    /** Sends a small message to this member's node in {@code shard}. */
     public void sendToSibling(int shard, int channel, Bytes message) {
         siblings[shard].send(
                 Objects.checkIndex(channel, CHANNEL_COUNT), message, SIBLING_QUEUE_BYTES, Scheduling.RELIABLE);

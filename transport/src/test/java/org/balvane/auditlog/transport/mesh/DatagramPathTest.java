@@ -7,15 +7,23 @@ import static org.balvane.auditlog.transport.TestNetwork.waitUntil;
 
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import org.balvane.auditlog.format.Bytes;
+import org.balvane.auditlog.format.Decoder;
 import org.balvane.auditlog.format.MemberSet;
 import org.balvane.auditlog.format.Mutations;
+import org.balvane.auditlog.transport.Connection;
 import org.balvane.auditlog.transport.Counters.Counter;
+import org.balvane.auditlog.transport.Purpose;
+import org.balvane.auditlog.transport.RecordingHandler;
 import org.balvane.auditlog.transport.TestNetwork;
+import org.balvane.auditlog.transport.datagram.SessionKey;
+import org.balvane.auditlog.transport.tls.Identity;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -83,6 +91,17 @@ class DatagramPathTest {
         }
         assertThat(receiver.getCount(Counter.REPAIRED_BATCHES)).isGreaterThan(20);
         assertThat(sender.getCount(Counter.FALLBACK_MESSAGES)).isZero();
+    }
+
+    @Test
+    void stopsSendingParityOnLosslessPath() throws Exception {
+        long parityBytes = 0;
+        for (int i = 0; i < 400; i++) {
+            parityBytes = i == 300 ? sender.getCount(Counter.PARITY_SENT_BYTES) : parityBytes;
+            sender.send(1, TrafficClass.CHUNK, createRandomBytes(14_000));
+            takeNext(receiver.messages);
+        }
+        assertThat(sender.getCount(Counter.PARITY_SENT_BYTES)).isPositive().isEqualTo(parityBytes);
     }
 
     @Test
@@ -162,6 +181,24 @@ class DatagramPathTest {
         Bytes message = createRandomBytes(100);
         restarted.send(1, TrafficClass.VOTE, message);
         assertThat(takeNext(receiver.messages).message()).isEqualTo(message);
+    }
+
+    @Test
+    void answersEachNewKeyWithAFreshOneUpToALimit() throws Exception {
+        RecordingHandler handler = new RecordingHandler();
+        Connection control = network.createEndpoint(network.authorities.get(3).issueNode(0))
+                .connect(new Identity.Node(0, 0), Purpose.CONTROL, () -> true, connection -> handler)
+                .get();
+        Set<SessionKey> keys = new HashSet<>();
+        for (int i = 0; i < DatagramLink.MAX_KEY_COUNT; i++) {
+            network.runOnLoop(() ->
+                    control.send(DatagramLink.KEY_CHANNEL, SessionKey.generate().encode()));
+            assertThat(keys.add(Decoder.decode(takeNext(handler.messages), SessionKey::readFrom)))
+                    .isTrue();
+        }
+        network.runOnLoop(() ->
+                control.send(DatagramLink.KEY_CHANNEL, SessionKey.generate().encode()));
+        assertThat(takeNext(handler.closeReasons)).contains("key count of the connection is 101");
     }
 
     /** Applies {@code filter} behind a link with an MTU of 1500. */

@@ -70,7 +70,7 @@ class MeshTest {
         TestNode first = startNode(2);
         TestNode second = new TestNode(network, 2, 1, new MeshSettings(null, false));
         assertThat(takeNext(second.connectedSiblings)).isZero();
-        network.runOnLoop(() -> second.mesh.sendToSiblings(5, MESSAGE));
+        network.runOnLoop(() -> second.mesh.sendToSibling(0, 5, MESSAGE));
         assertThat(takeNext(first.siblingMessages)).isEqualTo(new Received(1, 5, MESSAGE));
     }
 
