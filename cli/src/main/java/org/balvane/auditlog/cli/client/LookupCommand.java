@@ -9,6 +9,7 @@ import org.balvane.auditlog.cli.ExitCode;
 import org.balvane.auditlog.client.AuditLogClient;
 import org.balvane.auditlog.client.KeyLookup;
 import org.balvane.auditlog.client.KeyQuery;
+import org.balvane.auditlog.client.seal.EntryPrinter;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.Checkpoint;
 import org.balvane.auditlog.format.VerificationException;
@@ -48,12 +49,14 @@ public final class LookupCommand implements Callable<Integer> {
     public Integer call() throws IOException, VerificationException, InterruptedException {
         KeyQuery query = new KeyQuery(
                 Bytes.fromUtf8(key), toMillis(since), until == null ? KeyQuery.END_OF_TIME_MILLIS : toMillis(until));
-        EntryPrinter printer = new EntryPrinter(new FileOutputStream(FileDescriptor.out));
-        KeyLookup.Sink sink = entries -> {
-            printer.print(entries);
-            matchCount += entries.size();
-        };
         try (AuditLogClient client = clientOptions.openClient()) {
+            EntryPrinter printer = new EntryPrinter(
+                    new FileOutputStream(FileDescriptor.out),
+                    client.getConfig().getSealingDirectory().createOpener());
+            KeyLookup.Sink sink = entries -> {
+                printer.print(entries);
+                matchCount += entries.size();
+            };
             KeyLookup lookup = client.openLookup(query);
             if (complete) {
                 lookup.scanRange(sink);
