@@ -29,7 +29,11 @@ public final class Auditlog {
 
     /** Passes each of {@code arguments} as its {@code toString()}. */
     public static ProcessBuilder createProcess(Object... arguments) {
-        Path program = Path.of(System.getProperty("auditlog.root"), "bin", "auditlog");
+        return createProcessOf("auditlog", arguments);
+    }
+
+    private static ProcessBuilder createProcessOf(String programName, Object[] arguments) {
+        Path program = Path.of(System.getProperty("auditlog.root"), "bin", programName);
         List<String> command = Stream.concat(Stream.of(program), Stream.of(arguments))
                 .map(String::valueOf)
                 .toList();
@@ -41,15 +45,23 @@ public final class Auditlog {
     }
 
     public static Result run(Object... arguments) throws IOException, InterruptedException {
+        return runProgram("auditlog", arguments);
+    }
+
+    public static Result runTestkit(Object... arguments) throws IOException, InterruptedException {
+        return runProgram("testkit", arguments);
+    }
+
+    private static Result runProgram(String programName, Object[] arguments) throws IOException, InterruptedException {
         Path outputFile = Files.createTempFile("auditlog-output", null);
         Path errorFile = Files.createTempFile("auditlog-errors", null);
-        Process process = createProcess(arguments)
+        Process process = createProcessOf(programName, arguments)
                 .redirectOutput(outputFile.toFile())
                 .redirectError(errorFile.toFile())
                 .start();
         try {
             assertThat(process.waitFor(TIMEOUT_MINUTES, TimeUnit.MINUTES))
-                    .as("auditlog %s exits within %d minutes", List.of(arguments), TIMEOUT_MINUTES)
+                    .as("%s %s exits within %d minutes", programName, List.of(arguments), TIMEOUT_MINUTES)
                     .isTrue();
             return new Result(process.exitValue(), Files.readString(outputFile), Files.readString(errorFile));
         } finally {

@@ -2,6 +2,7 @@ package org.balvane.auditlog.testkit.faults;
 
 import java.io.PrintWriter;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.Callable;
 import org.balvane.auditlog.cli.ExitCode;
 import org.balvane.auditlog.testkit.faults.system.Sandbox;
@@ -44,9 +45,13 @@ public final class FaultsCommand implements Callable<Integer> {
     @Option(names = "--base-port", description = "The first port. Default: a free range.")
     private @Nullable Integer basePort;
 
+    @Option(names = "--setting", paramLabel = "TOML", description = "A line for every node.toml. Repeatable.")
+    private List<String> nodeSettings = List.of();
+
     @Override
     public Integer call() throws Exception {
         Schedule schedule = Schedule.read(scheduleFile, memberCount, rate);
+        schedule.nodeSettings.addAll(nodeSettings);
         schedule.basePort = basePort;
         schedule.shardCount = shardCount == null ? schedule.shardCount : shardCount;
         if (isWideArea) {

@@ -19,10 +19,9 @@ import org.balvane.auditlog.transport.Endpoint;
 import org.balvane.auditlog.transport.Sockets;
 import org.balvane.auditlog.transport.api.NodeStatus;
 import org.balvane.auditlog.transport.api.Request;
-import org.balvane.auditlog.transport.api.Response;
 import org.balvane.auditlog.transport.tls.CertificateAuthority;
 
-/** One connection to each node, as a client that sends no load. */
+/** A client that sends no load, and asks each node for its status on a connection of its own. */
 public final class Observer implements AutoCloseable {
     private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(3);
     private static final int CLIENT_NUMBER = 1000;
@@ -31,7 +30,7 @@ public final class Observer implements AutoCloseable {
     private final ClusterDirectory directory;
     private final ConfigurationChain chain;
     private final Endpoint endpoint;
-    private final Map<NodeId, NodeClient> clients = new ConcurrentHashMap<>();
+    private final Map<NodeId, NodeClient> statusClients = new ConcurrentHashMap<>();
 
     public Observer(ClusterDirectory directory, ConfigurationChain chain) throws IOException, CertificateException {
         this.directory = directory;
@@ -42,7 +41,9 @@ public final class Observer implements AutoCloseable {
     /** Returns the answers of those {@code nodes} that give one. */
     public List<NodeStatus> fetchStatuses(List<NodeId> nodes) {
         List<CompletableFuture<Optional<NodeStatus>>> answers = nodes.stream()
-                .map(node -> call(node, new Request.GetStatus(), STATUS_TIMEOUT)
+                .map(node -> statusClients
+                        .computeIfAbsent(node, this::createClient)
+                        .call(new Request.GetStatus(), STATUS_TIMEOUT)
                         .handle((response, _) -> response instanceof NodeStatus status
                                 ? Optional.of(status)
                                 : Optional.<NodeStatus>empty()))
@@ -65,9 +66,8 @@ public final class Observer implements AutoCloseable {
         eventLoops.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
     }
 
-    CompletableFuture<Response> call(NodeId node, Request request, Duration timeout) {
-        return clients.computeIfAbsent(node, _ -> new NodeClient(endpoint, node))
-                .call(request, timeout);
+    NodeClient createClient(NodeId node) {
+        return new NodeClient(endpoint, node);
     }
 
     /** Issues a credential for a client of {@code member}. */

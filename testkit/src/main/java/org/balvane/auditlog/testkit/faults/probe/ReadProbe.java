@@ -3,6 +3,7 @@ package org.balvane.auditlog.testkit.faults.probe;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
@@ -27,6 +28,10 @@ public final class ReadProbe implements AutoCloseable {
     private final HistoryWriter history;
     private final Supplier<List<NodeId>> targets;
     private final Map<Integer, Long> largestTreeSizes = new ConcurrentHashMap<>();
+    private final Map<NodeId, NodeClient> clients = new ConcurrentHashMap<>();
+    /** The nodes with a read outstanding. */
+    private final Set<NodeId> busyNodes = ConcurrentHashMap.newKeySet();
+
     private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor();
     private int readCount;
 
@@ -48,6 +53,9 @@ public final class ReadProbe implements AutoCloseable {
             return;
         }
         NodeId node = nodes.get(readCount++ % nodes.size());
+        if (!busyNodes.add(node)) {
+            return;
+        }
         ThreadLocalRandom random = ThreadLocalRandom.current();
         long knownSize = largestTreeSizes.getOrDefault(node.shard(), 0L);
         // Most reads present nothing, so that only the node's own confirmation prevents a stale answer.
@@ -57,20 +65,23 @@ public final class ReadProbe implements AutoCloseable {
                 ? new Request.Read(freshness, firstIndex, MAX_PAGE_BYTES, false)
                 : new Request.GetCheckpoint(freshness);
         long sentUs = history.readClockMicros();
-        var _ = observer.call(node, request, TIMEOUT).whenComplete((response, error) -> {
-            switch (response) {
-                case Response.Head head -> recordAnswer(node, sentUs, freshness, head, firstIndex, List.of());
-                case Response.Page page ->
-                    recordAnswer(node, sentUs, freshness, page.head(), firstIndex, hashEntries(page));
-                case null, default ->
-                    history.write(new Event.FailedRead(
-                            node.member(),
-                            node.shard(),
-                            sentUs,
-                            history.readClockMicros(),
-                            String.valueOf(error == null ? response : error)));
-            }
-        });
+        var _ = clients.computeIfAbsent(node, observer::createClient)
+                .call(request, TIMEOUT)
+                .whenComplete((response, error) -> {
+                    busyNodes.remove(node);
+                    switch (response) {
+                        case Response.Head head -> recordAnswer(node, sentUs, freshness, head, firstIndex, List.of());
+                        case Response.Page page ->
+                            recordAnswer(node, sentUs, freshness, page.head(), firstIndex, hashEntries(page));
+                        case null, default ->
+                            history.write(new Event.FailedRead(
+                                    node.member(),
+                                    node.shard(),
+                                    sentUs,
+                                    history.readClockMicros(),
+                                    String.valueOf(error == null ? response : error)));
+                    }
+                });
     }
 
     private void recordAnswer(
