@@ -1,0 +1,39 @@
+# Exactly-once appends when a node lies
+
+## Problem
+
+A client that starts must learn where its producer's sequence ends, and it learns that from nodes that may lie. A leaf
+holds no nonce, so the same bytes after the same predecessor give the same leaf.
+
+## Options for learning the state
+
+None of the rejected options was built; they failed on paper.
+
+| Option | Outcome |
+|---|---|
+| One node's answer, with a receipt for the last leaf | The first guess, and wrong. A receipt proves that a state existed, not that it is the newest. From a stale state, a new entry that repeats an old entry's bytes has the old leaf and gets its valid receipt: two events become one. Appending one file twice is enough |
+| A local file with the last state | Stale after a crash or a restored backup, with the same result; and a sync on the append path |
+| A marker entry at the start of each session | Puts entries in the log that no user wrote |
+| Send on the home node's answer and check afterwards | A later answer may already include the new entries, so it cannot tell them from old ones |
+| **The same answer from f+1 nodes, each after a freshness confirmation** | Chosen. One of them is honest and current. It needs no stored history, so it works on pruned logs. It costs f+1 connections per shard, once per client |
+
+`AppendTest.staleProducerStateDoesNotMergeARepeatedEntry` holds the case. What remains: an entry that its dead process
+never got a receipt for can merge with an identical first entry of the next process. That entry was in doubt anyway.
+
+## Renumbering
+
+Entries get new sequence numbers only after a receipt for another leaf at or before the first unsaved number. A
+timed-out entry stays in the sequence and is retried, since later leaves are chained to it. Entries are signed only when
+a connection has room, so a timeout before that can say "not saved".
+
+## Resubmissions on the node
+
+The first plan read the stored block and compared leaves. A leaf commits to its producer's earlier leaves, so a binary
+search over the tree's leaf hashes gives the length of a matching run. That reads no block and works after pruning.
+
+## The append command
+
+Exit code 3 must be safe to retry, but a timeout leaves entries in doubt. The command therefore writes its start state
+beside the receipts before it sends anything, and a rerun resubmits under the same numbers. Reserving the stream for the
+rerun was rejected, because each abandoned append would use up one of the member's 1,024 producers. The cost: if another
+append writes the same lines to that stream in between, the rerun takes those as its own.
