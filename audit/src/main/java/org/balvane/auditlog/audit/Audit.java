@@ -45,7 +45,7 @@ public final class Audit implements Closeable {
      * Runs an audit on all cores.
      *
      * @param onProgress receives the length of each verified file, on any thread
-     * @throws VerificationException if a receipt is invalid by itself
+     * @throws VerificationException if a file changes during the audit
      */
     public static AuditReport run(
             ConfigurationChain genesis, SegmentInventory inventory, AuditOptions options, LongConsumer onProgress)
@@ -54,7 +54,12 @@ public final class Audit implements Closeable {
             audit.addSegments(genesis, inventory.getFiles(), onProgress);
             audit.checkAnchors();
             for (Path file : options.receiptFiles()) {
-                audit.checkReceipts(file);
+                try {
+                    audit.checkReceipts(file);
+                } catch (VerificationException e) {
+                    audit.findings.add(
+                            new Finding(Finding.Kind.INVALID_RECEIPT, null, 0, 0, String.valueOf(e.getMessage())));
+                }
             }
             return audit.createReport(inventory.getPrunedHeight());
         }

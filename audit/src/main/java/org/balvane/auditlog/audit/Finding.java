@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 public record Finding(
         Kind kind, @Nullable Integer shard, long height, long index, String message, List<String> doubleSigners) {
     static final Comparator<Finding> ORDER = Comparator.comparing(
-                    Finding::shard, Comparator.nullsFirst(Comparator.<Integer>naturalOrder()))
+                    Finding::shard, Comparator.nullsLast(Comparator.<Integer>naturalOrder()))
             .thenComparingLong(Finding::index)
             .thenComparingLong(Finding::height);
 
@@ -32,7 +32,9 @@ public record Finding(
         /** Two certified checkpoints cannot lie on one chain. */
         CONFLICTING_CHECKPOINTS,
         /** Two different configurations of one epoch each have a quorum. */
-        CONFLICTING_CONFIGURATIONS
+        CONFLICTING_CONFIGURATIONS,
+        /** A receipt does not verify by itself; the finding has no position. */
+        INVALID_RECEIPT
     }
 
     Finding(Kind kind, @Nullable Integer shard, long height, long index, String message) {
@@ -41,6 +43,9 @@ public record Finding(
 
     @Override
     public String toString() {
+        if (kind == Kind.INVALID_RECEIPT) {
+            return "invalid receipt: " + message;
+        }
         return (shard == null ? "" : "shard " + shard + ", ") + "index " + index + ", height " + height + ": "
                 + kind.name().toLowerCase(Locale.ROOT).replace('_', ' ') + ": " + message
                 + (doubleSigners.isEmpty() ? "" : "; signed both: " + String.join(", ", doubleSigners));

@@ -36,6 +36,10 @@ final class TestLogs {
 
     static LogStore openStore(Path directory, Origin origin, long segmentBytes) throws IOException {
         LogStore.initialize(directory, origin, 0);
+        return reopenStore(directory, origin, segmentBytes);
+    }
+
+    static LogStore reopenStore(Path directory, Origin origin, long segmentBytes) throws IOException {
         return LogStore.open(directory, origin, 0, segmentBytes, new StoreListener() {
             @Override
             public void onFailure(IOException failure) {

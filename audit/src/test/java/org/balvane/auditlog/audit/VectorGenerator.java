@@ -1,0 +1,291 @@
+package org.balvane.auditlog.audit;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.balvane.auditlog.format.Anchor;
+import org.balvane.auditlog.format.Block;
+import org.balvane.auditlog.format.Bundle;
+import org.balvane.auditlog.format.Bytes;
+import org.balvane.auditlog.format.CertifiedCheckpoint;
+import org.balvane.auditlog.format.Checkpoint;
+import org.balvane.auditlog.format.ClientId;
+import org.balvane.auditlog.format.ConfigurationChain;
+import org.balvane.auditlog.format.Domain;
+import org.balvane.auditlog.format.Ed25519;
+import org.balvane.auditlog.format.Entry;
+import org.balvane.auditlog.format.Evidence;
+import org.balvane.auditlog.format.Handover;
+import org.balvane.auditlog.format.Member;
+import org.balvane.auditlog.format.MemberSet;
+import org.balvane.auditlog.format.MemberSignatures;
+import org.balvane.auditlog.format.ProducerId;
+import org.balvane.auditlog.format.SignedConfiguration;
+import org.balvane.auditlog.format.SignedHeader;
+import org.balvane.auditlog.format.Snapshot;
+import org.balvane.auditlog.format.TestCluster;
+import org.balvane.auditlog.format.json.EvidenceFile;
+import org.balvane.auditlog.format.json.GenesisFile;
+import org.balvane.auditlog.format.json.Json;
+import org.balvane.auditlog.format.json.SignedConfigurationJson;
+import org.balvane.auditlog.format.receipt.Receipt;
+import org.balvane.auditlog.format.receipt.TlogProof;
+import org.balvane.auditlog.ledger.LedgerState;
+import org.balvane.auditlog.ledger.TestChain;
+import org.balvane.auditlog.ledger.TestReports;
+import org.balvane.auditlog.ledger.Validation;
+import org.balvane.auditlog.storage.LogStore;
+import org.balvane.auditlog.storage.SegmentFile;
+import org.balvane.auditlog.storage.SegmentFiles;
+
+/**
+ * Writes a set of test vectors, with new keys, into the empty directory that is its argument. The expected results
+ * follow from how each file is built, not from a verifier. A released set is never regenerated.
+ */
+final class VectorGenerator {
+    private final TestCluster cluster = new TestCluster(4, 2);
+    private final TestChain chain = new TestChain(cluster, 0);
+    private final TestChain otherShard = new TestChain(cluster, 1);
+    private final List<VectorCase> cases = new ArrayList<>();
+    private final Path root;
+
+    private VectorGenerator(Path root) {
+        this.root = root;
+    }
+
+    static void main(String[] arguments) throws Exception {
+        VectorGenerator generator = new VectorGenerator(Files.createDirectories(Path.of(arguments[0])));
+        generator.writeEpochZeroCases();
+        generator.buildLog();
+        generator.writeConfigurationCases();
+        generator.writeReceiptCases();
+        generator.writeEvidenceCases();
+        generator.writeLogCases();
+        Json.write(
+                generator.root.resolve("cases.json"), new VectorCase.Manifest(Domain.FORMAT_VERSION, generator.cases));
+    }
+
+    /** Writes the cases that need the keys of epoch 0, before they are rotated. */
+    private void writeEpochZeroCases() throws Exception {
+        chain.appendEntries(5, 20);
+        otherShard.appendEntries(2, 20);
+        Receipt valid = TestLogs.createReceipts(chain).get(2);
+        Checkpoint checkpoint = valid.certified().checkpoint();
+        addReceipt("all-members", withSignatures(valid, cluster.sign(checkpoint.getSignedMessage(), 4)), true);
+        addReceipt("below-quorum", withSignatures(valid, cluster.sign(checkpoint.getSignedMessage(), 2)), false);
+        addReceipt(
+                "signatures-of-another-shard",
+                withSignatures(valid, otherShard.certify(2).signatures()),
+                false);
+
+        ProducerId producer = new ProducerId(0, 0, 0);
+        LedgerState parent = chain.getState();
+        Bundle forged = Bundle.sign(
+                chain.getOrigin(),
+                producer,
+                parent.getProducerState(producer),
+                chain.createEntries(2, 20),
+                Ed25519.generate());
+        Block block = chain.buildBlock(parent.getHeader().leadership(), List.of(), List.of(forged), Handover.NONE);
+        Snapshot snapshot = parent.apply(block, Validation.TRUSTED)
+                .toSnapshot(cluster.certify(block.header()).signatures());
+        addStoredLog(
+                "forged-bundle",
+                List.of(chain.createSnapshot(1), chain.createSnapshot(2), snapshot),
+                List.of(chain.getBlock(1), chain.getBlock(2), block),
+                5);
+    }
+
+    /** Builds three epochs with every kind of control record, a handover and two producers. */
+    private void buildLog() {
+        chain.appendRecords(new TestReports(cluster, chain).signWindow(_ -> MemberSet.EMPTY));
+        chain.appendRecords(
+                List.of(new Anchor(otherShard.certify(2).toCertifiedCheckpoint()), chain.createEvidence(3)));
+        chain.append(List.of(), List.of(), Handover.OPERATOR);
+        chain.appendEntries(new ProducerId(2, 7, 1), chain.createEntries(3, 20));
+        TestLogs.rotateSigningKeys(cluster, List.of(chain));
+        chain.appendEntries(6, 20);
+        List<Member> members =
+                new ArrayList<>(chain.getState().getConfigurations().getNewest().members());
+        Ed25519 newcomerKey = Ed25519.generate();
+        members.set(
+                1,
+                new Member(
+                        "newcomer",
+                        Ed25519.generate().getPublicKey(),
+                        newcomerKey.getPublicKey(),
+                        Bytes.EMPTY,
+                        members.get(1).addresses()));
+        chain.activateConfiguration(members, List.of(new ClientId(2, 7)));
+        cluster.signingKeys.set(1, newcomerKey);
+        chain.appendEntries(7, 20);
+    }
+
+    private void writeConfigurationCases() throws IOException {
+        GenesisFile.write(root.resolve("genesis.json"), getConfigurations());
+        List<SignedConfiguration> successors = getConfigurations().getSuccessors();
+        SignedConfiguration first = successors.getFirst();
+        Bytes message = first.configuration().getSignedMessage();
+        addConfigurations(
+                "valid", successors, getConfigurations().getNewestHash().toString());
+        addConfigurations("skipped-epoch", List.of(successors.getLast()), "");
+        addConfigurations(
+                "signed-with-signing-keys",
+                List.of(new SignedConfiguration(first.configuration(), cluster.sign(message, 3))),
+                "");
+        addConfigurations(
+                "below-quorum",
+                List.of(new SignedConfiguration(
+                        first.configuration(),
+                        MemberSignatures.of(first.signatures().toMap().headMap(2)))),
+                "");
+    }
+
+    private void writeReceiptCases() throws IOException {
+        List<Receipt> receipts = TestLogs.createReceipts(chain);
+        TestLogs.writeReceipts(
+                addCase("receipts", "receipts/every-epoch.jsonl", true, receipts.size()),
+                receipts,
+                getConfigurations());
+        Receipt valid = receipts.get(2);
+        addReceipt("wrong-index", new Receipt(3, valid.leaf(), valid.proof(), valid.certified()), false);
+        addReceipt("wrong-leaf", new Receipt(2, receipts.get(3).leaf(), valid.proof(), valid.certified()), false);
+        addReceipt("short-proof", new Receipt(2, valid.leaf(), valid.proof().subList(0, 2), valid.certified()), false);
+        addReceipt(
+                "keys-of-another-epoch",
+                withSignatures(
+                        valid, cluster.sign(valid.certified().checkpoint().getSignedMessage(), 3)),
+                false);
+        String line = Files.readString(root.resolve("receipts/below-quorum.jsonl"));
+        String lastSignature = line.substring(line.lastIndexOf('\u2014'), line.lastIndexOf('"'));
+        Files.writeString(
+                addCase("receipts", "receipts/repeated-signer.jsonl", false, ""),
+                line.replace(lastSignature, lastSignature + lastSignature));
+        String accepted = Files.readString(root.resolve("receipts/all-members.jsonl"));
+        Files.writeString(
+                addCase("receipts", "receipts/wrong-shard.jsonl", false, ""),
+                accepted.replace("\"shard\":0", "\"shard\":1"));
+        Files.writeString(
+                addCase("receipts", "receipts/unknown-witness.jsonl", true, 1),
+                accepted.replace("\"}", "\u2014 witness.example AAAAAAAAAAAA\\n\"}"));
+        Files.writeString(
+                addCase("receipts", "receipts/valid.tlog-proof", true, 1),
+                TlogProof.format(receipts.getLast(), getConfigurations()));
+    }
+
+    private void writeEvidenceCases() throws IOException {
+        Evidence valid = chain.createEvidence(2);
+        SignedHeader honest = chain.getBlock(chain.getHeight()).signedHeader();
+        addEvidence("same-height", valid, true);
+        addEvidence("identical-headers", new Evidence(valid.first(), valid.first()), false);
+        addEvidence(
+                "parent-and-child",
+                new Evidence(chain.getBlock(chain.getHeight() - 1).signedHeader(), honest),
+                false);
+        addEvidence(
+                "wrong-signer",
+                new Evidence(valid.first(), SignedHeader.sign(valid.second().header(), cluster.signingKeys.getFirst())),
+                false);
+    }
+
+    private void writeLogCases() throws IOException {
+        TestLogs.writeLog(
+                addCase(
+                        "log",
+                        "logs/data-directory",
+                        true,
+                        chain.getState().getHeader().treeSize() + " "
+                                + chain.getState()
+                                        .getHeader()
+                                        .summary()
+                                        .treeRoot()
+                                        .toBytes()
+                                        .toBase64()),
+                chain);
+        List<SegmentFile> segments = SegmentFiles.list(root.resolve("logs/data-directory")).stream()
+                .filter(file -> file.range() != null)
+                .toList();
+        Map<String, Consumer<List<Entry>>> edits = new TreeMap<>(Map.of(
+                "altered-entry",
+                        entries -> entries.set(3, new Entry(entries.get(3).key(), Bytes.fromUtf8("altered"))),
+                "dropped-entry", entries -> entries.remove(3),
+                "repeated-entry", entries -> entries.add(3, entries.get(2)),
+                "swapped-entries", entries -> Collections.swap(entries, 3, 4)));
+        for (Map.Entry<String, Consumer<List<Entry>>> edit : edits.entrySet()) {
+            SegmentEditor.editEntries(
+                    copySegments(edit.getKey(), segments.subList(0, 1), 3).getFirst(), 2, edit.getValue());
+        }
+        copySegments(
+                "missing-segment",
+                List.of(segments.getFirst(), segments.getLast()),
+                segments.get(1).range().firstIndex());
+    }
+
+    private void addStoredLog(String name, List<Snapshot> snapshots, List<Block> blocks, long firstBadIndex)
+            throws IOException {
+        Path directory = Files.createTempDirectory("auditlog-vectors");
+        try (LogStore store = TestLogs.openStore(directory, chain.getOrigin(), LogStore.DEFAULT_SEGMENT_BYTES)) {
+            IntStream.range(0, blocks.size()).forEach(i -> TestLogs.storeBlock(store, blocks.get(i), snapshots.get(i)));
+        }
+        copySegments(name, SegmentFiles.list(directory).subList(0, 1), firstBadIndex);
+    }
+
+    private List<Path> copySegments(String name, List<SegmentFile> segments, long firstBadIndex) throws IOException {
+        Path directory = Files.createDirectory(addCase("log", "logs/" + name, false, firstBadIndex));
+        List<Path> copies = new ArrayList<>();
+        for (SegmentFile segment : segments) {
+            copies.add(
+                    Files.copy(segment.path(), directory.resolve(segment.path().getFileName())));
+        }
+        return copies;
+    }
+
+    private void addConfigurations(String name, List<SignedConfiguration> successors, String newestHash)
+            throws IOException {
+        Json.write(
+                addCase("configurations", "configurations/" + name + ".json", !newestHash.isEmpty(), newestHash),
+                new TreeMap<>(Map.of(
+                        "version",
+                        Domain.FORMAT_VERSION,
+                        "configurations",
+                        successors.stream().map(SignedConfigurationJson::from).toList())));
+    }
+
+    private void addEvidence(String name, Evidence evidence, boolean valid) throws IOException {
+        Files.move(
+                EvidenceFile.write(root, evidence, getConfigurations()),
+                addCase("evidence", "evidence/" + name + ".json", valid, valid ? evidence.getAccused() : ""));
+    }
+
+    private void addReceipt(String name, Receipt receipt, boolean valid) throws IOException {
+        TestLogs.writeReceipts(
+                addCase("receipts", "receipts/" + name + ".jsonl", valid, valid ? 1 : ""),
+                List.of(receipt),
+                getConfigurations());
+    }
+
+    private Path addCase(String kind, String path, boolean valid, Object result) throws IOException {
+        cases.add(new VectorCase(kind, path, valid, result.toString()));
+        Files.createDirectories(root.resolve(path).getParent());
+        return root.resolve(path);
+    }
+
+    private static Receipt withSignatures(Receipt receipt, MemberSignatures signatures) {
+        return new Receipt(
+                receipt.index(),
+                receipt.leaf(),
+                receipt.proof(),
+                new CertifiedCheckpoint(receipt.certified().checkpoint(), signatures));
+    }
+
+    private ConfigurationChain getConfigurations() {
+        return chain.getState().getConfigurations();
+    }
+}

@@ -1,0 +1,199 @@
+package org.balvane.auditlog.testkit.membership;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.balvane.auditlog.testkit.Auditlog.runSuccessfully;
+import static org.balvane.auditlog.transport.TestNetwork.waitUntil;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.balvane.auditlog.cli.cluster.ClusterGenerator;
+import org.balvane.auditlog.cli.cluster.HostAssignment;
+import org.balvane.auditlog.testkit.Auditlog;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/** A cluster whose members never share a directory, and the proofs that it serves. */
+final class CeremonyIT {
+    @TempDir
+    private Path directory;
+
+    @Test
+    void separateMembersFormAClusterThatServesProofsAndLookups() throws Exception {
+        Path genesis = assembleGenesis();
+        Path client = directory.resolve("ward/client.toml");
+        Path receipts = directory.resolve("receipts.jsonl");
+        try (NodeProcesses nodes = new NodeProcesses()) {
+            for (int member = 0; member < 4; member++) {
+                nodes.start(runSuccessfully(
+                        "member", "join", "--directory", getHome(member), "--genesis", genesis, "--new-cluster"));
+            }
+            runSuccessfully(
+                    "member",
+                    "client",
+                    "--directory",
+                    getHome(2),
+                    "--genesis",
+                    genesis,
+                    "--number",
+                    7,
+                    "--output",
+                    client);
+            appendLines(client, "alice", 300, receipts);
+            appendLines(client, "bob", 500, directory.resolve("bob.jsonl"));
+            checkLookups(client);
+            checkProofs(client, genesis, receipts);
+            assertThat(runSuccessfully("verify", "log", "--genesis", genesis, "--receipts", receipts, getHome(2)))
+                    .contains("size 805", "300 receipts");
+        }
+    }
+
+    @Test
+    void refusesToOverwriteKeysOrJoinWithAForeignEntry() throws Exception {
+        Path genesis = assembleGenesis();
+        String adminKey = Files.readString(getHome(0).resolve("admin.key"));
+
+        Auditlog.run("member", "create", "--directory", getHome(0), "--name", "again", "--address", "127.0.0.1:1")
+                .expectExitCode(2);
+        Auditlog.run(
+                        "member",
+                        "client",
+                        "--directory",
+                        getHome(0),
+                        "--genesis",
+                        genesis,
+                        "--number",
+                        1,
+                        "--output",
+                        getHome(0).resolve("admin.toml"))
+                .expectExitCode(2);
+        Auditlog.run(
+                        "genesis",
+                        "--output",
+                        genesis,
+                        getDescriptor(0),
+                        getDescriptor(1),
+                        getDescriptor(2),
+                        getDescriptor(3))
+                .expectExitCode(2);
+        assertThat(Files.readString(getHome(0).resolve("admin.key"))).isEqualTo(adminKey);
+
+        Path altered = Files.writeString(
+                directory.resolve("altered.json"),
+                Files.readString(getDescriptor(3)).replace("127.0.0.1", "127.0.0.2"));
+        Path otherGenesis = directory.resolve("other-genesis.json");
+        runSuccessfully(
+                "genesis", "--output", otherGenesis, getDescriptor(0), getDescriptor(1), getDescriptor(2), altered);
+        assertThat(Auditlog.run("member", "join", "--directory", getHome(3), "--genesis", otherGenesis)
+                        .expectExitCode(2)
+                        .errors())
+                .contains("differs from");
+    }
+
+    private void checkLookups(Path client) throws Exception {
+        Instant start = Instant.now();
+        waitUntil("log time passes " + start, () -> {
+            JsonNode report = JsonMapper.shared()
+                    .readTree(Auditlog.run(
+                                    "verify",
+                                    "log",
+                                    "--json",
+                                    "--genesis",
+                                    directory.resolve("genesis.json"),
+                                    getHome(2))
+                            .output());
+            return report.get("shards").get(0).get("time_millis").asLong() > start.toEpochMilli();
+        });
+        appendLines(client, "alice", 5, directory.resolve("later.jsonl"));
+        List<Long> early = LongStream.range(0, 300).boxed().toList();
+        List<Long> late = LongStream.range(800, 805).boxed().toList();
+        for (String mode : List.of("--timeout=30", "--complete")) {
+            assertThat(findIndexes(client, mode, "--key=alice"))
+                    .isEqualTo(Stream.concat(early.stream(), late.stream()).toList());
+            assertThat(findIndexes(client, mode, "--key=alice", "--since=" + start))
+                    .isEqualTo(late);
+            assertThat(findIndexes(client, mode, "--key=alice", "--until=" + start))
+                    .isEqualTo(early);
+            assertThat(findIndexes(client, mode, "--key=carol")).isEmpty();
+        }
+    }
+
+    private void checkProofs(Path client, Path genesis, Path receipts) throws Exception {
+        Path inclusion = Files.writeString(
+                directory.resolve("entry.tlog-proof"),
+                runSuccessfully("prove", "inclusion", "--client", client, "--shard", 0, "--index", 400));
+        Path consistency = Files.writeString(
+                directory.resolve("consistency.json"),
+                runSuccessfully("prove", "consistency", "--client", client, "--shard", 0, "--receipts", receipts));
+        runSuccessfully(
+                "prove", "export", "--genesis", genesis, "--output-directory", directory.resolve("proofs"), receipts);
+
+        assertThat(runSuccessfully(
+                        "verify",
+                        "receipts",
+                        "--genesis",
+                        genesis,
+                        inclusion,
+                        directory.resolve("proofs/0-299.tlog-proof"),
+                        receipts))
+                .contains("302 receipts");
+        assertThat(runSuccessfully("verify", "consistency", "--genesis", genesis, consistency))
+                .contains("size 805 of shard 0 extends size 300");
+        Files.writeString(inclusion, Files.readString(inclusion).replace("index 400", "index 401"));
+        Auditlog.run("verify", "receipts", "--genesis", genesis, inclusion).expectExitCode(1);
+        Auditlog.run("prove", "inclusion", "--client", client, "--shard", 0, "--index", 805)
+                .expectExitCode(2);
+    }
+
+    private static List<Long> findIndexes(Path client, String mode, String... options) throws Exception {
+        Auditlog.Result result = Auditlog.run(
+                        Stream.concat(Stream.of("lookup", "--client", client, mode), Stream.of(options))
+                                .toArray())
+                .expectExitCode(0);
+        assertThat(result.errors().contains("provably complete")).isEqualTo(mode.equals("--complete"));
+        return result.output()
+                .lines()
+                .map(line -> JsonMapper.shared().readTree(line).get("index").asLong())
+                .toList();
+    }
+
+    private void appendLines(Path client, String key, int lineCount, Path receipts) throws Exception {
+        Path input = Files.write(
+                directory.resolve("input.txt"),
+                IntStream.range(0, lineCount).mapToObj(i -> key + " event " + i).toList());
+        runSuccessfully("append", "--client", client, "--key", key, "--receipts", receipts, "--timeout", 120, input);
+    }
+
+    private Path assembleGenesis() throws Exception {
+        int basePort = ClusterGenerator.findFreeBasePort(HostAssignment.createLoopback(4, 1));
+        for (int member = 0; member < 4; member++) {
+            runSuccessfully(
+                    "member",
+                    "create",
+                    "--directory",
+                    getHome(member),
+                    "--name",
+                    "hospital-" + member,
+                    "--address",
+                    "127.0.0.1:" + (basePort + 2 * member));
+        }
+        Path genesis = directory.resolve("genesis.json");
+        runSuccessfully(
+                "genesis", "--output", genesis, getDescriptor(0), getDescriptor(1), getDescriptor(2), getDescriptor(3));
+        return genesis;
+    }
+
+    private Path getHome(int member) {
+        return directory.resolve("hospital-" + member);
+    }
+
+    private Path getDescriptor(int member) {
+        return getHome(member).resolve("descriptor.json");
+    }
+}
