@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import org.balvane.auditlog.client.seal.SealingDirectory;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.CertifiedCheckpoint;
 import org.balvane.auditlog.format.ClientId;
@@ -160,10 +161,19 @@ public final class AuditLogClient implements AutoCloseable {
         return new LogReader(getShard(shard), readOptions);
     }
 
-    /** Prepares a lookup that covers every receipt issued so far. */
+    /**
+     * Prepares a lookup that covers every receipt issued so far. A client with a tag secret also finds the entries that its
+     * member sealed; the key is then confidential, so only the home node's index is asked.
+     */
     public KeyLookup openLookup(KeyQuery query) throws IOException, VerificationException, InterruptedException {
         int shard = computeShard(query.key());
-        return new KeyLookup(getShard(shard), query, fetchCheckpoint(shard));
+        SealingDirectory sealing = config.getSealingDirectory();
+        if (!sealing.hasTagSecret()) {
+            return new KeyLookup(getShard(shard), query, List.of(query.key()), null, fetchCheckpoint(shard));
+        }
+        Bytes tag = sealing.createTagger(getShardCount()).computeTag(query.key());
+        return new KeyLookup(
+                getShard(shard), query, List.of(query.key(), tag), config.getHomeMember(), fetchCheckpoint(shard));
     }
 
     /** Returns a checkpoint that covers every receipt issued so far. */

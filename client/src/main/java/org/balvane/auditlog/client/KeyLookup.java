@@ -4,12 +4,14 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeSet;
+import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.CertifiedCheckpoint;
 import org.balvane.auditlog.format.Checkpoint;
 import org.balvane.auditlog.format.VerificationException;
 import org.balvane.auditlog.transport.api.Freshness;
 import org.balvane.auditlog.transport.api.Request;
 import org.balvane.auditlog.transport.api.Response;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the entries of a {@link KeyQuery} in the tree of one fresh checkpoint. Every entry returned is verified, but
@@ -30,9 +32,19 @@ public final class KeyLookup {
 
     private final ShardContext shard;
     private final KeyQuery query;
+    private final List<Bytes> keys;
+    private final @Nullable Integer indexMember;
     private final CertifiedCheckpoint head;
 
-    KeyLookup(ShardContext shard, KeyQuery query, CertifiedCheckpoint head) {
+    /** Matches any of {@code keys}; {@code indexMember} is the only member that may learn them, or null for any. */
+    KeyLookup(
+            ShardContext shard,
+            KeyQuery query,
+            List<Bytes> keys,
+            @Nullable Integer indexMember,
+            CertifiedCheckpoint head) {
+        this.keys = keys;
+        this.indexMember = indexMember;
         this.shard = shard;
         this.query = query;
         this.head = head;
@@ -45,7 +57,7 @@ public final class KeyLookup {
 
     /** Asks a node's index. A lying node can omit matches. */
     public void searchIndex(Sink sink) throws IOException, VerificationException, InterruptedException {
-        try (QuerySession session = new QuerySession(shard, null)) {
+        try (QuerySession session = new QuerySession(shard, indexMember)) {
             for (long next = 0; next < getTreeSize(); ) {
                 long firstIndex = next;
                 Step step = session.run(connection -> readMatches(session, connection, firstIndex));
@@ -71,7 +83,8 @@ public final class KeyLookup {
     private long findProvenStart() throws IOException, VerificationException, InterruptedException {
         try (QuerySession session = new QuerySession(shard, null)) {
             return session.run(connection -> {
-                long start = Math.min(findMatches(session, connection, 0).startIndex(), getTreeSize());
+                long start =
+                        Math.min(findMatches(session, connection, 0, List.of()).startIndex(), getTreeSize());
                 if (start > 0
                         && readPage(session, connection, start - 1, 0)
                                         .getFirst()
@@ -86,7 +99,7 @@ public final class KeyLookup {
 
     private Step readMatches(QuerySession session, NodeConnection connection, long firstIndex)
             throws IOException, VerificationException, InterruptedException {
-        Response.KeyMatches matches = findMatches(session, connection, firstIndex);
+        Response.KeyMatches matches = findMatches(session, connection, firstIndex, keys);
         long nextIndex = Math.min(matches.nextIndex(), getTreeSize());
         TreeSet<Long> pending = new TreeSet<>(matches.indexes());
         if (nextIndex <= firstIndex
@@ -109,10 +122,11 @@ public final class KeyLookup {
         return new Step(entries, nextIndex);
     }
 
-    private Response.KeyMatches findMatches(QuerySession session, NodeConnection connection, long firstIndex)
+    private Response.KeyMatches findMatches(
+            QuerySession session, NodeConnection connection, long firstIndex, List<Bytes> searchedKeys)
             throws IOException, VerificationException, InterruptedException {
         return session.await(connection.call(
-                new Request.FindKey(getTreeSize(), firstIndex, query.key(), query.sinceMillis(), query.untilMillis()),
+                new Request.FindKey(getTreeSize(), firstIndex, searchedKeys, query.sinceMillis(), query.untilMillis()),
                 Response.KeyMatches.class));
     }
 
@@ -126,7 +140,9 @@ public final class KeyLookup {
     }
 
     private boolean isMatch(LogEntry entry) {
-        return entry.getIndex() < getTreeSize() && query.matches(entry);
+        return entry.getIndex() < getTreeSize()
+                && keys.contains(entry.getLeaf().key())
+                && query.containsTime(entry.getTimeMillis());
     }
 
     private long getTreeSize() {

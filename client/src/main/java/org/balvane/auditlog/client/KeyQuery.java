@@ -17,9 +17,7 @@ public record KeyQuery(Bytes key, long sinceMillis, long untilMillis) {
         }
     }
 
-    boolean matches(LogEntry entry) {
-        return entry.getLeaf().key().equals(key)
-                && entry.getTimeMillis() >= sinceMillis
-                && entry.getTimeMillis() < untilMillis;
+    boolean containsTime(long timeMillis) {
+        return timeMillis >= sinceMillis && timeMillis < untilMillis;
     }
 }

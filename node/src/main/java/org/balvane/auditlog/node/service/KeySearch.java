@@ -16,8 +16,12 @@ final class KeySearch {
         long endIndex = Math.min(request.treeSize(), history.findFirstIndexAt(request.untilMillis()));
         long startIndex = Math.max(request.firstIndex(), history.findFirstIndexAt(request.sinceMillis()));
         long searchedEnd = Math.min(endIndex, startIndex + MAX_SEARCHED_ENTRY_COUNT);
-        List<Long> indexes =
-                history.findKey(request.key(), startIndex, searchedEnd, Response.KeyMatches.MAX_INDEX_COUNT);
+        List<Long> indexes = request.keys().stream()
+                .flatMap(key ->
+                        history.findKey(key, startIndex, searchedEnd, Response.KeyMatches.MAX_INDEX_COUNT).stream())
+                .sorted()
+                .limit(Response.KeyMatches.MAX_INDEX_COUNT)
+                .toList();
         long nextIndex = indexes.size() == Response.KeyMatches.MAX_INDEX_COUNT ? indexes.getLast() + 1 : searchedEnd;
         return new Response.KeyMatches(startIndex, indexes, nextIndex >= endIndex ? request.treeSize() : nextIndex);
     }

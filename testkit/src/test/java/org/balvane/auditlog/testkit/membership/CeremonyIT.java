@@ -13,6 +13,10 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.balvane.auditlog.cli.cluster.ClusterGenerator;
 import org.balvane.auditlog.cli.cluster.HostAssignment;
+import org.balvane.auditlog.client.AuditLogClient;
+import org.balvane.auditlog.client.seal.SealingDirectory;
+import org.balvane.auditlog.format.Bytes;
+import org.balvane.auditlog.format.Entry;
 import org.balvane.auditlog.testkit.Auditlog;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -110,7 +114,16 @@ final class CeremonyIT {
                             .output());
             return report.get("shards").get(0).get("time_millis").asLong() > start.toEpochMilli();
         });
-        appendLines(client, "alice", 5, directory.resolve("later.jsonl"));
+        appendLines(client, "alice", 4, directory.resolve("later.jsonl"));
+        try (AuditLogClient producer = AuditLogClient.open(client)) {
+            SealingDirectory sealing = producer.getConfig().getSealingDirectory();
+            if (!sealing.hasTagSecret()) {
+                sealing.createKeys("ward");
+            }
+            producer.append(sealing.createSealer(1)
+                            .seal(new Entry(Bytes.fromUtf8("alice"), Bytes.fromUtf8("sealed event"))))
+                    .get();
+        }
         List<Long> early = LongStream.range(0, 300).boxed().toList();
         List<Long> late = LongStream.range(800, 805).boxed().toList();
         for (String mode : List.of("--timeout=30", "--complete")) {

@@ -1,5 +1,6 @@
 package org.balvane.auditlog.transport.api;
 
+import java.util.List;
 import org.balvane.auditlog.format.Bundle;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.ClientCertificate;
@@ -99,12 +100,15 @@ public sealed interface Request extends Encodable {
     }
 
     /** Asks for {@link Response.KeyMatches} from {@code firstIndex} to {@code treeSize}, with log times in a half-open range. */
-    record FindKey(long treeSize, long firstIndex, Bytes key, long sinceMillis, long untilMillis) implements Request {
+    record FindKey(long treeSize, long firstIndex, List<Bytes> keys, long sinceMillis, long untilMillis)
+            implements Request {
+        private static final int MAX_KEY_COUNT = 4;
+
         static FindKey readFrom(Decoder decoder) {
             return new FindKey(
                     decoder.readU64(),
                     decoder.readU64(),
-                    decoder.readBytes("key", Limits.MAX_KEY_BYTES),
+                    decoder.readList("key", MAX_KEY_COUNT, input -> input.readBytes("key", Limits.MAX_KEY_BYTES)),
                     decoder.readU64(),
                     decoder.readU64());
         }
@@ -113,7 +117,7 @@ public sealed interface Request extends Encodable {
         public void writeTo(Encoder encoder) {
             encoder.writeI64(treeSize)
                     .writeI64(firstIndex)
-                    .write(key)
+                    .writeList(keys)
                     .writeI64(sinceMillis)
                     .writeI64(untilMillis);
         }
