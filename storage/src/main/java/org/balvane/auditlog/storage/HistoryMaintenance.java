@@ -66,12 +66,8 @@ public final class HistoryMaintenance {
             }
             if (segment.range().firstHeight() > height) {
                 try {
-                    if (segment.openIndex() == null) {
-                        replaceDamagedIndex(segment.range());
-                    }
                     gaps.add(new Gap(
-                            height,
-                            Objects.requireNonNull(catalog.getIndex(segment).start())));
+                            height, Objects.requireNonNull(openIndex(segment).start())));
                 } catch (IOException | FormatException | IndexFile.DamagedIndexException e) {
                     reportDamage(segment.range(), e.toString());
                 }
@@ -165,7 +161,8 @@ public final class HistoryMaintenance {
         });
     }
 
-    void noteGap() {
+    /** Makes the next {@link #pollGapsChanged} return true. */
+    public void noteGap() {
         gapsChanged.set(true);
     }
 
@@ -182,6 +179,15 @@ public final class HistoryMaintenance {
                 catalog.rebuildIndex(range);
                 listener.onDamage("the index of " + range + " was missing or damaged and has been rebuilt");
             }
+        }
+    }
+
+    private SegmentIndex openIndex(SegmentCatalog.Segment segment) throws IOException {
+        try {
+            return catalog.getIndex(segment);
+        } catch (IndexFile.DamagedIndexException e) {
+            replaceDamagedIndex(segment.range());
+            return catalog.getIndex(segment);
         }
     }
 

@@ -88,10 +88,21 @@ final class Recovery {
         }
         // The newest segment's name must be durable before its predecessor is cut.
         disk.syncDirectory(layout.directory());
-        for (long startHeight : starts.headMap(starts.lastKey()).keySet()) {
-            finishSealing(startHeight, starts.higherEntry(startHeight).getValue());
+        long startHeight = starts.firstKey();
+        try {
+            for (; startHeight < starts.lastKey(); startHeight = starts.higherKey(startHeight)) {
+                finishSealing(startHeight, starts.higherEntry(startHeight).getValue());
+            }
+            return recoverTail(startHeight, votes, slot);
+        } catch (FormatException e) {
+            // Every checksum is valid and the content is not, so no part of the file can be trusted.
+            Path path = layout.getOpenSegment(startHeight);
+            reportLoss(path + " is inconsistent: " + e.getMessage());
+            writeSlot(slot, LogPosition.ZERO);
+            keepDamagedFile(path);
+            disk.delete(path);
+            return recover();
         }
-        return recoverTail(starts.lastKey(), votes, slot);
     }
 
     private VoteSlot checkIdentity(@Nullable VoteSlot slot) throws IOException {

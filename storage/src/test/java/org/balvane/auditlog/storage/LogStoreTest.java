@@ -13,9 +13,11 @@ import java.util.List;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
+import org.balvane.auditlog.format.Block;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.Hash;
 import org.balvane.auditlog.format.Origin;
+import org.balvane.auditlog.format.Payload;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -117,6 +119,24 @@ class LogStoreTest {
                 test.appendTo(60);
                 test.assertBlocks(1, 60);
             }
+        }
+    }
+
+    @Test
+    void discardsAnOpenSegmentWhoseEntriesContradictItsHeaders() throws IOException {
+        TestChain twoBlocks = new TestChain(3);
+        twoBlocks.addBlock(100, 2);
+        twoBlocks.addBlock(100, 2);
+        Block block = twoBlocks.getBlock(1);
+        try (TestStore test = TestStore.create(root.resolve("running"), twoBlocks)) {
+            test.store.writeBlock(Block.parse(block.signedHeader(), Payload.EMPTY.encode()), () -> {});
+            test.store.commit(twoBlocks.certify(1), () -> twoBlocks.getSnapshot(1));
+            test.await(onDurable -> test.store.writeBlock(twoBlocks.getBlock(2), onDurable));
+            TestStore.copyDirectory(root.resolve("running"), root.resolve("killed"));
+        }
+        try (TestStore test = TestStore.open(root.resolve("killed"), twoBlocks)) {
+            assertThat(test.recovered).isEqualTo(new RecoveredState(false, Bytes.EMPTY, null, List.of(), null));
+            assertThat(test.damageReports).singleElement().asString().contains("do not match the tree root");
         }
     }
 

@@ -14,7 +14,7 @@ import org.balvane.auditlog.format.merkle.MerkleProofs;
 
 /** Times a store at the block size of peak load. docs/storage.md has the command; the argument is an empty directory. */
 final class StoreBenchmark {
-    private static final int BLOCK_COUNT = 1600;
+    private static final int BLOCK_COUNT = 1500;
     private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
     private StoreBenchmark() {}
@@ -32,7 +32,10 @@ final class StoreBenchmark {
             try (TestStore test = new TestStore(new Disk(), directory, chain, LogStore.DEFAULT_SEGMENT_BYTES)) {
                 measureWrites(test, chain);
                 measureReads(test, chain);
+                TestStore.copyDirectory(directory, Path.of(directory + "-killed"));
             }
+            measureStart(Path.of(directory + "-killed"), chain);
+            measureStart(directory, chain);
             try (Stream<Path> paths = Files.walk(directory)) {
                 long byteCount = paths.mapToLong(path -> path.toFile().length()).sum();
                 System.out.printf("stored bytes per entry byte: %.3f%n%n", byteCount / (1000.0 * chain.leaves.size()));
@@ -74,6 +77,17 @@ final class StoreBenchmark {
             test.history.findLeafIndex(leaf.producer(), leaf.sequence());
         });
         measure("absent key", () -> test.history.findKey(TestChain.getKey(-random.nextInt(1, size)), 0, size, 1));
+    }
+
+    private static void measureStart(Path directory, TestChain chain) throws IOException {
+        long byteCount = Files.size(
+                new DataLayout(directory).listOpenSegments().lastEntry().getValue());
+        long startNanos = System.nanoTime();
+        try (TestStore _ = new TestStore(new Disk(), directory, chain, LogStore.DEFAULT_SEGMENT_BYTES)) {
+            System.out.printf(
+                    "start with %d MB open: %d ms%n",
+                    byteCount / 1_000_000, (System.nanoTime() - startNanos) / 1_000_000);
+        }
     }
 
     private static void measure(String name, Runnable operation) {

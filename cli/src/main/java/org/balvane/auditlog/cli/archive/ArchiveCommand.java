@@ -23,7 +23,7 @@ import picocli.CommandLine.Spec;
 @Command(
         name = "archive",
         description =
-                "Copy a node's log to a directory or an S3-compatible store, and verify the copy. The node may be running.")
+                "Copies a node's log to a directory or an S3-compatible store, and verifies the copy. The node may be running.")
 public final class ArchiveCommand implements Callable<Integer> {
     private static final Duration SEAL_TIMEOUT = Duration.ofSeconds(15);
 

@@ -22,7 +22,7 @@ import picocli.CommandLine.Spec;
 @Command(
         name = "download",
         description =
-                "Copy an archive's segments to a directory for 'audit' or 'verify log'. Skips those already there.")
+                "Copies an archive's segments to a directory for 'audit' or 'verify log'. Skips those already there.")
 public final class DownloadCommand implements Callable<Integer> {
     @Spec
     private CommandSpec spec;

@@ -24,7 +24,7 @@ import picocli.CommandLine.Spec;
 /** Deletes archived segments from a data directory. */
 @Command(
         name = "prune",
-        description = "Delete a node's oldest segments, each after reading its archived copy back and verifying it."
+        description = "Deletes a node's oldest segments, each after reading its archived copy back and verifying it."
                 + " The node may be running, and still proves the pruned entries.")
 public final class PruneCommand implements Callable<Integer> {
     @Spec

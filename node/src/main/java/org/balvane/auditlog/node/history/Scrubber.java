@@ -38,6 +38,8 @@ final class Scrubber {
         SegmentRange range = store.getMaintenance().findSealed(nextHeight);
         if (range == null) {
             nextHeight = 1;
+            // A segment that was deleted together with its index leaves nothing to scrub.
+            store.getMaintenance().noteGap();
             Thread.sleep(PAUSE_BETWEEN_PASSES);
         } else {
             nextHeight = range.lastHeight() + 1;
