@@ -51,7 +51,8 @@ final class CheckpointVoter {
     void onVote(int sender, CheckpointVote vote) {
         Checkpoint checkpoint = vote.checkpoint();
         Peers.Peer peer = context.peers.get(sender);
-        peer.votedHeight = Math.max(peer.votedHeight, checkpoint.height());
+        peer.checkpointVoteHeight = checkpoint.height();
+peer.votedHeight = Math.max(peer.votedHeight, checkpoint.height());
         peer.committedHeight = Math.max(peer.committedHeight, checkpoint.height() - 1);
         if (checkpoint.epoch() > context.getEpoch() || checkpoint.height() > head.getHorizon()) {
             status.probe(sender);

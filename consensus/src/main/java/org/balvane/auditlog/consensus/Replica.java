@@ -32,6 +32,7 @@ import org.balvane.auditlog.consensus.message.Status;
 import org.balvane.auditlog.consensus.message.Suspicion;
 import org.balvane.auditlog.consensus.message.TermAnnouncement;
 import org.balvane.auditlog.consensus.message.TermProof;
+import org.balvane.auditlog.consensus.message.VoteRequest;
 import org.balvane.auditlog.format.Block;
 import org.balvane.auditlog.format.Bundle;
 import org.balvane.auditlog.format.CertifiedHeader;
@@ -83,7 +84,8 @@ public final class Replica {
     private final Reporter reporter;
     private final HandoverPolicy handoverPolicy;
     private final Retransmitter retransmitter;
-    private final FreshnessCheck freshness;
+    private final VoteRequester voteRequester;
+private final FreshnessCheck freshness;
     private @Nullable StoredState unloaded;
 
     @SuppressWarnings("NullAway") // The two method references are only called after construction.
@@ -136,7 +138,8 @@ public final class Replica {
         handoverPolicy = new HandoverPolicy(context, tree, votes, health, metrics, proposer);
         retransmitter = new Retransmitter(
                 context, tree, metrics, committer, status, prepareVoter, commitVoter, checkpointVoter, elector);
-        freshness = new FreshnessCheck(context, tree, votes);
+        voteRequester = new VoteRequester(context, head, committer, prepareVoter, commitVoter, checkpointVoter);
+freshness = new FreshnessCheck(context, tree, votes);
     }
 
     /** Loads the stored blocks and begins recovery. Call it once, before any other method that takes an event. */
@@ -172,7 +175,8 @@ public final class Replica {
             case Prepare vote -> prepareVoter.onPrepare(sender, vote);
             case Commit vote -> commitVoter.onCommit(sender, vote);
             case CheckpointVote vote -> checkpointVoter.onVote(sender, vote);
-            case Forward forward -> pool.add(sender, forward);
+            case VoteRequest _ -> retransmitter.onVoteRequest(sender);
+case Forward forward -> pool.add(sender, forward);
             default -> {
                 onInfrequentMessage(sender, message);
                 context.markChanged();
@@ -324,6 +328,7 @@ public final class Replica {
         context.selectSigner();
         health.tick();
         retransmitter.tick();
+voteRequester.tick();
         forwarder.tick();
         proposer.tick();
         escalations.tick();

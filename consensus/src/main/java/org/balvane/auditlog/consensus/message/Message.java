@@ -31,7 +31,8 @@ public sealed interface Message extends Encodable
                 ChunkReply,
                 HistoryMissing,
                 SnapshotRequest,
-                SnapshotReply {
+                SnapshotReply,
+VoteRequest {
     @SuppressWarnings("ClassInitializationDeadlock") // Class literals and method references initialize no subclass.
     TaggedCodec<Message> CODEC = new TaggedCodec<Message>("message")
             .register(0, Chunk.class, Chunk::readFrom)
@@ -60,7 +61,8 @@ public sealed interface Message extends Encodable
             .register(23, ChunkReply.class, ChunkReply::readFrom)
             .register(24, HistoryMissing.class, HistoryMissing::readFrom)
             .register(25, SnapshotRequest.class, SnapshotRequest::readFrom)
-            .register(26, SnapshotReply.class, SnapshotReply::readFrom);
+            .register(26, SnapshotReply.class, SnapshotReply::readFrom)
+.register(27, VoteRequest.class, decoder -> new VoteRequest());
 
     default Delivery getDelivery() {
         return Delivery.CONTROL;
