@@ -52,7 +52,7 @@ final class CheckpointVoter {
         Checkpoint checkpoint = vote.checkpoint();
         Peers.Peer peer = context.peers.get(sender);
         peer.checkpointVoteHeight = checkpoint.height();
-peer.votedHeight = Math.max(peer.votedHeight, checkpoint.height());
+        peer.votedHeight = Math.max(peer.votedHeight, checkpoint.height());
         peer.committedHeight = Math.max(peer.committedHeight, checkpoint.height() - 1);
         if (checkpoint.epoch() > context.getEpoch() || checkpoint.height() > head.getHorizon()) {
             status.probe(sender);

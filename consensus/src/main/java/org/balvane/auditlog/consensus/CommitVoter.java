@@ -39,7 +39,7 @@ final class CommitVoter {
 
     void onCommit(int voter, Commit vote) {
         BlockId id = vote.block();
-context.peers.get(voter).newestCommit = id;
+        context.peers.get(voter).newestCommit = id;
         if (votes.isCurrent(id.epoch(), id.term()) && !tryCount(voter, id)) {
             unmatchedVotes.put(voter, id);
         }

@@ -50,16 +50,24 @@ final class InclusionTimers {
     private final VoteJournal votes;
     private final HealthClock health;
     private final PipelineMetrics metrics;
+    private final TimeoutScale scale;
     private final List<Timer> timers = new ArrayList<>();
     private long leaderlessMillis;
     private boolean expired;
 
-    InclusionTimers(Context context, BlockTree tree, VoteJournal votes, HealthClock health, PipelineMetrics metrics) {
+    InclusionTimers(
+            Context context,
+            BlockTree tree,
+            VoteJournal votes,
+            HealthClock health,
+            PipelineMetrics metrics,
+            TimeoutScale scale) {
         this.context = context;
         this.tree = tree;
         this.votes = votes;
         this.health = health;
         this.metrics = metrics;
+        this.scale = scale;
     }
 
     void start(Claim claim) {
@@ -98,7 +106,7 @@ final class InclusionTimers {
         for (Timer timer : timers) {
             long offerMillis = Math.max(
                     timer.startedMillis + FIRST_OFFER_MILLIS + (long) (timer.offerRank * OFFER_SPREAD_MILLIS),
-                    leaderlessMillis + (long) (timer.offerRank * NEW_LEADER_OFFER_SPREAD_MILLIS));
+                    leaderlessMillis + (long) (timer.offerRank * scale.apply(NEW_LEADER_OFFER_SPREAD_MILLIS)));
             if (now >= offerMillis
                     && now - timer.lastOfferMillis >= 2 * OFFER_GRACE_MILLIS
                     && timer.claim.isOpen(tip)) {
@@ -108,7 +116,7 @@ final class InclusionTimers {
             }
             expired |= isCurrent
                     && now - timer.startedMillis >= TIMEOUT_MILLIS + stretchMillis
-                    && now - timer.firstOfferMillis >= OFFER_GRACE_MILLIS + stretchMillis
+                    && now - timer.firstOfferMillis >= scale.apply(OFFER_GRACE_MILLIS) + stretchMillis
                     && timer.claim.isOpen(tree.getRoot())
                     && !timer.claim.isExcused();
         }

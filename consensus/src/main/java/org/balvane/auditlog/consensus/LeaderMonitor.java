@@ -18,6 +18,7 @@ final class LeaderMonitor {
     private final CertifiedHead head;
     private final HealthClock health;
     private final PipelineMetrics metrics;
+    private final TimeoutScale scale;
     private final TermKeeper terms;
     private final Elector elector;
     private final Recovery recovery;
@@ -33,6 +34,7 @@ final class LeaderMonitor {
             CertifiedHead head,
             HealthClock health,
             PipelineMetrics metrics,
+            TimeoutScale scale,
             TermKeeper terms,
             Elector elector,
             Recovery recovery,
@@ -45,6 +47,7 @@ final class LeaderMonitor {
         this.head = head;
         this.health = health;
         this.metrics = metrics;
+        this.scale = scale;
         this.terms = terms;
         this.elector = elector;
         this.recovery = recovery;
@@ -95,7 +98,7 @@ final class LeaderMonitor {
             return TermEndCause.LEADER_RESTARTED;
         }
         if (!head.isTermEstablished()) {
-            return hasExpired(terms.getElectedHealthMillis(), TERM_START_TIMEOUT_MILLIS)
+            return hasExpired(terms.getElectedHealthMillis(), scale.apply(TERM_START_TIMEOUT_MILLIS))
                     ? TermEndCause.TERM_START_NOT_CHECKPOINTED
                     : null;
         }
@@ -114,7 +117,9 @@ final class LeaderMonitor {
                 return TermEndCause.CANDIDATE_UNAVAILABLE;
             }
         }
-        return hasExpired(terms.getEnteredHealthMillis(), ELECTION_TIMEOUT_MILLIS) ? TermEndCause.NO_ELECTION : null;
+        return hasExpired(terms.getEnteredHealthMillis(), scale.apply(ELECTION_TIMEOUT_MILLIS))
+                ? TermEndCause.NO_ELECTION
+                : null;
     }
 
     /** Timeouts double after each f + 1 failed terms in a row, which must have included an honest candidate. */

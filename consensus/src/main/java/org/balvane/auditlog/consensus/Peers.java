@@ -30,9 +30,10 @@ final class Peers {
         @Nullable
         Prepare newestPrepare;
 
-@Nullable BlockId newestCommit;
+        @Nullable
+        BlockId newestCommit;
 
-long checkpointVoteHeight;
+        long checkpointVoteHeight;
 
         /** The highest block for which it has sent a vote of its own. */
         long votedHeight;

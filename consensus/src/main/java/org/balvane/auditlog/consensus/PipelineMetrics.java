@@ -31,6 +31,15 @@ final class PipelineMetrics {
         }
     }
 
+    /**
+     * Forgets the delay that the previous leader caused. Otherwise a liar could stretch the timeouts for its accomplices
+     * by sending one node its blocks early.
+     */
+    void onTermChange() {
+        voteMillis = Math.min(voteMillis, 2 * commitMillis);
+        blockMillis = Math.min(blockMillis, 3 * commitMillis);
+    }
+
     /** Returns the time from first seeing a block to its certified checkpoint. */
     long getBlockMillis() {
         return (long) blockMillis;

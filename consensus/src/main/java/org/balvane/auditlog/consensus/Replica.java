@@ -56,7 +56,9 @@ import org.jspecify.annotations.Nullable;
 public final class Replica {
     private final Context context;
     private final BlockTree tree;
+    private final PipelineMetrics metrics;
     private final HealthClock health;
+    private final TimeoutScale timeoutScale;
     private final VoteJournal votes;
     private final CertifiedHead head;
     private final InclusionTimers inclusion;
@@ -85,7 +87,7 @@ public final class Replica {
     private final HandoverPolicy handoverPolicy;
     private final Retransmitter retransmitter;
     private final VoteRequester voteRequester;
-private final FreshnessCheck freshness;
+    private final FreshnessCheck freshness;
     private @Nullable StoredState unloaded;
 
     @SuppressWarnings("NullAway") // The two method references are only called after construction.
@@ -95,11 +97,12 @@ private final FreshnessCheck freshness;
         Snapshot snapshot = stored.snapshot();
         tree = new BlockTree(context, restoreState(config, snapshot), snapshot == null ? null : snapshot.certified());
         unloaded = stored;
-        PipelineMetrics metrics = new PipelineMetrics(context);
+        metrics = new PipelineMetrics(context);
         health = new HealthClock(context);
+        timeoutScale = new TimeoutScale(context, health, metrics);
         votes = new VoteJournal(context, health, stored);
         head = new CertifiedHead(context, tree, votes, health);
-        inclusion = new InclusionTimers(context, tree, votes, health, metrics);
+        inclusion = new InclusionTimers(context, tree, votes, health, metrics, timeoutScale);
         records = new RecordPool(context, tree, votes, inclusion);
         convictions = new Convictions(context, tree, votes, records);
         headers = new HeaderRegistry(context, convictions);
@@ -122,6 +125,7 @@ private final FreshnessCheck freshness;
                 head,
                 health,
                 metrics,
+                timeoutScale,
                 terms,
                 elector,
                 recovery,
@@ -139,7 +143,7 @@ private final FreshnessCheck freshness;
         retransmitter = new Retransmitter(
                 context, tree, metrics, committer, status, prepareVoter, commitVoter, checkpointVoter, elector);
         voteRequester = new VoteRequester(context, head, committer, prepareVoter, commitVoter, checkpointVoter);
-freshness = new FreshnessCheck(context, tree, votes);
+        freshness = new FreshnessCheck(context, tree, votes);
     }
 
     /** Loads the stored blocks and begins recovery. Call it once, before any other method that takes an event. */
@@ -176,7 +180,7 @@ freshness = new FreshnessCheck(context, tree, votes);
             case Commit vote -> commitVoter.onCommit(sender, vote);
             case CheckpointVote vote -> checkpointVoter.onVote(sender, vote);
             case VoteRequest _ -> retransmitter.onVoteRequest(sender);
-case Forward forward -> pool.add(sender, forward);
+            case Forward forward -> pool.add(sender, forward);
             default -> {
                 onInfrequentMessage(sender, message);
                 context.markChanged();
@@ -328,7 +332,7 @@ case Forward forward -> pool.add(sender, forward);
         context.selectSigner();
         health.tick();
         retransmitter.tick();
-voteRequester.tick();
+        voteRequester.tick();
         forwarder.tick();
         proposer.tick();
         escalations.tick();
@@ -338,6 +342,8 @@ voteRequester.tick();
     }
 
     private void onTermChange() {
+        metrics.onTermChange();
+        timeoutScale.onTermChange(terms.getHistory().getLast().handover());
         prepareVoter.onTermChange();
         commitVoter.onTermChange();
         elector.onTermChange();

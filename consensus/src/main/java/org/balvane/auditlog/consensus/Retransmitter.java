@@ -53,16 +53,16 @@ final class Retransmitter {
 
     void resend(MemberSet recipients) {
         context.send(recipients, status.createStatus());
-resendVotes(recipients);
-}
+        resendVotes(recipients);
+    }
 
-void onVoteRequest(int sender) {
-if (context.peers.tryServe(sender, 0)) {
-resendVotes(MemberSet.of(sender));
-}
-}
+    void onVoteRequest(int sender) {
+        if (context.peers.tryServe(sender, 0)) {
+            resendVotes(MemberSet.of(sender));
+        }
+    }
 
-private void resendVotes(MemberSet recipients) {
+    private void resendVotes(MemberSet recipients) {
         for (Message vote : Arrays.<@Nullable Message>asList(
                 prepareVoter.getNewestVote(), commitVoter.getNewestVote(), checkpointVoter.getNewestVote())) {
             if (vote != null) {

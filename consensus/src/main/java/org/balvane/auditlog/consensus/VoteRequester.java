@@ -29,7 +29,13 @@ final class VoteRequester {
     private @Nullable Commit commit;
     private @Nullable CheckpointVote checkpointVote;
 
-    VoteRequester(Context context, CertifiedHead head, Committer committer, PrepareVoter prepareVoter, CommitVoter commitVoter, CheckpointVoter checkpointVoter) {
+    VoteRequester(
+            Context context,
+            CertifiedHead head,
+            Committer committer,
+            PrepareVoter prepareVoter,
+            CommitVoter commitVoter,
+            CheckpointVoter checkpointVoter) {
         this.context = context;
         this.head = head;
         this.committer = committer;
@@ -51,11 +57,13 @@ final class VoteRequester {
         MemberSet awaited = MemberSet.EMPTY;
         if (prepare != null) {
             BlockId block = prepare.block();
-            awaited = findMissingVoters(block.height(), peer -> peer.newestPrepare != null && !block.isAfter(peer.newestPrepare.block()));
+            awaited = findMissingVoters(
+                    block.height(), peer -> peer.newestPrepare != null && !block.isAfter(peer.newestPrepare.block()));
         }
         if (commit != null) {
             BlockId block = commit.block();
-            awaited = awaited.union(findMissingVoters(block.height(), peer -> peer.newestCommit != null && !block.isAfter(peer.newestCommit)));
+            awaited = awaited.union(findMissingVoters(
+                    block.height(), peer -> peer.newestCommit != null && !block.isAfter(peer.newestCommit)));
         }
         if (checkpointVote != null) {
             long height = checkpointVote.checkpoint().height();

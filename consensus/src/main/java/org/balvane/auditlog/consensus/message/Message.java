@@ -32,7 +32,7 @@ public sealed interface Message extends Encodable
                 HistoryMissing,
                 SnapshotRequest,
                 SnapshotReply,
-VoteRequest {
+                VoteRequest {
     @SuppressWarnings("ClassInitializationDeadlock") // Class literals and method references initialize no subclass.
     TaggedCodec<Message> CODEC = new TaggedCodec<Message>("message")
             .register(0, Chunk.class, Chunk::readFrom)
@@ -62,7 +62,7 @@ VoteRequest {
             .register(24, HistoryMissing.class, HistoryMissing::readFrom)
             .register(25, SnapshotRequest.class, SnapshotRequest::readFrom)
             .register(26, SnapshotReply.class, SnapshotReply::readFrom)
-.register(27, VoteRequest.class, decoder -> new VoteRequest());
+            .register(27, VoteRequest.class, decoder -> new VoteRequest());
 
     default Delivery getDelivery() {
         return Delivery.CONTROL;

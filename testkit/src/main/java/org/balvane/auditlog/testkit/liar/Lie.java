@@ -36,8 +36,10 @@ public enum Lie {
     WITHHOLD,
     /** Sends nothing but its status. */
     SILENCE,
-    /** Delays every message by just less than the progress timeout. */
+    /** Delays every message by as much as the progress timeout allows between idle blocks. */
     DELAY,
+    /** Delays likewise, except to one honest member, which then measures slow votes and stretches its timeouts. */
+    INFLATE_TIMEOUTS,
     /** Sends bursts of expensive requests, votes for unknown blocks and replays of old messages. */
     FLOOD,
     /** Also sends copies of its messages with random bytes changed and its own signatures renewed. */
@@ -62,7 +64,8 @@ public enum Lie {
             case STALL_AFTER_TERM_START -> new Stalling(liar, Stalling.Stage.AFTER_TERM_START);
             case WITHHOLD -> new Withholding(liar, liar.memberCount / 2);
             case SILENCE -> new Withholding(liar, liar.memberCount);
-            case DELAY -> new Delaying(liar);
+            case DELAY -> new Delaying(liar, 0);
+            case INFLATE_TIMEOUTS -> new Delaying(liar, 1);
             case FLOOD -> new Flooding(liar);
             case MUTATE -> new Mutation(liar);
         };

@@ -22,10 +22,10 @@ final class Stalling implements Behavior {
         AFTER_TERM_START
     }
 
-    /** Chosen to arrive shortly before the followers' timeouts on a wide-area network. */
-    private static final int ELECTION_DELAY_MILLIS = 250;
+    /** Chosen to arrive shortly before the followers' shortened timeouts on a wide-area network. */
+    private static final int ELECTION_DELAY_MILLIS = 150;
 
-    private static final int TERM_START_DELAY_MILLIS = ELECTION_DELAY_MILLIS + 400;
+    private static final int TERM_START_DELAY_MILLIS = ELECTION_DELAY_MILLIS + 150;
 
     private final Liar liar;
     private final Stage stage;
@@ -48,6 +48,7 @@ final class Stalling implements Behavior {
                 liar.host.schedule(TERM_START_DELAY_MILLIS, () -> outlet.send(recipients, message));
             }
         } else if (!(message instanceof Suspicion
+                || message instanceof TermAnnouncement
                 || message instanceof HeaderReply
                 || message instanceof PayloadReply
                 || message instanceof RecoveryReply)) {

@@ -69,14 +69,14 @@ class SplitScenarioTest {
     }
 
     @Test
-    void fourteenLiarsThatStallAsCandidatesCostOneTimeoutEach() {
-        assertThat(measureStall(Lie.STALL_BEFORE_ELECTION)).isLessThan(14 * 1000);
+    void quorumResumesWithin10SecondsPastFourteenCandidatesThatStall() {
+        assertThat(measureStall(Lie.STALL_BEFORE_ELECTION)).isLessThan(10_000);
     }
 
     @ParameterizedTest
     @EnumSource(names = {"STALL_AFTER_ELECTION", "STALL_AFTER_TERM_START"})
     void fourteenLiarsThatStallAsLateAsPossibleAreAllDeposed(Lie lie) {
-        assertThat(measureStall(lie)).isLessThan(14 * 3000);
+        assertThat(measureStall(lie)).isLessThan(15_000);
     }
 
     private static long measureStall(Lie lie) {

@@ -1,0 +1,81 @@
+package org.balvane.auditlog.testkit.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.balvane.auditlog.consensus.message.Commit;
+import org.balvane.auditlog.consensus.message.RecordOffer;
+import org.balvane.auditlog.format.BlockHeader;
+import org.balvane.auditlog.format.BlockId;
+import org.balvane.auditlog.format.Evidence;
+import org.balvane.auditlog.format.Handover;
+import org.balvane.auditlog.format.Hash;
+import org.balvane.auditlog.format.Leadership;
+import org.balvane.auditlog.format.SignedHeader;
+import org.balvane.auditlog.format.Signer;
+import org.balvane.auditlog.testkit.liar.Lie;
+import org.junit.jupiter.api.Test;
+
+/** Bugs that the simulator found; journal/simulator.md describes them. */
+class RegressionTest {
+    @Test
+    void memberBannedInAPendingBlockCannotStartTheNextTerm() {
+        Scenario scenario = Scenario.startWithLiars(4, 2);
+        int liar = scenario.settings.liars.toArray()[0];
+        scenario.network.setFilter((sender, recipient, message) -> switch (message) {
+            case RecordOffer(Evidence _) -> false;
+            case Commit(BlockId block) -> block.term() > 1;
+            default -> true;
+        });
+
+        scenario.shard.getNode(scenario.shard.getLeader()).getReplica().submitRecord(createEvidence(scenario, liar));
+
+        scenario.waitUntil(() -> scenario.getTerm() > 1);
+        assertThat(scenario.shard.getLeader()).isNotEqualTo(liar);
+        assertThat(scenario.shard.getNewestHeader().summary().banned()).containsExactly(liar);
+    }
+
+    @Test
+    void bareQuorumRequestsLostVotes() {
+        Scenario scenario = Scenario.startWithLiars(45, 2);
+        scenario.shard.setLies(Set.of(Lie.SILENCE));
+        List<Long> latenciesMillis =
+                Scenario.recordLatencies(scenario.shard.getWorkload().getProducers());
+
+        scenario.assertStableFor(20_000);
+
+        assertThat(Scenario.computePercentile(latenciesMillis, 50)).isLessThan(550);
+    }
+
+    @Test
+    void deposedLiarLeavesNoStretchedTimeoutsToItsAccomplices() {
+        Scenario scenario = Scenario.startWithLiars(45, 1);
+        scenario.shard.setLies(Set.of(Lie.INFLATE_TIMEOUTS));
+        scenario.assertStableFor(4000);
+
+        scenario.shard.setLies(Set.of(Lie.STALL_AFTER_ELECTION));
+
+        long outageMillis = scenario.waitUntil(() -> !scenario.settings.liars.contains(scenario.shard.getLeader()));
+        Scenario.printMeasurement("14 liars in a row, the first inflates timeouts, ms", outageMillis);
+        assertThat(outageMillis).isLessThan(30_000);
+    }
+
+    private static Evidence createEvidence(Scenario scenario, int member) {
+        BlockHeader template = scenario.shard.getNewestHeader();
+        Signer key = scenario.simulation.getConsortium().getSigningKeys(member).getFirst();
+        List<SignedHeader> headers = Stream.of(Handover.NONE, Handover.OPERATOR)
+                .map(handover -> new BlockHeader(
+                        template.origin(),
+                        new Leadership(0, 99, member, 0, 1),
+                        1,
+                        Hash.ZERO,
+                        template.payload(),
+                        template.summary(),
+                        handover))
+                .map(header -> SignedHeader.sign(header, key))
+                .toList();
+        return new Evidence(headers.getFirst(), headers.getLast());
+    }
+}
