@@ -20,7 +20,8 @@ import picocli.CommandLine.ParseResult;
 import picocli.CommandLine.UnmatchedArgumentException;
 
 /** Turns an exception into one line on standard error and an {@link ExitCode}. */
-final class ErrorHandler implements CommandLine.IParameterExceptionHandler, CommandLine.IExecutionExceptionHandler {
+public final class ErrorHandler
+        implements CommandLine.IParameterExceptionHandler, CommandLine.IExecutionExceptionHandler {
     @Override
     public int handleParseException(ParameterException exception, String[] arguments) {
         CommandLine command = exception.getCommandLine();
@@ -63,7 +64,7 @@ final class ErrorHandler implements CommandLine.IParameterExceptionHandler, Comm
         };
     }
 
-    private static String describe(Throwable error) {
+    public static String describe(Throwable error) {
         return switch (error) {
             case FileSystemException e when e.getReason() != null -> e.getFile() + ": " + e.getReason();
             case NoSuchFileException e -> e.getFile() + ": no such file or directory";

@@ -18,6 +18,9 @@ import org.balvane.auditlog.cli.membership.AuditorCommand;
 import org.balvane.auditlog.cli.membership.ConfigurationCommand;
 import org.balvane.auditlog.cli.membership.GenesisCommand;
 import org.balvane.auditlog.cli.membership.MemberCommand;
+import org.balvane.auditlog.cli.operations.CheckCommand;
+import org.balvane.auditlog.cli.operations.RenewCommand;
+import org.balvane.auditlog.cli.operations.SealingCommand;
 import org.balvane.auditlog.cli.verify.AuditCommand;
 import org.balvane.auditlog.cli.verify.VerifyCommand;
 import picocli.CommandLine;
@@ -43,6 +46,9 @@ import picocli.CommandLine.Command;
             NodeCommand.class,
             GatewayCommand.class,
             HandoverCommand.class,
+            CheckCommand.class,
+            RenewCommand.class,
+            SealingCommand.class,
             ArchiveCommand.class,
             PruneCommand.class,
             DownloadCommand.class,

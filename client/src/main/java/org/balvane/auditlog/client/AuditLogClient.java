@@ -3,7 +3,9 @@ package org.balvane.auditlog.client;
 import io.netty.channel.EventLoop;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.security.cert.CertificateException;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -27,6 +29,7 @@ import org.balvane.auditlog.transport.Endpoint;
 import org.balvane.auditlog.transport.api.Freshness;
 import org.balvane.auditlog.transport.api.Request;
 import org.balvane.auditlog.transport.api.Response;
+import org.balvane.auditlog.transport.tls.Credentials;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -99,6 +102,15 @@ public final class AuditLogClient implements AutoCloseable {
 
     public ClientConfig getConfig() {
         return config;
+    }
+
+    /** Presents the certificate that is now in {@code tls_credentials} on later connections, and returns when it expires. */
+    public Instant reloadTlsCredentials() throws IOException, CertificateException {
+        Credentials credentials = Credentials.read(config.getTlsFile());
+        for (Endpoint endpoint : endpoints) {
+            endpoint.updateCredentials(credentials);
+        }
+        return credentials.getExpiry();
     }
 
     public int getShardCount() {

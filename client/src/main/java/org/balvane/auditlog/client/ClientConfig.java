@@ -59,6 +59,7 @@ public final class ClientConfig {
 
     private final Path file;
     private final ConfigurationChain configurations;
+    private final Path tlsFile;
     private final Credentials tlsCredentials;
     private final Identity identity;
     private final @Nullable ProducerCredential producerCredential;
@@ -73,7 +74,7 @@ public final class ClientConfig {
         // Locks and learned epochs belong to one cluster, even if the directory outlives it.
         this.stateDirectory = file.resolveSibling(settings.stateDirectory())
                 .resolve(given.getGenesisHash().toString().substring(0, 16));
-        Path tlsFile = file.resolveSibling(settings.tlsCredentials());
+        this.tlsFile = file.resolveSibling(settings.tlsCredentials());
         this.tlsCredentials = Credentials.read(tlsFile);
         try {
             Path learnedFile = getLearnedGenesisFile();
@@ -147,6 +148,10 @@ public final class ClientConfig {
 
     public Instant getTlsExpiry() {
         return tlsCredentials.getExpiry();
+    }
+
+    Path getTlsFile() {
+        return tlsFile;
     }
 
     Credentials getTlsCredentials() {

@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
  * One shard as its nodes describe it. The size, epoch, eligibility and bans come from a verified header; every other
  * value is the one that most answering nodes report.
  *
+ * @param timeMillis the log time of the newest verified header, or 0
  * @param leader null while there is none
  * @param available whether a quorum of nodes takes appends
  * @param toleratedFailures how many more nodes can fail before the shard stops; negative if it lacks that many
@@ -20,6 +21,7 @@ public record ShardStatus(
         long term,
         @Nullable Integer leader,
         long size,
+        long timeMillis,
         boolean available,
         int quorum,
         int toleratedFailures,

@@ -101,6 +101,7 @@ final class StatusQuery {
                 term,
                 leader,
                 newest == null ? 0 : newest.treeSize(),
+                newest == null ? 0 : newest.summary().timeMillis(),
                 availableCount >= configuration.getQuorum(),
                 configuration.getQuorum(),
                 (int) answers.values().stream().filter(NodeStatus::recovered).count() - configuration.getQuorum(),

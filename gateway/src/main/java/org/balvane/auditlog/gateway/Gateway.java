@@ -7,9 +7,7 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.ExecutionException;
-import java.util.stream.Stream;
 import org.balvane.auditlog.client.AuditLogClient;
 import org.balvane.auditlog.client.ClientOptions;
 import org.balvane.auditlog.client.ClientRuntime;
@@ -64,6 +62,8 @@ public final class Gateway {
                 ClientOptions.DEFAULT.withTimeout(
                         Duration.ofSeconds(settings.http().timeoutSeconds())),
                 runtime);
+        AuditLogClient statusClient =
+                AuditLogClient.open(files.client(), ClientOptions.DEFAULT.withTimeout(STATUS_TIMEOUT), runtime);
         var _ = client.prepareAppends();
         ReceiptStore receipts = new ReceiptStore(database, supervisor);
         int shardCount = client.getShardCount();
@@ -91,11 +91,7 @@ public final class Gateway {
                 files.callers(),
                 new AppendEndpoints(new Appender(files, client, requestSpool, receipts), receiptWriter),
                 new ReadEndpoints(client, files.opener(), receipts, receiptWriter),
-                new MonitoringEndpoints(
-                        List.of(requestSpool, sourceSpool),
-                        metrics,
-                        new StatusPage(AuditLogClient.open(
-                                files.client(), ClientOptions.DEFAULT.withTimeout(STATUS_TIMEOUT), runtime))));
+                new MonitoringEndpoints(List.of(requestSpool, sourceSpool), metrics, new StatusPage(statusClient)));
         Quarantine quarantine = new Quarantine(files.getDataDirectory().resolve("rejected"), settings.spoolBytes());
         SourceContext sources = new SourceContext(sourceSpool, files.sealing(), quarantine, metrics);
         syslogListener = files.syslogTls() == null
@@ -107,9 +103,8 @@ public final class Gateway {
                     "files-" + source.name(),
                     new FileFollower(source, files.file().resolveSibling(source.directory()), sources)::followForever);
         }
-        Stream.of(files.httpTls(), files.syslogTls())
-                .filter(Objects::nonNull)
-                .forEach(tls -> supervisor.start("tls-reload", tls::reloadForever));
+        supervisor.start(
+                "certificates", new CertificateReloader(files, List.of(client, statusClient), metrics)::reloadForever);
         LOG.info(
                 "Serving {}://{}:{} for {} shards; {} bytes are spooled",
                 settings.http().useTls() ? "https" : "http",

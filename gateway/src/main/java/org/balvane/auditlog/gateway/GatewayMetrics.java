@@ -9,11 +9,9 @@ import io.prometheus.metrics.instrumentation.jvm.ProcessMetrics;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
 import java.io.OutputStream;
-import java.nio.file.Path;
 import java.util.Map;
 import java.util.function.LongSupplier;
 import java.util.function.ToDoubleFunction;
-import org.balvane.auditlog.format.FormatException;
 import org.balvane.auditlog.gateway.store.ReceiptStore;
 import org.balvane.auditlog.gateway.store.Spool;
 
@@ -46,17 +44,6 @@ public final class GatewayMetrics {
                 "disk_free_bytes",
                 "Free space of the data directory",
                 () -> files.getDataDirectory().toFile().getUsableSpace());
-        addGauge(
-                "client_tls_expiry_timestamp_seconds",
-                "When the certificate that nodes see expires",
-                () -> files.client().getTlsExpiry().getEpochSecond());
-        Path certificateFile = files.findCertificateFile();
-        if (certificateFile != null) {
-            addGauge(
-                    "tls_expiry_timestamp_seconds",
-                    "When the listeners' certificate expires; 0 if it is unreadable",
-                    () -> readExpirySeconds(certificateFile));
-        }
         ProcessMetrics.builder().register(registry);
         JvmMemoryMetrics.builder().register(registry);
     }
@@ -108,13 +95,5 @@ public final class GatewayMetrics {
                 .callback(
                         callback -> spools.forEach((label, spool) -> callback.call(value.applyAsDouble(spool), label)))
                 .register(registry);
-    }
-
-    private static long readExpirySeconds(Path certificateFile) {
-        try {
-            return ServerTls.readExpiry(certificateFile).getEpochSecond();
-        } catch (IOException | FormatException e) {
-            return 0;
-        }
     }
 }

@@ -11,7 +11,6 @@ import java.nio.file.Path;
 import java.security.cert.CertificateException;
 import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
-import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import javax.net.ssl.SSLException;
@@ -24,7 +23,6 @@ import org.slf4j.LoggerFactory;
 /** The TLS context of one listener. A replaced certificate, key or authority file applies to the next connection. */
 public final class ServerTls {
     private static final Logger LOG = LoggerFactory.getLogger(ServerTls.class);
-    private static final Duration POLL_INTERVAL = Duration.ofSeconds(1);
 
     private final Path certificateFile;
     private final Path keyFile;
@@ -61,23 +59,12 @@ public final class ServerTls {
                 .toInstant();
     }
 
-    void reloadForever() throws InterruptedException {
-        String lastProblem = "";
-        while (true) {
-            Thread.sleep(POLL_INTERVAL);
-            try {
-                List<Bytes> contents = readContents();
-                if (!contents.equals(loadedContents)) {
-                    context = buildContext(contents);
-                    loadedContents = contents;
-                    LOG.info("Loaded the TLS certificate {}", certificateFile);
-                }
-            } catch (IOException | FormatException e) {
-                if (!lastProblem.equals(e.toString())) {
-                    lastProblem = e.toString();
-                    LOG.warn("Keeping the previous TLS certificate: {}", lastProblem);
-                }
-            }
+    void reload() throws IOException {
+        List<Bytes> contents = readContents();
+        if (!contents.equals(loadedContents)) {
+            context = buildContext(contents);
+            loadedContents = contents;
+            LOG.info("Loaded the TLS certificate {}", certificateFile);
         }
     }
 

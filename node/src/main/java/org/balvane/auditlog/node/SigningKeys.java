@@ -18,14 +18,14 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** The {@code *.key} files of one directory. A key stays loaded until the process ends, even if its file is removed. */
-final class SigningKeys {
+public final class SigningKeys {
     private static final Logger LOG = LoggerFactory.getLogger(SigningKeys.class);
 
     private final Path directory;
     private final List<Signer> signers = new CopyOnWriteArrayList<>();
     private final Map<Path, String> textsByFile = new HashMap<>();
 
-    SigningKeys(Path directory) {
+    public SigningKeys(Path directory) {
         this.directory = directory;
     }
 
@@ -34,12 +34,12 @@ final class SigningKeys {
         return Collections.unmodifiableList(signers);
     }
 
-    boolean contains(PublicKey key) {
+    public boolean contains(PublicKey key) {
         return signers.stream().anyMatch(signer -> signer.getPublicKey().equals(key));
     }
 
     /** Loads the files that are new or changed. A malformed file is skipped, since it may be partly copied. */
-    void reload() throws IOException {
+    public void reload() throws IOException {
         try (DirectoryStream<Path> files = Files.newDirectoryStream(directory, "*.key")) {
             for (Path file : files) {
                 String text = Files.readString(file, StandardCharsets.ISO_8859_1);

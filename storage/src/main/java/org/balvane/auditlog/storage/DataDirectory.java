@@ -21,8 +21,10 @@ public final class DataDirectory {
     private final Disk disk = new Disk();
     private final DataLayout layout;
     private final Origin origin;
+    private final int member;
 
-    private DataDirectory(DataLayout layout, Origin origin) {
+    private DataDirectory(DataLayout layout, Origin origin, int member) {
+        this.member = member;
         this.layout = layout;
         this.origin = origin;
     }
@@ -34,7 +36,11 @@ public final class DataDirectory {
             throw new FileSystemException(
                     directory.toString(), null, "not a data directory: it has no valid vote file");
         }
-        return new DataDirectory(layout, slot.origin());
+        return new DataDirectory(layout, slot.origin(), slot.member());
+    }
+
+    public int getMember() {
+        return member;
     }
 
     public Origin getOrigin() {

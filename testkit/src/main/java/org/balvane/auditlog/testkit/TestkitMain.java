@@ -3,6 +3,7 @@ package org.balvane.auditlog.testkit;
 import org.balvane.auditlog.cli.Main;
 import org.balvane.auditlog.testkit.faults.FaultsCommand;
 import org.balvane.auditlog.testkit.faults.network.NetworkCommand;
+import org.balvane.auditlog.testkit.gateway.GatewayLoadCommand;
 import org.balvane.auditlog.testkit.history.CheckCommand;
 import org.balvane.auditlog.testkit.simulator.SimulateCommand;
 import picocli.CommandLine.Command;
@@ -20,6 +21,7 @@ import picocli.CommandLine.ScopeType;
             FaultsCommand.class,
             CheckCommand.class,
             NetworkCommand.class,
+            GatewayLoadCommand.class,
             SimulateCommand.class,
         })
 public final class TestkitMain {

@@ -88,7 +88,7 @@ public final class Sockets {
         return result;
     }
 
-    static Channel createChannel() {
+    public static Channel createChannel() {
         return Epoll.isAvailable() ? new EpollSocketChannel() : new NioSocketChannel();
     }
 

@@ -12,6 +12,7 @@ import org.balvane.auditlog.client.AuditLogClient;
 import org.balvane.auditlog.client.LogEntry;
 import org.balvane.auditlog.client.LogReader;
 import org.balvane.auditlog.client.ReadOptions;
+import org.balvane.auditlog.client.seal.Disclosure;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.ConfigurationChain;
 import org.balvane.auditlog.format.FormatException;
@@ -28,7 +29,7 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-@Command(name = "prove", description = "Obtains inclusion and consistency proofs that verify offline.")
+@Command(name = "prove", description = "Obtains inclusion, content and consistency proofs that verify offline.")
 public final class ProveCommand {
 
     /** The entry to prove. */
@@ -53,7 +54,7 @@ public final class ProveCommand {
             throws IOException, VerificationException, InterruptedException {
         try (AuditLogClient client = clientOptions.openClient()) {
             Receipt receipt = receiptsFile == null
-                    ? readReceipt(client, subject)
+                    ? readEntry(client, subject).getReceipt()
                     : client.proveInclusion(
                             subject.shard,
                             subject.index,
@@ -86,6 +87,21 @@ public final class ProveCommand {
         }
     }
 
+    @Command(
+            name = "content",
+            description = "Prints a disclosure: one entry with its receipt and a key that opens nothing else.")
+    void proveContent(@Mixin ClientMixin clientOptions, @Mixin Subject subject)
+            throws IOException, VerificationException, InterruptedException {
+        try (AuditLogClient client = clientOptions.openClient()) {
+            LogEntry entry = readEntry(client, subject);
+            Disclosure disclosure = Disclosure.create(
+                    entry.getReceipt(),
+                    entry.getData(),
+                    client.getConfig().getSealingDirectory().createOpener());
+            printText(disclosure.format(client.getConfigurations()) + "\n");
+        }
+    }
+
     @Command(name = "export", description = "Verifies receipts offline and writes each as SHARD-INDEX.tlog-proof.")
     void exportProofs(
             @Mixin GenesisOption genesis,
@@ -108,14 +124,14 @@ public final class ProveCommand {
         printText("exported " + receiptCount + " receipts to " + directory + "\n");
     }
 
-    private static Receipt readReceipt(AuditLogClient client, Subject subject)
+    private static LogEntry readEntry(AuditLogClient client, Subject subject)
             throws IOException, VerificationException, InterruptedException {
         try (LogReader reader = client.read(subject.shard, ReadOptions.from(subject.index))) {
             List<LogEntry> entries = reader.readNext();
             if (entries.isEmpty()) {
                 throw new FormatException("shard " + subject.shard + " has no entry at index " + subject.index);
             }
-            return entries.getFirst().getReceipt();
+            return entries.getFirst();
         }
     }
 

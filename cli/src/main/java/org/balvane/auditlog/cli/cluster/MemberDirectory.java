@@ -50,6 +50,10 @@ public record MemberDirectory(Path path) {
         return path.resolve("gateway");
     }
 
+    public SealingDirectory getSealingDirectory() {
+        return new SealingDirectory(path.resolve(ClientConfig.DEFAULT_SEALING_DIRECTORY));
+    }
+
     public Path getOperatorFile() {
         return path.resolve("operator.toml");
     }
@@ -88,7 +92,7 @@ public record MemberDirectory(Path path) {
         AtomicFiles.writePrivate(getAdminKeyFile(), adminKey.exportPrivateKey());
         addSigningKey(signingKey);
         authority.write(getAuthorityFile());
-        new SealingDirectory(path.resolve(ClientConfig.DEFAULT_SEALING_DIRECTORY)).createKeys(name);
+        getSealingDirectory().createKeys(name);
         return member;
     }
 
@@ -161,7 +165,7 @@ public record MemberDirectory(Path path) {
         writeNodeSettings(shard, Files.readString(getNodeSettingsFile(shard)), overrides);
     }
 
-    /** Writes {@code clientFile}, with a new key and certificates beside it. */
+    /** Writes {@code clientFile}, with a new key, certificates and the keys to seal entries beside it. */
     public void createClient(Path clientFile, Path genesisFile, Hash genesisHash, ClientId client) throws IOException {
         Path tlsFile = clientFile.resolveSibling(
                 String.valueOf(clientFile.getFileName()).replaceFirst("\\.toml$", "") + ".pem");
@@ -169,6 +173,9 @@ public record MemberDirectory(Path path) {
                 .issueClient(client.number())
                 .write(tlsFile);
         ClientConfig.create(clientFile, genesisFile, genesisHash, client, readAdminKey(), tlsFile);
+        getSealingDirectory()
+                .copySealingKeys(
+                        new SealingDirectory(clientFile.resolveSibling(ClientConfig.DEFAULT_SEALING_DIRECTORY)));
     }
 
     /** Writes operator.toml, with which {@code auditlog handover} controls this member's nodes. */

@@ -6,6 +6,7 @@ import java.util.concurrent.Callable;
 import org.balvane.auditlog.cli.ExitCode;
 import org.balvane.auditlog.cli.verify.GenesisOption;
 import org.balvane.auditlog.client.ClientConfig;
+import org.balvane.auditlog.client.seal.SealingDirectory;
 import org.balvane.auditlog.format.Auditor;
 import org.balvane.auditlog.format.ConfigurationChain;
 import org.balvane.auditlog.format.json.GenesisFile;
@@ -18,7 +19,7 @@ import picocli.CommandLine.Spec;
 
 @Command(
         name = "auditor",
-        description = "Generates an auditor's TLS keys, read-only client.toml and public descriptor.json.")
+        description = "Generates an auditor's TLS and sealing keys, read-only client.toml and public descriptor.json.")
 public final class AuditorCommand implements Callable<Integer> {
     @Spec
     CommandSpec spec;
@@ -44,6 +45,7 @@ public final class AuditorCommand implements Callable<Integer> {
         authority.issueAuditor().write(tlsFile);
         GenesisFile.write(genesisFile, chain);
         ClientConfig.createReadOnly(directory.resolve("client.toml"), genesisFile, tlsFile);
+        new SealingDirectory(directory.resolve(ClientConfig.DEFAULT_SEALING_DIRECTORY)).createKeys(name);
         Descriptors.writeAuditor(directory, auditor);
         spec.commandLine().getOut().println(Descriptors.getFile(directory));
         return ExitCode.SUCCESS;

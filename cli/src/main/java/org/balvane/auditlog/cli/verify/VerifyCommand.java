@@ -1,16 +1,22 @@
 package org.balvane.auditlog.cli.verify;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
 import org.balvane.auditlog.audit.ReceiptVerifier;
+import org.balvane.auditlog.client.seal.Disclosure;
 import org.balvane.auditlog.format.BlockHeader;
+import org.balvane.auditlog.format.Bytes;
+import org.balvane.auditlog.format.ConfigurationChain;
+import org.balvane.auditlog.format.Entry;
 import org.balvane.auditlog.format.FormatException;
 import org.balvane.auditlog.format.VerificationException;
 import org.balvane.auditlog.format.json.EvidenceFile;
 import org.balvane.auditlog.format.json.Json;
 import org.balvane.auditlog.format.receipt.ConsistencyFile;
+import org.balvane.auditlog.format.receipt.Receipt;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -57,6 +63,24 @@ public final class VerifyCommand {
                 .println("OK: size " + extension.newer().treeSize() + " of shard "
                         + extension.newer().origin().shard() + " extends size "
                         + extension.older().treeSize());
+    }
+
+    @Command(
+            name = "content",
+            description = "Checks the output of 'prove content', and writes the entry's original bytes.")
+    void verifyContent(@Mixin GenesisOption genesis, @Parameters(paramLabel = "FILE") Path file)
+            throws IOException, VerificationException {
+        ConfigurationChain chain = genesis.readChain();
+        Disclosure disclosure = Disclosure.parse(Bytes.wrap(Files.readAllBytes(file)), chain);
+        Entry entry = disclosure.verify(chain);
+        Receipt receipt = disclosure.receipt();
+        System.out.writeBytes(entry.data().toByteArray());
+        System.out.flush();
+        spec.commandLine()
+                .getErr()
+                .println("OK: these " + entry.data().length() + " bytes are entry " + receipt.index() + " of shard "
+                        + receipt.getShard() + ", from member "
+                        + receipt.leaf().producer().member());
     }
 
     @Command(name = "evidence", description = "Checks a proof of equivocation, and names the member.")

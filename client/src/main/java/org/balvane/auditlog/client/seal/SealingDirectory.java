@@ -1,13 +1,13 @@
 package org.balvane.auditlog.client.seal;
 
 import java.io.IOException;
-import java.nio.file.DirectoryStream;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.Domain;
 import org.balvane.auditlog.format.FormatException;
@@ -23,6 +23,18 @@ public record SealingDirectory(Path path) {
     private static final String IDENTITY = "identity";
     private static final String SECRET = "secret";
     private static final Pattern NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0,62}");
+
+    /** Gives {@code target} the tag secret and the recipients, with which it can seal but not open. Its own files stay. */
+    public void copySealingKeys(SealingDirectory target) throws IOException {
+        Files.createDirectories(target.path());
+        for (Path file : Stream.concat(listFiles(RECIPIENT).stream(), listFiles(SECRET).stream())
+                .toList()) {
+            Path copy = target.path().resolve(file.getFileName());
+            if (Files.notExists(copy)) {
+                AtomicFiles.writePrivate(copy, Files.readString(file));
+            }
+        }
+    }
 
     /** Creates {@code name.identity}, {@code name.recipient} and, unless it exists, {@code tag.secret}. */
     public void createKeys(String name) throws IOException {
@@ -59,11 +71,19 @@ public record SealingDirectory(Path path) {
     }
 
     public KeyTagger createTagger(int shardCount) throws IOException {
-        return new KeyTagger(readKey(getTagFile(), SECRET), shardCount);
+        return readTagger(getTagFile(), shardCount);
     }
 
-    public boolean hasTagSecret() {
-        return Files.exists(getTagFile());
+    /** Loads a tag.secret, for example one that a member has given to its auditor. */
+    public static KeyTagger readTagger(Path secretFile, int shardCount) throws IOException {
+        return new KeyTagger(readKey(secretFile, SECRET), shardCount);
+    }
+
+    /** Returns the names of the recipient files. */
+    public List<String> listRecipients() throws IOException {
+        return listFiles(RECIPIENT).stream()
+                .map(file -> String.valueOf(file.getFileName()))
+                .toList();
     }
 
     /** Loads every identity. A missing directory has none. */
@@ -80,14 +100,21 @@ public record SealingDirectory(Path path) {
         return path.resolve(name + "." + kind);
     }
 
+    private List<Path> listFiles(String kind) throws IOException {
+        if (Files.notExists(path)) {
+            return List.of();
+        }
+        try (Stream<Path> files = Files.list(path)) {
+            return files.filter(file -> file.toString().endsWith("." + kind))
+                    .sorted()
+                    .toList();
+        }
+    }
+
     private List<Bytes> readKeys(String kind) throws IOException {
         List<Bytes> keys = new ArrayList<>();
-        if (Files.exists(path)) {
-            try (DirectoryStream<Path> files = Files.newDirectoryStream(path, "*." + kind)) {
-                for (Path file : files) {
-                    keys.add(readKey(file, kind));
-                }
-            }
+        for (Path file : listFiles(kind)) {
+            keys.add(readKey(file, kind));
         }
         return keys;
     }

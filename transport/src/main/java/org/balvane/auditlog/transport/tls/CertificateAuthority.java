@@ -7,11 +7,16 @@ import java.security.GeneralSecurityException;
 import java.security.KeyPair;
 import java.security.KeyPairGenerator;
 import java.security.SecureRandom;
+import java.security.SignatureException;
+import java.security.cert.CertificateException;
+import java.security.cert.X509Certificate;
 import java.security.spec.ECGenParameterSpec;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Collection;
 import java.util.Date;
 import java.util.List;
+import java.util.Objects;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.FormatException;
 import org.balvane.auditlog.transport.tls.Subject.Role;
@@ -89,6 +94,26 @@ public final class CertificateAuthority {
 
     public Credentials issueAuditor() {
         return issue(Role.AUDITOR, 0);
+    }
+
+    /** Returns a new key and certificate with the names of {@code old}, which this authority has issued. */
+    public Credentials renew(Credentials old) throws GeneralSecurityException {
+        X509Certificate certificate = old.certificate();
+        Subject oldSubject = Subject.parse(certificate.getSubjectX500Principal());
+        if (oldSubject.role() == Role.AUTHORITY) {
+            throw new CertificateException("it is an authority");
+        }
+        try {
+            certificate.verify(credentials.certificate().getPublicKey(), Credentials.PROVIDER);
+        } catch (SignatureException e) {
+            throw new CertificateException("another authority issued it", e);
+        }
+        Collection<List<?>> names = Objects.requireNonNullElse(certificate.getSubjectAlternativeNames(), List.of());
+        return issue(
+                oldSubject,
+                validity,
+                credentials,
+                names.stream().map(name -> String.valueOf(name.get(1))).toList());
     }
 
     /** Issues a certificate for ordinary TLS clients, which check that it names the host. */

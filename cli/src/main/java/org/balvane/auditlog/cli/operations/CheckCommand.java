@@ -1,0 +1,139 @@
+package org.balvane.auditlog.cli.operations;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Objects;
+import java.util.concurrent.Callable;
+import org.balvane.auditlog.cli.CommandException;
+import org.balvane.auditlog.cli.ExitCode;
+import org.balvane.auditlog.client.AuditLogClient;
+import org.balvane.auditlog.client.ClientConfig;
+import org.balvane.auditlog.client.ClientOptions;
+import org.balvane.auditlog.client.ShardStatus;
+import org.balvane.auditlog.format.FormatException;
+import org.balvane.auditlog.gateway.GatewayFiles;
+import org.balvane.auditlog.gateway.ServerTls;
+import org.balvane.auditlog.transport.Sockets;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ArgGroup;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+@Command(
+        name = "check",
+        description =
+                "Checks a node's or gateway's keys, cluster, shard, disk, clock and network settings. It changes nothing.")
+public final class CheckCommand implements Callable<Integer> {
+    /** Log time trails the members' median clock by up to two scoring windows. */
+    private static final Duration MAX_CLOCK_DIFFERENCE = Duration.ofSeconds(30);
+
+    private static final ClientOptions CLIENT_OPTIONS = ClientOptions.DEFAULT.withTimeout(Duration.ofSeconds(10));
+
+    static final class Target {
+        @Option(names = "--node", paramLabel = "FILE", description = "A node.toml.")
+        @Nullable
+        Path nodeFile;
+
+        @Option(names = "--gateway", paramLabel = "FILE", description = "A gateway.toml.")
+        @Nullable
+        Path gatewayFile;
+    }
+
+    @Spec
+    CommandSpec spec;
+
+    @ArgGroup(multiplicity = "1")
+    Target target = new Target();
+
+    @Option(
+            names = "--client",
+            paramLabel = "C",
+            description = "With --node: the client.toml or operator.toml with which to ask the cluster for its time.")
+    @Nullable
+    Path clientFile;
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+        CheckReport report = new CheckReport(spec.commandLine().getOut());
+        if (target.nodeFile != null) {
+            checkNode(report, new NodeChecks(target.nodeFile));
+        } else {
+            checkGateway(report, GatewayFiles.load(Objects.requireNonNull(target.gatewayFile)));
+        }
+        report.run("bbr", () -> {
+            String problem = Sockets.findBbrProblem();
+            if (problem != null) {
+                throw new CheckReport.Warning(problem);
+            }
+            return "BBR congestion control is available";
+        });
+        if (report.getFailureCount() > 0) {
+            throw new CommandException(ExitCode.BAD_INPUT, report.getFailureCount() + " of the checks failed");
+        }
+        return ExitCode.SUCCESS;
+    }
+
+    private void checkNode(CheckReport report, NodeChecks node) throws InterruptedException {
+        node.run(report);
+        report.run("clock", () -> {
+            if (clientFile == null) {
+                throw new CheckReport.Warning("not checked; --client compares it with the cluster's");
+            }
+            ClientConfig client = ClientConfig.read(clientFile);
+            if (!client.getConfigurations().getGenesisHash().equals(node.getGenesisHash())) {
+                throw new FormatException(clientFile + " and the node belong to different clusters");
+            }
+            return checkClock(client, node.getShard());
+        });
+    }
+
+    private static void checkGateway(CheckReport report, GatewayFiles files) throws InterruptedException {
+        ClientConfig client = files.client();
+        report.run(
+                "settings",
+                () -> client.getIdentity() + " of cluster "
+                        + client.getConfigurations().getGenesisHash() + ", "
+                        + files.settings().callers().size() + " callers, "
+                        + files.settings().files().size() + " file sources");
+        report.run("sealing", () -> {
+            if (files.settings().plaintext()) {
+                throw new CheckReport.Warning("plaintext is true, so every member can read the entries");
+            }
+            return "entries are sealed for " + client.getSealingDirectory().listRecipients();
+        });
+        report.run("certificate", () -> CheckReport.checkExpiry(client.getTlsExpiry()));
+        Path certificateFile = files.findCertificateFile();
+        if (certificateFile != null) {
+            report.run("listener", () -> CheckReport.checkExpiry(ServerTls.readExpiry(certificateFile)));
+        }
+        report.run("disk", () -> CheckReport.checkDisk(files.getDataDirectory()));
+        report.run("clock", () -> checkClock(client, 0));
+    }
+
+    private static String checkClock(ClientConfig config, int shard) throws IOException {
+        ShardStatus status;
+        try (AuditLogClient client = AuditLogClient.open(config, CLIENT_OPTIONS)) {
+            status = client.fetchStatus(shard).join();
+        }
+        if (!status.available() || status.timeMillis() == 0) {
+            throw new CheckReport.Warning(
+                    "not checked, because shard " + shard + " is unavailable or has no log time yet"
+                            + status.nodes().stream()
+                                    .filter(node -> node.error() != null)
+                                    .findFirst()
+                                    .map(node -> "; member " + node.member() + ": " + node.error())
+                                    .orElse(""));
+        }
+        Duration lead = Duration.between(Instant.ofEpochMilli(status.timeMillis()), Instant.now());
+        if (lead.abs().compareTo(MAX_CLOCK_DIFFERENCE) > 0) {
+            throw new FormatException("this machine's clock is " + lead.abs().toSeconds() + " s "
+                    + (lead.isNegative() ? "behind" : "ahead of") + " the log time of shard " + shard
+                    + "; expected at most " + MAX_CLOCK_DIFFERENCE.toSeconds() + " s");
+        }
+        return "within " + MAX_CLOCK_DIFFERENCE.toSeconds() + " s of the log time of shard " + shard;
+    }
+}

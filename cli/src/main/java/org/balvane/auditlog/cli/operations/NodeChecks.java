@@ -1,0 +1,102 @@
+package org.balvane.auditlog.cli.operations;
+
+import java.io.IOException;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.FileSystemException;
+import java.nio.file.Path;
+import java.security.cert.CertificateException;
+import org.balvane.auditlog.format.ConfigurationChain;
+import org.balvane.auditlog.format.FormatException;
+import org.balvane.auditlog.format.Hash;
+import org.balvane.auditlog.format.Member;
+import org.balvane.auditlog.format.Origin;
+import org.balvane.auditlog.format.json.GenesisFile;
+import org.balvane.auditlog.node.NodeSettings;
+import org.balvane.auditlog.node.SigningKeys;
+import org.balvane.auditlog.storage.DataDirectory;
+import org.balvane.auditlog.transport.tls.Credentials;
+import org.balvane.auditlog.transport.tls.Identity;
+import org.balvane.auditlog.transport.tls.TrustStore;
+
+/** Checks the files that one node.toml names, without disturbing a node that runs on them. */
+final class NodeChecks {
+    private final Path file;
+    private final NodeSettings settings;
+    private final ConfigurationChain chain;
+
+    NodeChecks(Path file) throws IOException {
+        this.file = file;
+        this.settings = NodeSettings.read(file);
+        this.chain = GenesisFile.read(file.resolveSibling(settings.genesisFile()));
+        FormatException.checkRange(
+                file + ": member", settings.member(), 0, chain.getNewest().getMemberCount() - 1);
+        FormatException.checkRange(
+                file + ": shard", settings.shard(), 0, chain.getNewest().shardCount() - 1);
+    }
+
+    int getShard() {
+        return settings.shard();
+    }
+
+    Hash getGenesisHash() {
+        return chain.getGenesisHash();
+    }
+
+    void run(CheckReport report) throws InterruptedException {
+        Path dataDirectory = file.resolveSibling(settings.dataDirectory());
+        report.run(
+                "settings",
+                () -> "member " + settings.member() + " (" + getMember().name() + "), shard " + settings.shard()
+                        + ", epoch " + chain.getEpoch() + " of cluster " + chain.getGenesisHash());
+        report.run("signing key", this::checkSigningKey);
+        report.run("certificate", this::checkCertificate);
+        report.run("data", () -> checkData(dataDirectory));
+        report.run("disk", () -> CheckReport.checkDisk(dataDirectory));
+    }
+
+    private Member getMember() {
+        return chain.getNewest().members().get(settings.member());
+    }
+
+    private String checkSigningKey() throws IOException {
+        Path directory = file.resolveSibling(settings.signingKeyDirectory());
+        SigningKeys keys = new SigningKeys(directory);
+        keys.reload();
+        if (!keys.contains(getMember().signingKey())) {
+            throw new FormatException(directory + " lacks the signing key of member " + settings.member() + " in epoch "
+                    + chain.getEpoch());
+        }
+        return directory + " has the key of epoch " + chain.getEpoch();
+    }
+
+    private String checkCertificate() throws IOException, CertificateException {
+        Credentials credentials = Credentials.read(file.resolveSibling(settings.tlsFile()));
+        Identity identity = new TrustStore(chain.getNewest()).authenticate(credentials.certificate());
+        Identity expected = new Identity.Node(settings.member(), settings.shard());
+        if (!identity.equals(expected)) {
+            throw new CertificateException("the certificate belongs to " + identity + "; expected " + expected);
+        }
+        return CheckReport.checkExpiry(credentials.getExpiry());
+    }
+
+    private String checkData(Path directory) throws IOException {
+        DataDirectory data;
+        try {
+            data = DataDirectory.open(directory);
+        } catch (AccessDeniedException e) {
+            throw e;
+        } catch (FileSystemException e) {
+            throw new CheckReport.Warning(directory
+                    + " holds no vote state; the node treats it as a lost disk and catches up before it votes");
+        }
+        Origin origin = data.getOrigin();
+        if (!origin.genesisHash().equals(chain.getGenesisHash())) {
+            throw new FormatException(directory + " belongs to another cluster, " + origin.genesisHash());
+        }
+        if (origin.shard() != settings.shard() || data.getMember() != settings.member()) {
+            throw new FormatException(directory + " belongs to member " + data.getMember() + ", shard " + origin.shard()
+                    + "; expected member " + settings.member() + ", shard " + settings.shard());
+        }
+        return directory + " belongs to this node";
+    }
+}

@@ -1,0 +1,60 @@
+# promtool test rules alerts-test.yml
+rule_files: [alerts.yml]
+tests:
+  - name: only our own member raises the ineligibility alert
+    interval: 1m
+    input_series:
+      - {series: 'up{job="auditlog-node", instance="a", node_member="2"}', values: 1x30}
+      - {series: 'auditlog_member_eligible{instance="a", member="1"}', values: 0x30}
+      - {series: 'auditlog_member_eligible{instance="a", member="2"}', values: 0x30}
+    alert_rule_test:
+      - alertname: AuditlogOwnMemberIneligible
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: a, member: "2"}
+            exp_annotations: {summary: "Our node may not lead", runbook: a-low-score}
+      - alertname: AuditlogNodeDown
+        eval_time: 20m
+        exp_alerts: []
+  - name: a complete small shard is not near its quorum
+    interval: 1m
+    input_series:
+      - {series: 'auditlog_member_score{instance="a", member="0"}', values: 100x30}
+      - {series: 'auditlog_member_score{instance="a", member="1"}', values: 100x30}
+      - {series: 'auditlog_member_score{instance="a", member="2"}', values: 100x30}
+      - {series: 'auditlog_member_score{instance="a", member="3"}', values: 100x30}
+      - {series: 'auditlog_quorum{instance="a"}', values: 3x30}
+      - {series: 'auditlog_member_score{instance="b", member="0"}', values: 100x30}
+      - {series: 'auditlog_member_score{instance="b", member="1"}', values: 100x30}
+      - {series: 'auditlog_member_score{instance="b", member="2"}', values: 100x30}
+      - {series: 'auditlog_member_score{instance="b", member="3"}', values: 100x30}
+      - {series: 'auditlog_quorum{instance="b"}', values: 3x30}
+      - {series: 'auditlog_reachable_peers{instance="a"}', values: 3x30}
+      - {series: 'auditlog_reachable_peers{instance="b"}', values: 2x30}
+    alert_rule_test:
+      - alertname: AuditlogShardNearQuorum
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: b}
+            exp_annotations: {summary: "Nodes are missing, and the shard tolerates few more failures", runbook: a-shard-has-stopped}
+  - name: the first duplicate warning fires, and an old one does not
+    interval: 1m
+    input_series:
+      - {series: 'auditlog_warnings_total{instance="a", kind="duplicate_node"}', values: _x18 1 1 1}
+      - {series: 'auditlog_warnings_total{instance="b", kind="duplicate_node"}', values: 1x30}
+    alert_rule_test:
+      - alertname: AuditlogDuplicateNode
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: {severity: critical, instance: a, kind: duplicate_node}
+            exp_annotations: {summary: "Two processes run as one node", runbook: a-ban}
+  - name: a stalled gateway
+    interval: 1m
+    input_series:
+      - {series: 'auditlog_gateway_spool_stall_seconds{instance="g", spool="sources"}', values: 0+60x30}
+    alert_rule_test:
+      - alertname: AuditlogGatewayStalled
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: {severity: critical, instance: g, spool: sources}
+            exp_annotations: {summary: "Spooled entries get no receipts", runbook: a-shard-has-stopped}

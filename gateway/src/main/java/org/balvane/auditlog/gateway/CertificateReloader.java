@@ -1,0 +1,72 @@
+package org.balvane.auditlog.gateway;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.security.cert.CertificateException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
+import org.balvane.auditlog.client.AuditLogClient;
+import org.balvane.auditlog.format.FormatException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Loads renewed certificates while the gateway runs. A file that is invalid leaves the previous certificate in use. */
+final class CertificateReloader {
+    private static final Logger LOG = LoggerFactory.getLogger(CertificateReloader.class);
+    private static final Duration POLL_INTERVAL = Duration.ofSeconds(1);
+
+    private interface Step {
+        void run() throws IOException, CertificateException;
+    }
+
+    private final List<Step> steps = new ArrayList<>();
+
+    CertificateReloader(GatewayFiles files, List<AuditLogClient> clients, GatewayMetrics metrics) throws IOException {
+        AtomicLong clientExpiry = new AtomicLong(files.client().getTlsExpiry().getEpochSecond());
+        metrics.addGauge(
+                "client_tls_expiry_timestamp_seconds",
+                "When the certificate that nodes see expires",
+                clientExpiry::get);
+        clients.forEach(client ->
+                steps.add(() -> clientExpiry.set(client.reloadTlsCredentials().getEpochSecond())));
+        Path certificateFile = files.findCertificateFile();
+        if (certificateFile != null) {
+            AtomicLong expiry =
+                    new AtomicLong(ServerTls.readExpiry(certificateFile).getEpochSecond());
+            metrics.addGauge("tls_expiry_timestamp_seconds", "When the listeners' certificate expires", expiry::get);
+            List<ServerTls> listeners = Stream.of(files.httpTls(), files.syslogTls())
+                    .filter(Objects::nonNull)
+                    .toList();
+            steps.add(() -> {
+                for (ServerTls listener : listeners) {
+                    listener.reload();
+                }
+                expiry.set(ServerTls.readExpiry(certificateFile).getEpochSecond());
+            });
+        }
+    }
+
+    void reloadForever() throws InterruptedException {
+        Set<String> reportedProblems = Set.of();
+        while (true) {
+            Thread.sleep(POLL_INTERVAL);
+            Set<String> problems = new HashSet<>();
+            for (Step step : steps) {
+                try {
+                    step.run();
+                } catch (IOException | CertificateException | FormatException e) {
+                    if (problems.add(e.toString()) && !reportedProblems.contains(e.toString())) {
+                        LOG.warn("Keeping the previous TLS certificate: {}", e.toString());
+                    }
+                }
+            }
+            reportedProblems = problems;
+        }
+    }
+}

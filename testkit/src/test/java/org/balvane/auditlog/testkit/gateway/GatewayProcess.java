@@ -1,0 +1,197 @@
+package org.balvane.auditlog.testkit.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.Socket;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import org.balvane.auditlog.cli.cluster.LocalCluster;
+import org.balvane.auditlog.format.Bytes;
+import org.balvane.auditlog.format.json.Toml;
+import org.balvane.auditlog.gateway.GatewaySettings;
+import org.balvane.auditlog.gateway.GatewaySetup;
+import org.balvane.auditlog.testkit.Auditlog;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/** The real gateway process of one member of a local cluster, with an HTTP client for it. */
+final class GatewayProcess implements AutoCloseable {
+    static final Path SAMPLES = Path.of(System.getProperty("auditlog.samples"));
+    static final JsonMapper JSON = new JsonMapper();
+
+    private static final Duration TIMEOUT = Duration.ofMinutes(2);
+
+    private final Path directory;
+    private final HttpClient http =
+            HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+    private final int member;
+    private final int shardCount;
+    private Process process;
+
+    /** {@code settings} are TOML documents that override those that {@code cluster up} wrote. */
+    GatewayProcess(LocalCluster cluster, int member, String... settings) throws IOException {
+        this.directory = cluster.getDirectory().getMember(member).getGatewayDirectory();
+        this.member = member;
+        this.shardCount = cluster.selectNodes(node -> node.member() == member).size();
+        for (String setting : settings) {
+            Files.writeString(getSettingsFile(), Toml.override(Files.readString(getSettingsFile()), setting));
+        }
+    }
+
+    static String formatFileSource(Path directory, String pattern, String format) {
+        return "{name = '%s', directory = '%s', pattern = '%s', format = '%s'}"
+                .formatted(format, directory, pattern, format);
+    }
+
+    static void waitUntil(String description, Callable<Boolean> condition) throws Exception {
+        Instant deadline = Instant.now().plus(TIMEOUT);
+        while (!condition.call()) {
+            assertThat(Instant.now()).as("timeout of: %s", description).isBefore(deadline);
+            Thread.sleep(100);
+        }
+    }
+
+    Path getFile(String name) {
+        return directory.resolve(name);
+    }
+
+    Path getSettingsFile() {
+        return getFile(GatewaySetup.SETTINGS_FILE_NAME);
+    }
+
+    GatewaySettings readSettings() throws IOException {
+        return GatewaySettings.read(getSettingsFile());
+    }
+
+    String readLog() throws IOException {
+        return Files.readString(getFile("gateway.log"));
+    }
+
+    String readToken(String caller) throws IOException {
+        return Files.readString(getFile(caller + ".token")).strip();
+    }
+
+    GatewayProcess start() throws Exception {
+        process = Auditlog.createProcess("gateway", "--config", getSettingsFile())
+                .redirectErrorStream(true)
+                .redirectOutput(
+                        ProcessBuilder.Redirect.appendTo(getFile("gateway.log").toFile()))
+                .start();
+        waitUntil("the gateway listens", () -> {
+            assertThat(process.isAlive()).as(readLog()).isTrue();
+            try (Socket _ = connect()) {
+                return true;
+            } catch (IOException e) {
+                return false;
+            }
+        });
+        return this;
+    }
+
+    Socket connect() throws IOException {
+        return new Socket(
+                InetAddress.getLoopbackAddress(), readSettings().http().port());
+    }
+
+    void kill() throws InterruptedException {
+        process.destroyForcibly().waitFor();
+    }
+
+    void terminate() throws InterruptedException {
+        process.destroy();
+        assertThat(process.waitFor(TIMEOUT)).isTrue();
+    }
+
+    HttpRequest.Builder createRequest(String caller, String path) throws IOException {
+        HttpRequest.Builder request = HttpRequest.newBuilder(
+                        URI.create("http://127.0.0.1:" + readSettings().http().port() + path))
+                .timeout(TIMEOUT);
+        return caller.isEmpty() ? request : request.header("Authorization", "Bearer " + readToken(caller));
+    }
+
+    HttpResponse<String> send(HttpRequest.Builder request) throws IOException, InterruptedException {
+        return http.send(request.build(), HttpResponse.BodyHandlers.ofString());
+    }
+
+    HttpResponse<String> get(String caller, String path) throws IOException, InterruptedException {
+        return send(createRequest(caller, path));
+    }
+
+    /** {@code headers} alternates names and values. */
+    HttpResponse<String> post(String path, byte[] body, String... headers) throws IOException, InterruptedException {
+        HttpRequest.Builder request = createRequest("shipper", path).POST(HttpRequest.BodyPublishers.ofByteArray(body));
+        return send(headers.length == 0 ? request : request.headers(headers));
+    }
+
+    HttpResponse<String> post(String path, String body, String... headers) throws IOException, InterruptedException {
+        return post(path, body.getBytes(StandardCharsets.UTF_8), headers);
+    }
+
+    /** Returns the entries of all members, by shard and then index. */
+    List<JsonNode> readAllEntries() throws Exception {
+        List<JsonNode> entries = new ArrayList<>();
+        for (int shard = 0; shard < shardCount; shard++) {
+            int first = entries.size();
+            for (boolean hasMore = true; hasMore; ) {
+                HttpResponse<String> page =
+                        get("reader", "/v1/shards/" + shard + "/entries?limit=10000&from=" + (entries.size() - first));
+                assertThat(page.statusCode()).as(page.body()).isEqualTo(200);
+                hasMore = entries.addAll(page.body().lines().map(JSON::readTree).toList());
+            }
+        }
+        return entries;
+    }
+
+    /** Returns the opened data of this member's entries with routing key {@code key}, in log order. */
+    List<String> readOwnEntries(String key) throws Exception {
+        return readAllEntries().stream()
+                .filter(entry -> entry.get("member").asInt() == member
+                        && decodeField(entry, "key").equals(key))
+                .map(entry -> decodeField(entry, "entry"))
+                .toList();
+    }
+
+    /** Waits until the entries with {@code key} are as many as {@code expected}, and asserts that they are equal. */
+    void expectEntries(String key, List<String> expected) throws Exception {
+        waitUntil(
+                expected.size() + " entries with key " + key,
+                () -> readOwnEntries(key).size() >= expected.size());
+        waitUntil("the spool is empty", () -> readMetric("spool_bytes{spool=\"sources\"}") == 0);
+        assertThat(readOwnEntries(key)).isEqualTo(expected);
+    }
+
+    double readMetric(String name) throws Exception {
+        String prefix = "auditlog_gateway_" + name + " ";
+        return get("monitor", "/metrics")
+                .body()
+                .lines()
+                .filter(line -> line.startsWith(prefix))
+                .mapToDouble(line -> Double.parseDouble(line.substring(prefix.length())))
+                .findFirst()
+                .orElseThrow();
+    }
+
+    static String decodeField(JsonNode entry, String name) {
+        return Bytes.fromBase64(entry.get(name).asString()).toUtf8();
+    }
+
+    @Override
+    public void close() throws InterruptedException {
+        http.shutdownNow();
+        if (process != null) {
+            kill();
+        }
+    }
+}

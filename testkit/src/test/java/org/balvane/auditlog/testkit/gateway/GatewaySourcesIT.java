@@ -1,0 +1,202 @@
+package org.balvane.auditlog.testkit.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.balvane.auditlog.testkit.gateway.GatewayProcess.SAMPLES;
+
+import io.netty.handler.ssl.JdkSslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.math.BigInteger;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.FileTime;
+import java.time.Duration;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.Stream;
+import javax.net.ssl.SSLSocket;
+import org.balvane.auditlog.cli.cluster.LaunchHooks;
+import org.balvane.auditlog.cli.cluster.LocalCluster;
+import org.balvane.auditlog.cli.cluster.NodeId;
+import org.balvane.auditlog.format.Bytes;
+import org.balvane.auditlog.format.Hash;
+import org.balvane.auditlog.transport.tls.CertificateAuthority;
+import org.balvane.auditlog.transport.tls.Credentials;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class GatewaySourcesIT {
+    private static final String SENDER = "CN=client-0,O=gateway";
+
+    @TempDir
+    static Path root;
+
+    private static LocalCluster cluster;
+
+    @TempDir
+    Path logs;
+
+    @BeforeAll
+    static void startCluster() throws Exception {
+        cluster = LocalCluster.startNew(root.resolve("cluster"), 4, 1, LaunchHooks.NONE);
+    }
+
+    @AfterAll
+    static void stopCluster() throws IOException {
+        cluster.close();
+    }
+
+    @Test
+    void followsFilesThroughRenamesTruncationAndRestarts() throws Exception {
+        Path current = logs.resolve("a.log");
+        try (GatewayProcess gateway = startFollowing(0, "lines")) {
+            appendText(current, "one\nsame\nsame\nha");
+            gateway.expectEntries("lines", List.of("one", "same", "same"));
+            appendText(current, "lf\n");
+            gateway.expectEntries("lines", List.of("one", "same", "same", "half"));
+
+            gateway.kill();
+            Files.move(current, logs.resolve("a.log.1"));
+            appendText(logs.resolve("a.log.1"), "late\n");
+            Files.setLastModifiedTime(logs.resolve("a.log.1"), FileTime.fromMillis(0));
+            appendText(current, "one\n");
+            gateway.start().expectEntries("lines", List.of("one", "same", "same", "half", "late", "one"));
+
+            Files.writeString(current, "rewritten in place\n");
+            gateway.expectEntries("lines", List.of("one", "same", "same", "half", "late", "one", "rewritten in place"));
+
+            try (OutputStream writer = Files.newOutputStream(current, StandardOpenOption.APPEND)) {
+                Files.delete(current);
+                writer.write("deleted\n".getBytes(StandardCharsets.UTF_8));
+            }
+            gateway.expectEntries(
+                    "lines", List.of("one", "same", "same", "half", "late", "one", "rewritten in place", "deleted"));
+        }
+    }
+
+    @Test
+    void takesWindowsCsvAndReportsBadRecordsWithoutLosingThem() throws Exception {
+        String sample = Files.readString(SAMPLES.resolve("pgaudit/pg15.csvlog.csv"));
+        String oversize = "\"" + "MRN-1\n".repeat(100_000) + "\"";
+        appendText(
+                logs.resolve("a.log"),
+                "\ufeff" + sample + "\r\n\r\n1,\"MRN-1\"x\r\n" + oversize + "\r\n2,\"no\r\nnewline\"");
+        try (GatewayProcess gateway = startFollowing(1, "csvlog")) {
+            GatewayProcess.waitUntil(
+                    "25 entries", () -> gateway.readOwnEntries("csvlog").size() >= 25);
+
+            List<String> entries = gateway.readOwnEntries("csvlog");
+            assertThat(String.join("\n", entries.subList(0, 22)) + "\n").isEqualTo(sample);
+            assertThat(entries.get(22)).isEqualTo("1,\"MRN-1\"x");
+            String sha256 = Hash.compute(Bytes.fromUtf8(oversize)).toString();
+            assertThat(entries.get(23)).contains("record_too_large", sha256);
+            assertThat(gateway.getFile("gateway-data/rejected/" + sha256))
+                    .content()
+                    .isEqualTo(oversize);
+            assertThat(entries.subList(24, entries.size())).containsExactly("2,\"no\r\nnewline\"");
+            assertThat(gateway.readLog())
+                    .contains("line 31: a closing CSV quote", "line 32: the record has 600002 bytes")
+                    .doesNotContain("MRN-1");
+            assertThat(gateway.readMetric("source_problems_total{source=\"csvlog\"}"))
+                    .isEqualTo(2);
+        }
+    }
+
+    @Test
+    void boundsItsSpoolDuringAnOutageAndDeliversItOnceAfterAKill() throws Exception {
+        Random random = new Random(1);
+        List<String> lines = Stream.generate(() -> new BigInteger(8000, random).toString(36))
+                .limit(10_000)
+                .toList();
+        List<NodeId> half = cluster.selectNodes(node -> node.member() < 2);
+        try (GatewayProcess gateway = startFollowing(2, "lines", "spool_bytes = 8388608")) {
+            cluster.kill(half);
+            try {
+                Files.write(logs.resolve("a.log"), lines);
+                GatewayProcess.waitUntil(
+                        "a stall", () -> gateway.get("", "/ready").statusCode() == 503);
+                assertThat(gateway.readMetric("spool_bytes{spool=\"sources\"}")).isBetween(4e6, 8388608.0);
+                gateway.kill();
+                gateway.start();
+            } finally {
+                cluster.start(half);
+                cluster.waitUntilReady(cluster.getNodes(), Duration.ofMinutes(2));
+            }
+            GatewayProcess.waitUntil("the first receipts", () -> gateway.readMetric("receipts_total") > 0);
+            gateway.kill();
+
+            gateway.start().expectEntries("lines", lines);
+            assertThat(gateway.get("reader", "/v1/shards/0/receipts?limit=10000")
+                            .body()
+                            .lines())
+                    .hasSize(lines.size());
+        }
+    }
+
+    @Test
+    void takesSyslogFromCertifiedSendersOnlyAndLoadsARenewedCertificate() throws Exception {
+        String atna = "<85>1 2027-01-08T00:00:00Z ehr app 1 IHE+RFC-3881 - \ufeff<AuditMessage>\n" + "é".repeat(20_000)
+                + "</AuditMessage>";
+        try (GatewayProcess gateway = new GatewayProcess(cluster, 3).start()) {
+            Path stranger = logs.resolve("stranger.pem");
+            CertificateAuthority.create("gateway").issueClient(0).write(stranger);
+            assertThatThrownBy(() -> {
+                        try (SSLSocket socket = connectSyslog(gateway, stranger)) {
+                            socket.getOutputStream().write(frame("<13>stranger"));
+                            socket.getInputStream().read();
+                        }
+                    })
+                    .isInstanceOf(IOException.class);
+
+            try (SSLSocket socket = connectSyslog(gateway, gateway.getFile("sender.pem"))) {
+                socket.getOutputStream().write(frame(atna));
+                socket.getOutputStream().write("<13>same\n<13>same\n".getBytes(StandardCharsets.UTF_8));
+                Credentials renewed = CertificateAuthority.read(gateway.getFile("authority.pem"))
+                        .issueServer(List.of("localhost"));
+                renewed.write(gateway.getFile("gateway.pem"));
+                GatewayProcess.waitUntil("the renewed certificate", () -> {
+                    try (SSLSocket later = connectSyslog(gateway, gateway.getFile("sender.pem"))) {
+                        return later.getSession().getPeerCertificates()[0].equals(renewed.certificate());
+                    }
+                });
+                socket.getOutputStream().write(frame("<13>after the renewal"));
+                socket.getOutputStream().write("garbage".getBytes(StandardCharsets.UTF_8));
+                gateway.expectEntries(SENDER, List.of(atna, "<13>same", "<13>same", "<13>after the renewal"));
+            }
+            assertThat(gateway.readLog()).contains("message 5: invalid framing");
+        }
+    }
+
+    private GatewayProcess startFollowing(int member, String format, String... settings) throws Exception {
+        String source = "files = [" + GatewayProcess.formatFileSource(logs, "a.log*", format) + "]\n";
+        return new GatewayProcess(cluster, member, source + String.join("\n", settings)).start();
+    }
+
+    private static void appendText(Path file, String text) throws IOException {
+        Files.writeString(file, text, StandardOpenOption.CREATE, StandardOpenOption.APPEND);
+    }
+
+    private static byte[] frame(String message) {
+        return (Bytes.fromUtf8(message).length() + " " + message).getBytes(StandardCharsets.UTF_8);
+    }
+
+    private static SSLSocket connectSyslog(GatewayProcess gateway, Path credentials) throws IOException {
+        JdkSslContext context = (JdkSslContext) SslContextBuilder.forClient()
+                .sslProvider(SslProvider.JDK)
+                .keyManager(credentials.toFile(), credentials.toFile())
+                .trustManager(gateway.getFile("authority.crt").toFile())
+                .build();
+        SSLSocket socket = (SSLSocket) context.context()
+                .getSocketFactory()
+                .createSocket("127.0.0.1", gateway.readSettings().syslog().port());
+        socket.startHandshake();
+        return socket;
+    }
+}

@@ -1,0 +1,223 @@
+package org.balvane.auditlog.testkit.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.balvane.auditlog.testkit.gateway.GatewayProcess.waitUntil;
+
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.balvane.auditlog.cli.cluster.LaunchHooks;
+import org.balvane.auditlog.cli.cluster.LocalCluster;
+import org.balvane.auditlog.cli.cluster.NodeId;
+import org.balvane.auditlog.format.ExternalPrograms;
+import org.balvane.auditlog.testkit.Auditlog;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
+
+/** Real PostgreSQL and real rsyslog feed a real cluster, while the gateway and a leader are killed. */
+class HospitalIT {
+    private static final Path RSYSLOGD = Path.of("/usr/sbin/rsyslogd");
+    private static final String SENDER = "CN=client-0,O=gateway";
+    private static final String IDENTIFIER = "MRN-74210";
+    private static final int PHASE_COUNT = 3;
+    private static final int PHASE_LENGTH = 400;
+
+    @TempDir
+    Path root;
+
+    @Test
+    void savesEveryDatabaseRecordOnceAndRevealsNoPatient() throws Exception {
+        ExternalPrograms.requireCondition(
+                Files.isExecutable(RSYSLOGD), "rsyslogd is missing (Debian: apt install rsyslog rsyslog-openssl)");
+        try (Postgres postgres = new Postgres();
+                LocalCluster cluster = LocalCluster.startNew(root.resolve("cluster"), 4, 1, LaunchHooks.NONE);
+                GatewayProcess gateway = new GatewayProcess(
+                                cluster,
+                                0,
+                                "files = ["
+                                        + GatewayProcess.formatFileSource(
+                                                postgres.getLogDirectory(), "*.json", "jsonlog")
+                                        + ", "
+                                        + GatewayProcess.formatFileSource(postgres.getLogDirectory(), "*.csv", "csvlog")
+                                        + "]")
+                        .start();
+                ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+            Process rsyslog = startRsyslog(gateway);
+            try {
+                postgres.execute("create table patient(mrn text, note text);");
+                for (int phase = 0; phase < PHASE_COUNT; phase++) {
+                    int first = phase * PHASE_LENGTH;
+                    double receiptCount = gateway.readMetric("receipts_total");
+                    Future<?> load = executor.submit(() -> generateEvents(postgres, first));
+                    waitUntil("receipts flow", () -> gateway.readMetric("receipts_total") > receiptCount + 100);
+                    if (phase == 0) {
+                        gateway.kill();
+                        gateway.start();
+                    } else if (phase == 1) {
+                        int leader = cluster.getProbe(new NodeId(0, 0))
+                                .readHealth()
+                                .orElseThrow()
+                                .leader();
+                        cluster.kill(List.of(new NodeId(leader, 0)));
+                        load.get();
+                        cluster.start(List.of(new NodeId(leader, 0)));
+                    }
+                    load.get();
+                }
+                postgres.stop();
+                assertDatabaseRecords(gateway, postgres.getLogDirectory(), "*.json", "jsonlog");
+                assertDatabaseRecords(gateway, postgres.getLogDirectory(), "*.csv", "csvlog");
+                assertSyslogMessages(gateway);
+            } finally {
+                rsyslog.destroyForcibly().waitFor();
+            }
+            assertPrivacy(cluster, gateway);
+        }
+    }
+
+    private Void generateEvents(Postgres postgres, int first) throws IOException, InterruptedException {
+        for (int start = first; start < first + PHASE_LENGTH; start += 20) {
+            StringBuilder sql = new StringBuilder();
+            StringBuilder messages = new StringBuilder();
+            for (int number = start; number < start + 20; number++) {
+                sql.append("insert into patient\n  values ('%s%04d', 'says \"Grüße\", and\r\n\nmore');\n"
+                        .formatted(IDENTIFIER, number));
+                messages.append(formatMessage(number)).append('\n');
+            }
+            Files.writeString(
+                    root.resolve("application.log"), messages, StandardOpenOption.CREATE, StandardOpenOption.APPEND);
+            postgres.execute(sql + "select count(*) from patient;".repeat(2));
+            Thread.sleep(100);
+        }
+        return null;
+    }
+
+    private static String formatMessage(int number) {
+        return "<AuditMessage><ParticipantObjectID>%s%04d</ParticipantObjectID></AuditMessage>"
+                .formatted(IDENTIFIER, number);
+    }
+
+    private Process startRsyslog(GatewayProcess gateway) throws IOException {
+        Path settings = Files.writeString(root.resolve("rsyslog.conf"), """
+                global(workDirectory="%1$s" maxMessageSize="64k" DefaultNetstreamDriverCAFile="%2$s"
+                       DefaultNetstreamDriverCertFile="%3$s" DefaultNetstreamDriverKeyFile="%3$s")
+                module(load="imfile")
+                input(type="imfile" File="%1$s/application.log" Tag="ehr" ruleset="audit")
+                ruleset(name="audit") {
+                  action(type="omfwd" target="127.0.0.1" port="%4$d" protocol="tcp" TCP_Framing="octet-counted"
+                         template="RSYSLOG_SyslogProtocol23Format" StreamDriver="ossl" StreamDriverMode="1"
+                         StreamDriverAuthMode="x509/name" StreamDriverPermittedPeers="localhost"
+                         queue.type="LinkedList" action.resumeRetryCount="-1" action.resumeInterval="1")
+                }
+                """.formatted(
+                        root,
+                        gateway.getFile("authority.crt"),
+                        gateway.getFile("sender.pem"),
+                        gateway.readSettings().syslog().port()));
+        return new ProcessBuilder(RSYSLOGD.toString(), "-n", "-iNONE", "-f", settings.toString())
+                .redirectErrorStream(true)
+                .redirectOutput(root.resolve("rsyslog.log").toFile())
+                .start();
+    }
+
+    /** The entries, each followed by a newline, must be the log files: nothing is missing, repeated, reordered or changed. */
+    private static void assertDatabaseRecords(GatewayProcess gateway, Path directory, String pattern, String key)
+            throws Exception {
+        List<Path> files = new ArrayList<>();
+        try (DirectoryStream<Path> matches = Files.newDirectoryStream(directory, pattern)) {
+            matches.forEach(files::add);
+        }
+        StringBuilder expected = new StringBuilder();
+        for (Path file : files.stream().sorted().toList()) {
+            expected.append(Files.readString(file));
+        }
+        waitUntil(
+                "every record of " + pattern,
+                () -> String.join("\n", gateway.readOwnEntries(key)).length() >= expected.length() - 1);
+
+        List<String> entries = gateway.readOwnEntries(key);
+        assertThat(files).hasSizeGreaterThan(2);
+        assertThat(String.join("\n", entries) + "\n").isEqualTo(expected.toString());
+        assertThat(entries)
+                .filteredOn(entry -> entry.contains(IDENTIFIER))
+                .hasSize(PHASE_COUNT * PHASE_LENGTH)
+                .allMatch(entry -> entry.contains("AUDIT: SESSION") && entry.contains("more'"));
+        System.out.println(key + ": " + entries.size() + " records in " + files.size() + " files");
+    }
+
+    /** Syslog has no acknowledgements, so only the messages after the gateway's kill must all arrive, once and in order. */
+    private static void assertSyslogMessages(GatewayProcess gateway) throws Exception {
+        List<String> expected = IntStream.range(PHASE_LENGTH, PHASE_COUNT * PHASE_LENGTH)
+                .mapToObj(HospitalIT::formatMessage)
+                .toList();
+        waitUntil(
+                "the last syslog message",
+                () -> gateway.readOwnEntries(SENDER).stream().anyMatch(entry -> entry.contains(expected.getLast())));
+
+        List<String> messages = gateway.readOwnEntries(SENDER).stream()
+                .map(entry -> entry.substring(entry.indexOf("<AuditMessage>")).strip())
+                .toList();
+        assertThat(messages)
+                .endsWith(
+                        expected.getFirst(),
+                        expected.subList(1, expected.size()).toArray(String[]::new));
+        System.out.println("syslog: " + messages.size() + " messages, " + new HashSet<>(messages).size()
+                + " distinct, of " + PHASE_COUNT * PHASE_LENGTH);
+    }
+
+    private void assertPrivacy(LocalCluster cluster, GatewayProcess gateway) throws Exception {
+        assertThat(gateway.post(
+                                "/v1/entries",
+                                "read " + IDENTIFIER,
+                                "Routing-Key",
+                                IDENTIFIER,
+                                "Idempotency-Key",
+                                IDENTIFIER)
+                        .statusCode())
+                .isEqualTo(201);
+        cluster.waitUntilReady(cluster.getNodes(), Duration.ofMinutes(2));
+        for (NodeId node : cluster.getNodes()) {
+            assertThat(cluster.getProbe(node).readMetrics())
+                    .contains("auditlog_tree_size")
+                    .doesNotContain(IDENTIFIER);
+        }
+        assertThat(gateway.get("monitor", "/metrics").body()).doesNotContain(IDENTIFIER);
+        List<JsonNode> foreignView = Auditlog.runSuccessfully(
+                        "read", "--client", cluster.getDirectory().getMember(1).getClientFile(), "--shard", 0)
+                .lines()
+                .map(GatewayProcess.JSON::readTree)
+                .toList();
+        assertThat(foreignView)
+                .hasSizeGreaterThan(2 * PHASE_COUNT * PHASE_LENGTH)
+                .allSatisfy(entry -> {
+                    assertThat(entry.get("seal").asString()).isEqualTo("closed");
+                    assertThat(GatewayProcess.decodeField(entry, "key") + GatewayProcess.decodeField(entry, "entry"))
+                            .doesNotContain(IDENTIFIER);
+                });
+
+        gateway.terminate();
+        cluster.stop(cluster.getNodes());
+        try (Stream<Path> paths = Files.walk(cluster.getDirectory().path())) {
+            List<Path> files = paths.filter(Files::isRegularFile).toList();
+            assertThat(files).anyMatch(file -> file.toString().endsWith(".segment"));
+            for (Path file : files) {
+                assertThat(Files.readString(file, StandardCharsets.ISO_8859_1).contains(IDENTIFIER))
+                        .as("%s holds the identifier", file)
+                        .isFalse();
+            }
+        }
+    }
+}
