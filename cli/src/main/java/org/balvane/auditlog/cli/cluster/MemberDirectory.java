@@ -93,6 +93,7 @@ public record MemberDirectory(Path path) {
         addSigningKey(signingKey);
         authority.write(getAuthorityFile());
         getSealingDirectory().createKeys(name);
+        getSealingDirectory().createTagSecret();
         return member;
     }
 

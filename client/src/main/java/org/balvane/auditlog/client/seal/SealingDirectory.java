@@ -36,7 +36,7 @@ public record SealingDirectory(Path path) {
         }
     }
 
-    /** Creates {@code name.identity}, {@code name.recipient} and, unless it exists, {@code tag.secret}. */
+    /** Creates {@code name.identity} and {@code name.recipient}. */
     public void createKeys(String name) throws IOException {
         if (!NAME.matcher(name).matches()) {
             throw new FormatException("name is '" + name + "'; expected a match of " + NAME);
@@ -50,9 +50,15 @@ public record SealingDirectory(Path path) {
         Bytes seed = Primitives.generateRandom(Primitives.KEY_LENGTH);
         AtomicFiles.writePrivate(getFile(name, IDENTITY), formatKey(IDENTITY, seed));
         AtomicFiles.write(getRecipientFile(name), formatKey(RECIPIENT, Opener.getPublicKey(deriveKeyPair(seed))));
-        if (!Files.exists(getTagFile())) {
-            AtomicFiles.writePrivate(getTagFile(), formatKey(SECRET, Primitives.generateRandom(Primitives.KEY_LENGTH)));
+    }
+
+    /** Creates the member's only tag secret. All of its clients need the same one, or their tags differ. */
+    public void createTagSecret() throws IOException {
+        if (hasTagSecret()) {
+            throw new FileAlreadyExistsException(getTagFile().toString());
         }
+        Files.createDirectories(path);
+        AtomicFiles.writePrivate(getTagFile(), formatKey(SECRET, Primitives.generateRandom(Primitives.KEY_LENGTH)));
     }
 
     public Path getRecipientFile(String name) {
@@ -64,19 +70,19 @@ public record SealingDirectory(Path path) {
         List<Bytes> recipients = readKeys(RECIPIENT);
         if (recipients.isEmpty()) {
             throw new FormatException(
-                    path + " has no *.recipient file to seal entries for; create one with 'auditlog sealing create'");
+                    path
+                            + " has no *.recipient file to seal entries for; copy the member's *.recipient and tag.secret files there");
         }
         FormatException.checkRange("recipient count of " + path, recipients.size(), 1, SealedData.MAX_RECIPIENT_COUNT);
         return Sealer.startSession(recipients, createTagger(shardCount));
     }
 
     public KeyTagger createTagger(int shardCount) throws IOException {
-        return readTagger(getTagFile(), shardCount);
+        return new KeyTagger(readKey(getTagFile(), SECRET), shardCount);
     }
 
-    /** Loads a tag.secret, for example one that a member has given to its auditor. */
-    public static KeyTagger readTagger(Path secretFile, int shardCount) throws IOException {
-        return new KeyTagger(readKey(secretFile, SECRET), shardCount);
+    public boolean hasTagSecret() {
+        return Files.exists(getTagFile());
     }
 
     /** Returns the names of the recipient files. */

@@ -138,6 +138,7 @@ class SealingTest {
     private SealingDirectory createKeys(String name) throws IOException {
         SealingDirectory directory = new SealingDirectory(root.resolve(name));
         directory.createKeys(name);
+        directory.createTagSecret();
         return directory;
     }
 
