@@ -15,20 +15,14 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import org.balvane.auditlog.audit.Finding.Kind;
 import org.balvane.auditlog.format.Anchor;
-import org.balvane.auditlog.format.Block;
-import org.balvane.auditlog.format.Bundle;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.ClientId;
-import org.balvane.auditlog.format.Ed25519;
 import org.balvane.auditlog.format.Entry;
 import org.balvane.auditlog.format.Evidence;
-import org.balvane.auditlog.format.Handover;
 import org.balvane.auditlog.format.Member;
 import org.balvane.auditlog.format.ProducerId;
 import org.balvane.auditlog.format.TestCluster;
-import org.balvane.auditlog.ledger.LedgerState;
 import org.balvane.auditlog.ledger.TestChain;
-import org.balvane.auditlog.ledger.Validation;
 import org.balvane.auditlog.storage.DataDirectory;
 import org.balvane.auditlog.storage.LogStore;
 import org.balvane.auditlog.storage.SegmentFile;
@@ -253,28 +247,21 @@ class AuditTest {
     @Test
     void aQuorumCannotForgeAProducersEntries() throws Exception {
         appendBlocks(chain, 2);
-        ProducerId producer = new ProducerId(0, 0, 0);
-        LedgerState parent = chain.getState();
-        Bundle forged = Bundle.sign(
-                chain.getOrigin(),
-                producer,
-                parent.getProducerState(producer),
-                chain.createEntries(2, 50),
-                Ed25519.generate());
-        Block block = chain.buildBlock(parent.getHeader().leadership(), List.of(), List.of(forged), Handover.NONE);
-        Path log = directory.resolve("log");
-        try (LogStore store = TestLogs.openStore(log, chain.getOrigin(), LogStore.DEFAULT_SEGMENT_BYTES)) {
-            chain.getBlocks()
-                    .forEach(valid -> TestLogs.storeBlock(
-                            store, valid, chain.createSnapshot(valid.header().height())));
-            TestLogs.storeBlock(
-                    store,
-                    block,
-                    parent.apply(block, Validation.TRUSTED)
-                            .toSnapshot(cluster.certify(block.header()).signatures()));
-        }
+        Path log = TestLogs.writeLogWithForgedBundle(directory, cluster, chain);
 
         assertSingleFinding(verifyLog(log), Kind.INVALID_SEGMENT, 0, 20);
+    }
+
+    @Test
+    void anInvalidReceiptDoesNotHideTheLogsFindings() throws Exception {
+        Path log = writeLongLog();
+        Files.delete(findSegment(log, 12).path());
+        Path receipts = Files.writeString(directory.resolve("receipts.jsonl"), "{}");
+
+        assertThat(runAudit(new AuditOptions(List.of(receipts), false, Instant.MAX, false, false), log)
+                        .findings())
+                .extracting(Finding::kind)
+                .containsExactly(Kind.MISSING_SEGMENT, Kind.INVALID_RECEIPT);
     }
 
     @Test

@@ -14,19 +14,25 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.balvane.auditlog.format.Block;
+import org.balvane.auditlog.format.Bundle;
 import org.balvane.auditlog.format.CertifiedCheckpoint;
 import org.balvane.auditlog.format.ConfigurationChain;
 import org.balvane.auditlog.format.Ed25519;
+import org.balvane.auditlog.format.Handover;
 import org.balvane.auditlog.format.Leaf;
 import org.balvane.auditlog.format.Member;
 import org.balvane.auditlog.format.Origin;
+import org.balvane.auditlog.format.ProducerId;
 import org.balvane.auditlog.format.Snapshot;
 import org.balvane.auditlog.format.TestCluster;
 import org.balvane.auditlog.format.merkle.MemoryTree;
 import org.balvane.auditlog.format.merkle.MerkleProofs;
 import org.balvane.auditlog.format.receipt.Receipt;
 import org.balvane.auditlog.format.receipt.ReceiptJson;
+import org.balvane.auditlog.ledger.InvalidBlockException;
+import org.balvane.auditlog.ledger.LedgerState;
 import org.balvane.auditlog.ledger.TestChain;
+import org.balvane.auditlog.ledger.Validation;
 import org.balvane.auditlog.storage.LogStore;
 import org.balvane.auditlog.storage.StoreListener;
 
@@ -73,6 +79,31 @@ final class TestLogs {
 
     static Path writeLog(Path directory, TestChain chain) throws IOException {
         return writeLog(directory, chain, chain.getHeight());
+    }
+
+    /** Writes {@code chain} and one more certified block, whose bundle producer 0.0.0 did not sign. */
+    static Path writeLogWithForgedBundle(Path directory, TestCluster cluster, TestChain chain)
+            throws IOException, InvalidBlockException {
+        ProducerId producer = new ProducerId(0, 0, 0);
+        LedgerState parent = chain.getState();
+        Bundle forged = Bundle.sign(
+                chain.getOrigin(),
+                producer,
+                parent.getProducerState(producer),
+                chain.createEntries(2, 20),
+                Ed25519.generate());
+        Block block = chain.buildBlock(parent.getHeader().leadership(), List.of(), List.of(forged), Handover.NONE);
+        try (LogStore store = openStore(directory, chain.getOrigin(), LogStore.DEFAULT_SEGMENT_BYTES)) {
+            chain.getBlocks()
+                    .forEach(valid -> storeBlock(
+                            store, valid, chain.createSnapshot(valid.header().height())));
+            storeBlock(
+                    store,
+                    block,
+                    parent.apply(block, Validation.TRUSTED)
+                            .toSnapshot(cluster.certify(block.header()).signatures()));
+        }
+        return directory;
     }
 
     /** Returns a receipt for each entry, under the checkpoint of the entry's block. */

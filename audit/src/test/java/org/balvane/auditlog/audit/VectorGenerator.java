@@ -9,10 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
 import org.balvane.auditlog.format.Anchor;
-import org.balvane.auditlog.format.Block;
-import org.balvane.auditlog.format.Bundle;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.CertifiedCheckpoint;
 import org.balvane.auditlog.format.Checkpoint;
@@ -29,7 +26,6 @@ import org.balvane.auditlog.format.MemberSignatures;
 import org.balvane.auditlog.format.ProducerId;
 import org.balvane.auditlog.format.SignedConfiguration;
 import org.balvane.auditlog.format.SignedHeader;
-import org.balvane.auditlog.format.Snapshot;
 import org.balvane.auditlog.format.TestCluster;
 import org.balvane.auditlog.format.json.EvidenceFile;
 import org.balvane.auditlog.format.json.GenesisFile;
@@ -37,11 +33,8 @@ import org.balvane.auditlog.format.json.Json;
 import org.balvane.auditlog.format.json.SignedConfigurationJson;
 import org.balvane.auditlog.format.receipt.Receipt;
 import org.balvane.auditlog.format.receipt.TlogProof;
-import org.balvane.auditlog.ledger.LedgerState;
 import org.balvane.auditlog.ledger.TestChain;
 import org.balvane.auditlog.ledger.TestReports;
-import org.balvane.auditlog.ledger.Validation;
-import org.balvane.auditlog.storage.LogStore;
 import org.balvane.auditlog.storage.SegmentFile;
 import org.balvane.auditlog.storage.SegmentFiles;
 
@@ -85,22 +78,8 @@ final class VectorGenerator {
                 withSignatures(valid, otherShard.certify(2).signatures()),
                 false);
 
-        ProducerId producer = new ProducerId(0, 0, 0);
-        LedgerState parent = chain.getState();
-        Bundle forged = Bundle.sign(
-                chain.getOrigin(),
-                producer,
-                parent.getProducerState(producer),
-                chain.createEntries(2, 20),
-                Ed25519.generate());
-        Block block = chain.buildBlock(parent.getHeader().leadership(), List.of(), List.of(forged), Handover.NONE);
-        Snapshot snapshot = parent.apply(block, Validation.TRUSTED)
-                .toSnapshot(cluster.certify(block.header()).signatures());
-        addStoredLog(
-                "forged-bundle",
-                List.of(chain.createSnapshot(1), chain.createSnapshot(2), snapshot),
-                List.of(chain.getBlock(1), chain.getBlock(2), block),
-                5);
+        Path forged = TestLogs.writeLogWithForgedBundle(Files.createTempDirectory("auditlog-vectors"), cluster, chain);
+        copySegments("forged-bundle", SegmentFiles.list(forged).subList(0, 1), 5);
     }
 
     /** Builds three epochs with every kind of control record, a handover and two producers. */
@@ -226,15 +205,6 @@ final class VectorGenerator {
                 "missing-segment",
                 List.of(segments.getFirst(), segments.getLast()),
                 segments.get(1).range().firstIndex());
-    }
-
-    private void addStoredLog(String name, List<Snapshot> snapshots, List<Block> blocks, long firstBadIndex)
-            throws IOException {
-        Path directory = Files.createTempDirectory("auditlog-vectors");
-        try (LogStore store = TestLogs.openStore(directory, chain.getOrigin(), LogStore.DEFAULT_SEGMENT_BYTES)) {
-            IntStream.range(0, blocks.size()).forEach(i -> TestLogs.storeBlock(store, blocks.get(i), snapshots.get(i)));
-        }
-        copySegments(name, SegmentFiles.list(directory).subList(0, 1), firstBadIndex);
     }
 
     private List<Path> copySegments(String name, List<SegmentFile> segments, long firstBadIndex) throws IOException {

@@ -11,6 +11,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.balvane.auditlog.format.BlockHeader;
 import org.balvane.auditlog.format.Bundle;
 import org.balvane.auditlog.format.Bytes;
@@ -177,6 +178,7 @@ final class MockShard implements AutoCloseable {
             case Request.Read read ->
                 List.of(new Response.Page(createHead(read.freshness()), createExcerpt((int) read.firstIndex())));
             case Request.GetCheckpoint(Freshness freshness) -> List.of(createHead(freshness));
+            case Request.FindKey find -> List.of(findMatches(find));
             case Request.GetStatus _ ->
                 List.of(new NodeStatus(
                         true,
@@ -189,6 +191,26 @@ final class MockShard implements AutoCloseable {
                         List.of()));
             default -> List.of(new Response.Accepted());
         };
+    }
+
+    private Response.KeyMatches findMatches(Request.FindKey find) {
+        long startIndex = countEntriesBefore(find.sinceMillis());
+        return new Response.KeyMatches(
+                startIndex,
+                LongStream.range(startIndex, countEntriesBefore(find.untilMillis()))
+                        .filter(index ->
+                                find.keys().contains(leaves.get((int) index).key()))
+                        .boxed()
+                        .toList(),
+                find.treeSize());
+    }
+
+    private long countEntriesBefore(long timeMillis) {
+        return headers.stream()
+                .filter(header -> header.summary().timeMillis() < timeMillis)
+                .mapToLong(BlockHeader::treeSize)
+                .max()
+                .orElse(0);
     }
 
     private List<Response> append(int member, Bundle bundle) {
