@@ -11,5 +11,5 @@ import org.jspecify.annotations.Nullable;
  *     node falls back to TCP by itself
  */
 public record MeshSettings(@Nullable String listenAddress, boolean useDatagrams) {
-    public static final MeshSettings DEFAULT = new MeshSettings(null, false);
+    public static final MeshSettings DEFAULT = new MeshSettings(null, true);
 }
