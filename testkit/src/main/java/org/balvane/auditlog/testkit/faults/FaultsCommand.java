@@ -45,7 +45,7 @@ public final class FaultsCommand implements Callable<Integer> {
     @Option(names = "--base-port", description = "The first port. Default: a free range.")
     private @Nullable Integer basePort;
 
-    @Option(names = "--setting", paramLabel = "TOML", description = "A line for every node.toml. Repeatable.")
+    @Option(names = "--set", paramLabel = "TOML", description = "A line for every node.toml. Repeatable.")
     private List<String> nodeSettings = List.of();
 
     @Override
