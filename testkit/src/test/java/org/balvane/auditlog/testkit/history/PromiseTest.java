@@ -23,6 +23,9 @@ import org.balvane.auditlog.format.MemberSet;
 import org.balvane.auditlog.format.MemberSignatures;
 import org.balvane.auditlog.format.TestCluster;
 import org.balvane.auditlog.ledger.TestChain;
+import org.balvane.auditlog.storage.LogStore;
+import org.balvane.auditlog.storage.StoreListener;
+import org.balvane.auditlog.testkit.faults.disk.DataFiles;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -32,6 +35,18 @@ final class PromiseTest {
     private static final TestCluster CLUSTER = new TestCluster(45, 1);
     private static final long SECOND = Duration.ofSeconds(1).toNanos() / 1000;
     private static final int LEADER = 3;
+
+    private static final StoreListener LISTENER = new StoreListener() {
+        @Override
+        public void onFailure(IOException failure) {
+            throw new AssertionError(failure);
+        }
+
+        @Override
+        public void onDamage(String description) {
+            throw new AssertionError(description);
+        }
+    };
 
     @TempDir
     private Path directory;
@@ -117,8 +132,19 @@ final class PromiseTest {
     }
 
     @Test
-    void p4CatchesDirectoryThatDoesNotVerify() throws IOException {
-        logs.add(NodeLog.read(2, directory, CLUSTER.chain));
+    void p4CatchesAlteredSegment() throws IOException {
+        Path data = directory.resolve("data");
+        LogStore.initialize(data, chain.getOrigin(), 2);
+        try (LogStore store = LogStore.open(data, chain.getOrigin(), 2, LogStore.DEFAULT_SEGMENT_BYTES, LISTENER)) {
+            chain.getBlocks().forEach(block -> store.writeBlock(block, () -> {}));
+            store.commit(chain.certify(4), () -> chain.createSnapshot(4));
+        }
+        logs.add(NodeLog.read(2, data, CLUSTER.chain));
+        assertThat(logs.getLast().getHeight()).isEqualTo(4);
+        assertThat(findViolatedPromises()).isEmpty();
+
+        new DataFiles(data).flipBit();
+        logs.add(NodeLog.read(2, data, CLUSTER.chain));
         assertThat(findViolatedPromises()).containsExactly(Promise.P4);
     }
 
