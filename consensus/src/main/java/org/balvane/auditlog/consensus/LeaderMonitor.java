@@ -129,6 +129,10 @@ final class LeaderMonitor {
                 Math.min(failedTermCount / (context.getCommittee().getFaultLimit() + 1), MAX_DOUBLING_COUNT);
         long startMillis =
                 Math.max(startHealthMillis, Math.max(health.getRejoinedMillis(), recovery.getRecoveredHealthMillis()));
-        return health.getMillis() - startMillis >= (timeoutMillis << doublingCount) + metrics.getStretchMillis();
+        // A slow quorum explains late checkpoints, but not a leader that sends no message at all.
+        int leader = elector.getCandidate();
+        boolean isLeaderSilent = leader >= 0 && leader != context.self && !context.peers.isReachable(leader);
+        long stretchMillis = isLeaderSilent ? 0 : metrics.getStretchMillis();
+        return health.getMillis() - startMillis >= (timeoutMillis << doublingCount) + stretchMillis;
     }
 }

@@ -88,6 +88,10 @@ final class Peers {
         return getHeard(SILENCE_MILLIS);
     }
 
+    boolean isReachable(int member) {
+        return peers.get(member).heardMillis >= clock.getAsLong() - SILENCE_MILLIS;
+    }
+
     MemberSet select(Predicate<Peer> predicate) {
         MemberSet selected = MemberSet.EMPTY;
         for (int member = 0; member < peers.size(); member++) {

@@ -78,4 +78,18 @@ class RegressionTest {
                 .toList();
         return new Evidence(headers.getFirst(), headers.getLast());
     }
+
+    /** Found on real nodes: after a period of slow votes, a shard waited 4.2 s for a leader that sent nothing at all. */
+    @Test
+    void slowVotesDoNotDelayTheReplacementOfASilentLeader() {
+        Scenario scenario = Scenario.start(7);
+        scenario.shard.getNodes().forEach(node -> node.setExtraSyncMillis(800));
+        scenario.assertStableFor(20_000);
+        scenario.shard.heal();
+        long term = scenario.getTerm();
+
+        scenario.shard.crash(scenario.shard.getLeader());
+
+        assertThat(scenario.waitUntil(() -> scenario.getTerm() > term)).isLessThan(3000);
+    }
 }
