@@ -3,6 +3,7 @@ package org.balvane.auditlog.audit;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Iterator;
@@ -53,6 +54,9 @@ public final class ReceiptVerifier {
      * @throws VerificationException naming the first line that is malformed or invalid
      */
     public long verifyFile(Path file, CheckpointListener listener) throws IOException, VerificationException {
+        if (Files.isDirectory(file)) {
+            throw new FileSystemException(file.toString(), null, "is a directory; expected a file of receipts");
+        }
         boolean isTlogProof = file.toString().endsWith(TlogProof.FILE_EXTENSION);
         long lineCount = 0;
         long receiptCount = 0;

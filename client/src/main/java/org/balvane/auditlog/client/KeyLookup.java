@@ -28,7 +28,13 @@ public final class KeyLookup {
         void accept(List<LogEntry> entries) throws IOException;
     }
 
-    private record Step(List<LogEntry> entries, long nextIndex) {}
+    private record Step(List<LogEntry> entries, long nextIndex) {
+        /** Where at least one entry in 8 matches, reading whole pages is faster than asking the index. */
+        boolean isDense() {
+            return entries.size() >= Response.KeyMatches.MAX_INDEX_COUNT
+                    && nextIndex - entries.getFirst().getIndex() <= 8L * entries.size();
+        }
+    }
 
     private final ShardContext shard;
     private final KeyQuery query;
@@ -58,11 +64,12 @@ public final class KeyLookup {
     /** Asks a node's index. A lying node can omit matches. */
     public void searchIndex(Sink sink) throws IOException, VerificationException, InterruptedException {
         try (QuerySession session = new QuerySession(shard, indexMember)) {
-            for (long next = 0; next < getTreeSize(); ) {
-                long firstIndex = next;
-                Step step = session.run(connection -> readMatches(session, connection, firstIndex));
+            for (Step step = new Step(List.of(), 0); step.nextIndex() < getTreeSize(); ) {
+                Step previous = step;
+                step = session.run(connection -> previous.isDense()
+                        ? filterPage(session, connection, previous.nextIndex())
+                        : readMatches(session, connection, previous.nextIndex()));
                 sink.accept(step.entries());
-                next = step.nextIndex();
             }
         }
     }
@@ -120,6 +127,12 @@ public final class KeyLookup {
             }
         }
         return new Step(entries, nextIndex);
+    }
+
+    private Step filterPage(QuerySession session, NodeConnection connection, long firstIndex)
+            throws IOException, VerificationException, InterruptedException {
+        List<LogEntry> page = readPage(session, connection, firstIndex, LogReader.MAX_PAGE_BYTES);
+        return new Step(page.stream().filter(this::isMatch).toList(), firstIndex + page.size());
     }
 
     private Response.KeyMatches findMatches(

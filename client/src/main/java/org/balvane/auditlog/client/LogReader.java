@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * page's, so a reader can change nodes at any point. Blocking, and not thread-safe.
  */
 public final class LogReader implements AutoCloseable {
-    private static final int MAX_PAGE_BYTES = 4 << 20;
+    static final int MAX_PAGE_BYTES = 4 << 20;
 
     private final ShardContext shard;
     private final QuerySession session;

@@ -5,6 +5,8 @@ import com.fasterxml.jackson.annotation.Nulls;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Objects;
+import java.util.stream.Collectors;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.Domain;
 import org.balvane.auditlog.format.FormatException;
@@ -13,6 +15,7 @@ import tools.jackson.core.StreamReadFeature;
 import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.MapperFeature;
 import tools.jackson.databind.PropertyNamingStrategies;
+import tools.jackson.databind.exc.MismatchedInputException;
 import tools.jackson.databind.json.JsonMapper;
 
 /** Strict JSON for records: names in snake case, every component required and not null, no repeated names. */
@@ -33,6 +36,17 @@ public final class Json {
         T value;
         try {
             value = MAPPER.readValue(json.array(), json.offset(), json.length(), type);
+        } catch (MismatchedInputException e) {
+            String field = e.getPath().stream()
+                    .map(JacksonException.Reference::getPropertyName)
+                    .filter(Objects::nonNull)
+                    .collect(Collectors.joining("."));
+            throw new FormatException(
+                    "invalid JSON: "
+                            + (field.isEmpty()
+                                    ? "expected one object"
+                                    : "the field " + field + " is missing or has the wrong type"),
+                    e);
         } catch (JacksonException e) {
             throw new FormatException("invalid JSON: " + e.getOriginalMessage(), e);
         }
