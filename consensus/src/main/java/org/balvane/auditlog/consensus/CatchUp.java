@@ -8,6 +8,7 @@ import org.balvane.auditlog.consensus.message.Message;
 import org.balvane.auditlog.consensus.message.RangeRequest;
 import org.balvane.auditlog.consensus.message.SnapshotRequest;
 import org.balvane.auditlog.format.BlockHeader;
+import org.balvane.auditlog.format.BlockId;
 import org.balvane.auditlog.format.CertifiedRange;
 import org.balvane.auditlog.format.Handover;
 import org.balvane.auditlog.format.MemberSet;
@@ -128,8 +129,9 @@ final class CatchUp {
         if (!snapshotRequested || sender != source || tree.frozen || height <= tree.getRootHeight()) {
             return;
         }
-        // Blocks on disk above the snapshot may be prepared, and must stay reachable from the root.
-        if (tree.getBlocks().stream().anyMatch(block -> block.state != null && block.getHeight() > height)) {
+        // Blocks on disk that the snapshot does not supersede may be prepared, and must stay reachable from the root.
+BlockId id = snapshot.header().computeId();
+if (tree.getBlocks().stream().anyMatch(block -> block.state != null && block.getHeight() > height && block.getId().isAfter(id))) {
             return;
         }
         try {

@@ -164,7 +164,7 @@ public final class Replica {
             terms.adopt(proof);
         }
         convictions.refresh();
-        recovery.start();
+        recovery.start(stored);
         context.setAdvance(this::advance);
         context.asEvent(this::tick).run();
     }
