@@ -130,8 +130,11 @@ final class CatchUp {
             return;
         }
         // Blocks on disk that the snapshot does not supersede may be prepared, and must stay reachable from the root.
-BlockId id = snapshot.header().computeId();
-if (tree.getBlocks().stream().anyMatch(block -> block.state != null && block.getHeight() > height && block.getId().isAfter(id))) {
+        BlockId id = snapshot.header().computeId();
+        if (tree.getBlocks().stream()
+                .anyMatch(block -> block.state != null
+                        && block.getHeight() > height
+                        && block.getId().isAfter(id))) {
             return;
         }
         try {

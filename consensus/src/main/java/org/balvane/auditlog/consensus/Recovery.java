@@ -66,13 +66,13 @@ final class Recovery {
     void start(StoredState stored) {
         storedRoot = tree.getRoot().getId();
         // The tree lacks the descendants of abandoned blocks, for which this node may also have voted.
-stored.blocks().forEach(block -> storedBlocks.add(block.header().computeId()));
-for (PendingBlock block : tree.getBlocks()) {
-// A block is on disk before it is prepared, and it is prepared only in a synced term.
-if (block.durable && block.isInTerm(context.getEpoch(), votes.getTerm())) {
-prepareVoter.raisePreparedTip(block.getId());
-}
-}
+        stored.blocks().forEach(block -> storedBlocks.add(block.header().computeId()));
+        for (PendingBlock block : tree.getBlocks()) {
+            // A block is on disk before it is prepared, and it is prepared only in a synced term.
+            if (block.durable && block.isInTerm(context.getEpoch(), votes.getTerm())) {
+                prepareVoter.raisePreparedTip(block.getId());
+            }
+        }
         if (!votes.isIntact()) {
             markRolledBack("the disk is empty or has lost synced data");
         }

@@ -10,6 +10,7 @@ import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
 import org.balvane.auditlog.consensus.StoredState;
 import org.balvane.auditlog.format.Block;
 import org.balvane.auditlog.format.BlockHeader;
@@ -64,6 +65,19 @@ public final class DiskImage {
         copy.snapshotCommit = snapshotCommit;
         copy.syncedCommit = syncedCommit;
         copy.voteState = voteState;
+        return copy;
+    }
+
+    /** Returns this disk as storage presents it after damage to the vote state and to the blocks above the checkpoint. */
+    DiskImage copyDamaged(RandomGenerator random) {
+        DiskImage copy = copy();
+        copy.intact = false;
+        if (random.nextBoolean()) {
+            copy.voteState = Bytes.EMPTY;
+        }
+        copy.unsyncedCommits.clear();
+        long lastHeight = (syncedCommit == null ? 0 : syncedCommit.getHeight()) + random.nextInt(8);
+        copy.tailBlocks.removeIf(block -> block.header().height() > lastHeight);
         return copy;
     }
 

@@ -41,6 +41,7 @@ final class FaultInjector {
         SLOW_LINK,
         CLOCK_OFFSET,
         WIPE,
+        DAMAGE,
         RESTORE,
         CLONE,
         TWINS,
@@ -150,6 +151,10 @@ final class FaultInjector {
                 undoLater(() -> network.setExtraDelayMillis(member, 0));
             }
             case WIPE -> rollBack(member, () -> shard.wipeDisk(member));
+            case DAMAGE ->
+                rollBack(
+                        member,
+                        () -> shard.replaceDisk(member, shard.getDisk(member).copyDamaged(random)));
             case RESTORE -> {
                 DiskImage backup = shard.getDisk(member).copy();
                 undoLater(() -> rollBack(member, () -> shard.replaceDisk(member, backup)));

@@ -4,12 +4,15 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 import org.balvane.auditlog.consensus.Tuning;
+import org.balvane.auditlog.format.Limits;
 import org.balvane.auditlog.format.MemberSet;
 import org.balvane.auditlog.testkit.liar.RandomChoices;
 
 /** The run that one seed defines: random settings, random faults, sometimes a bare quorum, then healing. */
 public final class RandomRun {
     private static final int BARE_QUORUM_TIMEOUT_MILLIS = 12_000;
+
+    private static final int HEAVY_LOAD_ODDS = 200;
 
     private RandomRun() {}
 
@@ -41,6 +44,12 @@ public final class RandomRun {
         settings.producerCount = random.nextInt(1, 4);
         settings.bundleIntervalMillis = RandomChoices.choose(random, List.of(60, 250, 500, 500));
         settings.maxEntryBytes = RandomChoices.choose(random, List.of(16, 16, 8192));
+        if (settings.memberCount <= 7 && random.nextInt(HEAVY_LOAD_ODDS) == 0) {
+            // Many small blocks reach the limits on heights, and large ones the limits on bytes.
+            boolean isLarge = random.nextInt(4) == 0;
+            settings.bundleIntervalMillis = isLarge ? 30 : 3;
+            settings.maxEntryBytes = isLarge ? Limits.MAX_ENTRY_BYTES - 1024 : 16;
+        }
         int liarCount = random.nextBoolean()
                 ? 0
                 : Math.min(random.nextInt(1, 2 * settings.getFaultLimit() + 1), settings.getFaultLimit());

@@ -168,8 +168,8 @@ public final class SimulatedShard {
     public void replaceDisk(int endpoint, DiskImage disk) {
         crash(endpoint);
         disks[endpoint] = disk;
-        recordChange(
-                "replace the disk of endpoint " + endpoint + (disk.isIntact() ? " by a copy" : " by an empty one"));
+        recordChange("replace the disk of endpoint " + endpoint
+                + (disk.isIntact() ? " by a copy" : " by an empty or damaged one"));
         membersWithReplacedDisk = membersWithReplacedDisk.with(endpoint % settings.memberCount);
     }
 

@@ -5,8 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.balvane.auditlog.consensus.message.CheckpointVote;
 import org.balvane.auditlog.consensus.message.Commit;
+import org.balvane.auditlog.consensus.message.HeaderRequest;
+import org.balvane.auditlog.consensus.message.RangeReply;
 import org.balvane.auditlog.consensus.message.RecordOffer;
+import org.balvane.auditlog.consensus.message.Status;
+import org.balvane.auditlog.consensus.message.Suspicion;
 import org.balvane.auditlog.format.BlockHeader;
 import org.balvane.auditlog.format.BlockId;
 import org.balvane.auditlog.format.Evidence;
@@ -60,6 +65,60 @@ class RegressionTest {
         long outageMillis = scenario.waitUntil(() -> !scenario.settings.liars.contains(scenario.shard.getLeader()));
         Scenario.printMeasurement("14 liars in a row, the first inflates timeouts, ms", outageMillis);
         assertThat(outageMillis).isLessThan(30_000);
+    }
+
+    @Test
+    void formerLeaderAcceptsASnapshotBelowItsAbandonedBlocks() {
+        Settings settings = Scenario.createSettings(4);
+        settings.retainedBlockCount = 2;
+        settings.snapshotIntervalBlocks = 1;
+        Scenario scenario = new Scenario(settings);
+        int formerLeader = scenario.shard.getLeader();
+        scenario.shard.getWorkload().addProducer(formerLeader, 10);
+        scenario.runFor(100);
+        scenario.network.setFilter((sender, recipient, message) ->
+                sender != formerLeader && (recipient != formerLeader || message instanceof Status));
+        long height = scenario.shard.getNewestHeader().height();
+        scenario.waitUntil(
+                () -> scenario.getTerm() > 1 && scenario.shard.getNewestHeader().height() > height + 25);
+
+        scenario.shard.crash(scenario.shard.getLeader());
+        scenario.network.setFilter(null);
+
+        assertThat(scenario.waitForReceipt()).isLessThan(10_000);
+    }
+
+    /** The checker of honest bans fails the run if a node that kept its disk warns of a rollback. */
+    @Test
+    void voteOnAnAbandonedForkIsNoSignOfARollback() {
+        for (int seed = 1; seed <= 8; seed++) {
+            Settings settings = new Settings(seed, 4);
+            settings.bundleIntervalMillis = 20;
+            settings.liars = Scenario.findCandidates(settings, 1, 1);
+            Scenario scenario = new Scenario(settings);
+            long forkHeight = scenario.shard.getNewestHeader().height() + 4;
+            // Both forks grow undetected, and no checkpoint passes their first blocks.
+            SimulatedNetwork.MessageFilter stopsCheckpoints =
+                    (sender, recipient, message) -> !(message instanceof RecordOffer
+                            || message instanceof Suspicion
+                            || (message instanceof CheckpointVote vote
+                                    && vote.checkpoint().height() > forkHeight));
+            scenario.network.setFilter(
+                    (sender, recipient, message) -> stopsCheckpoints.accepts(sender, recipient, message)
+                            && !(message instanceof HeaderRequest || message instanceof RangeReply));
+            scenario.shard.setLies(Set.of(Lie.EQUIVOCATE, Lie.VOTE_FOR_ALL));
+            scenario.runFor(300);
+            scenario.network.setFilter(stopsCheckpoints);
+            scenario.runFor(400);
+
+            for (int follower : scenario.getFollowers(3)) {
+                scenario.shard.crash(follower);
+                scenario.shard.start(follower);
+                scenario.runFor(60);
+            }
+
+            scenario.simulation.healAndVerify();
+        }
     }
 
     private static Evidence createEvidence(Scenario scenario, int member) {

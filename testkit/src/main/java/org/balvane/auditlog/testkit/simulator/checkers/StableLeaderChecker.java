@@ -1,6 +1,8 @@
 package org.balvane.auditlog.testkit.simulator.checkers;
 
 import java.util.List;
+import org.balvane.auditlog.consensus.message.Message;
+import org.balvane.auditlog.consensus.message.Suspicion;
 import org.balvane.auditlog.format.Block;
 import org.balvane.auditlog.format.BlockHeader;
 import org.balvane.auditlog.format.CertifiedHeader;
@@ -22,6 +24,10 @@ final class StableLeaderChecker extends Checker {
     /** The members that have been in the core ever since {@link #healthySinceMillis}. */
     private MemberSet healthyMembers = MemberSet.EMPTY;
 
+    /** The members that suspected {@link #suspectedTerm} while no leader was established. */
+    private MemberSet earlySuspecters = MemberSet.EMPTY;
+
+    private long suspectedTerm;
     private long healthySinceMillis;
     private BlockHeader newest;
 
@@ -41,6 +47,18 @@ final class StableLeaderChecker extends Checker {
             healthyMembers = core;
             healthySinceMillis = shard.getTimeMillis();
             established = false;
+        }
+    }
+
+    @Override
+    public void onSend(SimulatedNode node, Message message) {
+        if (message instanceof Suspicion suspicion
+                && node.isHonest()
+                && !established
+                && suspicion.complaint().term() >= suspectedTerm) {
+            earlySuspecters = (suspicion.complaint().term() == suspectedTerm ? earlySuspecters : MemberSet.EMPTY)
+                    .with(node.getMember());
+            suspectedTerm = suspicion.complaint().term();
         }
     }
 
@@ -66,14 +84,23 @@ final class StableLeaderChecker extends Checker {
         long healthyMillis = shard.getTimeMillis() - healthySinceMillis;
         established = isLeaderHealthy()
                 && healthyMillis > SUSPICION_DELAY_MILLIS
-                && (established
-                        || shard.getNodes().stream()
-                                .allMatch(node -> node.getReplica().getStatus().term() <= header.term()));
+                && (established || !canEndByEarlierSuspicions(header.term()));
         require(
                 !established
                         || healthyMillis < VERDICT_DELAY_MILLIS
                         || (header.handover() != Handover.VERDICT && header.handover() != Handover.DEGRADED),
                 () -> "healthy leader " + header.leader() + " hands over with cause " + header.handover());
+    }
+
+    /** A suspicion stays valid for ever, so the unhealthy members may complete a set that an earlier stall began. */
+    private boolean canEndByEarlierSuspicions(long term) {
+        return suspectedTerm > term
+                || (suspectedTerm == term
+                        && settings.memberCount
+                                        - healthyMembers
+                                                .subtract(earlySuspecters)
+                                                .size()
+                                >= settings.getQuorum());
     }
 
     private boolean isLeaderHealthy() {
