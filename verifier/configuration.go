@@ -1,0 +1,91 @@
+package main
+
+import (
+	"crypto/sha256"
+	"regexp"
+)
+
+var namePattern = regexp.MustCompile(`^[a-z0-9][a-z0-9._-]{0,62}$`)
+
+type clientID struct{ member, number int }
+
+type configuration struct {
+	message                []byte
+	hash, previousHash     hash
+	epoch, shardCount      int
+	memberNames            []string
+	adminKeys, signingKeys memberKeys
+	revokedClients         map[clientID]bool
+}
+
+type signedConfiguration struct {
+	*configuration
+	signatures memberSignatures
+}
+
+// configurationChain is indexed by epoch.
+type configurationChain []*configuration
+
+func (d *decoder) readClientID() clientID { return clientID{d.readMemberNumber(), d.readU32()} }
+
+func (d *decoder) readConfiguration() *configuration {
+	start := d.remaining
+	c := &configuration{epoch: d.readU32(), previousHash: d.readHash(), shardCount: d.readU16(), revokedClients: map[clientID]bool{}}
+	require(c.shardCount >= 1 && c.shardCount <= 1024, "shard_count %d is not in 1 to 1024", c.shardCount)
+	namesAndKeys := map[any]bool{}
+	requireUnique := func(value any) {
+		require(!namesAndKeys[value], "name or key %v appears twice", value)
+		namesAndKeys[value] = true
+	}
+	readName := func() string {
+		name := d.readString()
+		require(namePattern.MatchString(name), "name %.70q does not match %s", name, namePattern)
+		requireUnique(name)
+		return name
+	}
+	skipAuthority := func() { d.readRaw(int(d.readUnsigned(4, 4096))) }
+	c.memberNames = readList(d, maximumMemberCount, func(d *decoder) string {
+		name, adminKey, signingKey := readName(), d.readPublicKey(), d.readPublicKey()
+		requireUnique(adminKey)
+		requireUnique(signingKey)
+		c.adminKeys, c.signingKeys = append(c.adminKeys, adminKey), append(c.signingKeys, signingKey)
+		skipAuthority()
+		addressCount := len(readList(d, anyCount, (*decoder).readString))
+		require(addressCount == c.shardCount, "member %s has %d addresses, expected %d", name, addressCount, c.shardCount)
+		return name
+	})
+	require(len(c.memberNames) >= 4, "%d members, expected at least 4", len(c.memberNames))
+	readList(d, 100, func(*decoder) string {
+		name := readName()
+		skipAuthority()
+		return name
+	})
+	for _, client := range readList(d, 65536, (*decoder).readClientID) {
+		c.revokedClients[client] = true
+	}
+	c.message = buildMessage(tagConfiguration, d.getBytesSince(start))
+	c.hash = sha256.Sum256(c.message)
+	return c
+}
+
+func (d *decoder) readSignedConfiguration() signedConfiguration {
+	return signedConfiguration{d.readConfiguration(), d.readMemberSignatures()}
+}
+
+func (chain configurationChain) getNewest() *configuration { return chain[len(chain)-1] }
+
+func (chain configurationChain) getConfiguration(epoch int) *configuration {
+	require(epoch < len(chain), "epoch %d is not in the configuration chain, which ends at epoch %d", epoch, len(chain)-1)
+	return chain[epoch]
+}
+
+// addSuccessor returns a longer chain and leaves the receiver unchanged.
+func (chain configurationChain) addSuccessor(next signedConfiguration) configurationChain {
+	newest := chain.getNewest()
+	require(next.epoch == newest.epoch+1 && next.previousHash == newest.hash,
+		"the configuration of epoch %d does not follow that of epoch %d", next.epoch, newest.epoch)
+	require(len(next.memberNames) == len(newest.memberNames) && next.shardCount == newest.shardCount,
+		"epoch %d changes the member count or shard_count", next.epoch)
+	newest.adminKeys.verifyQuorum(next.message, next.signatures)
+	return append(chain[:len(chain):len(chain)], next.configuration)
+}

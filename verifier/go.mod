@@ -1,0 +1,3 @@
+module auditlog/verifier
+
+go 1.19

@@ -1,0 +1,41 @@
+package main
+
+const (
+	leafVersion      = 1
+	maximumKeyLength = 256
+)
+
+type producerID struct {
+	client clientID
+	stream int
+}
+
+// producerState is what a producer's next leaf must hold. Its zero value is the initial state.
+type producerState struct {
+	sequence         uint64
+	previousLeafHash hash
+}
+
+func (d *decoder) readProducerID() producerID { return producerID{d.readClientID(), d.readU16()} }
+
+func (d *decoder) readProducerState() producerState { return producerState{d.readU64(), d.readHash()} }
+
+func (d *decoder) readKey() []byte { return d.readRaw(int(d.readUnsigned(2, maximumKeyLength))) }
+
+func (d *decoder) readLeafAndHash() hash {
+	start := d.remaining
+	version := d.readU8()
+	require(version == leafVersion, "the leaf has version %d, expected %d", version, leafVersion)
+	d.readProducerID()
+	d.readProducerState()
+	d.readHash()
+	d.readKey()
+	return hashLeaf(d.getBytesSince(start))
+}
+
+func computeLeafHash(encodedProducer []byte, state producerState, key, data []byte) hash {
+	entryHash := computeHash(data)
+	leaf := appendUnsigned(append([]byte{leafVersion}, encodedProducer...), state.sequence, 8)
+	leaf = append(append(leaf, state.previousLeafHash[:]...), entryHash[:]...)
+	return hashLeaf(append(appendUnsigned(leaf, uint64(len(key)), 2), key...))
+}

@@ -1,0 +1,55 @@
+// Command verifier checks receipts, evidence, configuration chains and logs as docs/formats.md
+// specifies them. It shares no code with auditlog and uses only the standard library.
+package main
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+)
+
+const usage = "usage: verifier configurations|receipts|evidence|log GENESIS_JSON PATH"
+
+// verifiers maps a kind of input to a function that returns the "result" of docs/formats.md.
+var verifiers = map[string]func(genesisPath, path string) string{
+	"configurations": func(genesisPath, path string) string {
+		return fmt.Sprintf("%x", readGenesis(genesisPath).addSuccessorsFromJSON(readVersionedJSON(path)).getNewest().hash)
+	},
+	"receipts": func(genesisPath, path string) string {
+		chain := readGenesis(genesisPath)
+		successorsPath := filepath.Join(filepath.Dir(genesisPath), "configurations.json")
+		if _, err := os.Stat(successorsPath); !errors.Is(err, fs.ErrNotExist) {
+			chain = chain.addSuccessorsFromJSON(readVersionedJSON(successorsPath))
+		}
+		return fmt.Sprint(verifyReceipts(chain, readFile(path)))
+	},
+	"evidence": func(genesisPath, path string) string {
+		file := readVersionedJSON(path)
+		chain := readGenesis(genesisPath).addSuccessorsFromJSON(file)
+		return fmt.Sprint(chain.verifyEvidence(decodeAll(file.getBytes("evidence"), (*decoder).readEvidence)))
+	},
+	"log": func(genesisPath, path string) string {
+		last := verifyLog(readGenesis(genesisPath), path)
+		return fmt.Sprintf("%d %s", last.treeSize, encodeBase64(last.treeRoot[:]))
+	},
+}
+
+func verifyInput(kind, genesisPath, path string) (result string, err error) {
+	err = catchFailure(func() { result = verifiers[kind](genesisPath, path) })
+	return result, err
+}
+
+func main() {
+	if len(os.Args) != 4 || verifiers[os.Args[1]] == nil {
+		fmt.Fprintln(os.Stderr, usage)
+		os.Exit(2)
+	}
+	result, err := verifyInput(os.Args[1], os.Args[2], os.Args[3])
+	if err != nil {
+		fmt.Fprintln(os.Stderr, "not verified:", err)
+		os.Exit(1)
+	}
+	fmt.Println(result)
+}

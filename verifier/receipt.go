@@ -1,0 +1,66 @@
+package main
+
+import (
+	"bytes"
+	"regexp"
+	"strings"
+)
+
+var tlogProofPattern = regexp.MustCompile(`(?s)^c2sp\.org/tlog-proof@v1\nextra (\S+)\nindex (\d+)\n((?:\S+\n)*)\n(.*)$`)
+
+// receiptVerifier remembers the checkpoints that it has verified, by the text of their notes.
+type receiptVerifier struct {
+	chain       configurationChain
+	checkpoints map[string]checkpoint
+}
+
+// verifyReceipts returns the number of receipts in a JSON Lines or tlog-proof file.
+func verifyReceipts(chain configurationChain, data []byte) (receiptCount int) {
+	verifier := receiptVerifier{chain, map[string]checkpoint{}}
+	if bytes.HasPrefix(data, []byte("c2sp.org/")) {
+		fields := tlogProofPattern.FindStringSubmatch(string(data))
+		require(fields != nil, "the file is not a tlog-proof@v1 with an extra line")
+		verifier.verifyReceipt(decodeBase64(fields[1]), parseDecimal(fields[2]), strings.Fields(fields[3]), fields[4])
+		return 1
+	}
+	for lineIndex, line := range bytes.Split(data, []byte("\n")) {
+		if len(bytes.TrimSpace(line)) == 0 {
+			continue
+		}
+		err := catchFailure(func() {
+			receipt := parseJSON(line)
+			actual := verifier.verifyReceipt(receipt.getBytes("leaf"), receipt.getUnsigned("index"),
+				getList[string](receipt, "proof"), receipt.getString("checkpoint")).origin.shard
+			require(receipt.getUnsigned("shard") == uint64(actual), "shard differs from the checkpoint's shard %d", actual)
+		})
+		require(err == nil, "line %d: %w", lineIndex+1, err)
+		receiptCount++
+	}
+	return receiptCount
+}
+
+func (v receiptVerifier) verifyReceipt(leaf []byte, index uint64, proofInBase64 []string, note string) checkpoint {
+	certified, isVerified := v.checkpoints[note]
+	if !isVerified {
+		certified = v.chain.verifyNote(note)
+		for _, other := range v.checkpoints {
+			verifyEpochOrder(certified, other)
+			verifyEpochOrder(other, certified)
+		}
+		v.checkpoints[note] = certified
+	}
+	var proof []hash
+	for _, text := range proofInBase64 {
+		proof = append(proof, decodeBase64Hash(text))
+	}
+	verifyInclusion(decodeAll(leaf, (*decoder).readLeafAndHash), index, certified.treeSize, proof, certified.treeRoot)
+	return certified
+}
+
+func verifyEpochOrder(older, newer checkpoint) {
+	if older.origin == newer.origin && older.epoch < newer.epoch {
+		require(older.height < newer.height && older.treeSize <= newer.treeSize,
+			"the checkpoint of epoch %d at height %d does not precede that of epoch %d at height %d",
+			older.epoch, older.height, newer.epoch, newer.height)
+	}
+}

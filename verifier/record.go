@@ -1,0 +1,132 @@
+package main
+
+// record is a decoded control record of a payload.
+type record interface {
+	// applyRecord verifies the record in the block with the given header, and updates state.
+	applyRecord(state *shardState, header *blockHeader)
+}
+
+type termVote struct {
+	voter                  int
+	lock                   *blockID
+	encodedLock, signature []byte
+}
+
+type prepareCertificate struct {
+	block        blockID
+	encodedBlock []byte
+	signatures   memberSignatures
+}
+
+type election struct {
+	candidacy        candidacy
+	encodedCandidacy []byte
+	votes            []termVote
+	highestLock      *prepareCertificate
+}
+
+type clientCertificate struct {
+	client                clientID
+	key                   publicKey
+	signedPart, signature []byte
+}
+
+type report struct {
+	observer, epoch        int
+	observation, signature []byte
+}
+
+type anchor struct {
+	checkpoint checkpoint
+	signatures memberSignatures
+}
+
+func (d *decoder) readRecord() record {
+	tag := d.readUnsigned(1, 5)
+	start := d.remaining
+	switch tag {
+	case 0:
+		return election{d.readCandidacy(), d.getBytesSince(start),
+			readList(d, maximumMemberCount, (*decoder).readTermVote), readOptional(d, (*decoder).readPrepareCertificate)}
+	case 1:
+		return clientCertificate{d.readClientID(), d.readPublicKey(), d.getBytesSince(start), d.readSignature()}
+	case 2:
+		return d.readReport()
+	case 3:
+		return d.readEvidence()
+	case 4:
+		return d.readSignedConfiguration()
+	default:
+		return anchor{d.readCheckpoint(), d.readMemberSignatures()}
+	}
+}
+
+func (d *decoder) readTermVote() termVote {
+	voter := d.readU16()
+	start := d.remaining
+	return termVote{voter, readOptional(d, (*decoder).readBlockID), d.getBytesSince(start), d.readSignature()}
+}
+
+func (d *decoder) readPrepareCertificate() prepareCertificate {
+	start := d.remaining
+	return prepareCertificate{d.readBlockID(), d.getBytesSince(start), d.readMemberSignatures()}
+}
+
+func (d *decoder) readReport() report {
+	observer := d.readU16()
+	start := d.remaining
+	epoch := d.readU32()
+	_, _, _, _ = d.readU64(), d.readU64(), d.readMemberSet(), d.readMemberSet() // window, clock_millis, fresh, lagging
+	_, _, _ = d.readU64(), d.readBool(), d.readBool()                           // term, leader_slow, rolled_back
+	return report{observer, epoch, d.getBytesSince(start), d.readSignature()}
+}
+
+func (e election) applyRecord(state *shardState, header *blockHeader) {
+	keys, encodedOrigin := state.chain.getConfiguration(header.epoch).signingKeys, state.origin.encodeBinary()
+	require(e.candidacy == header.candidacy, "the election is not for the header's epoch, term, leader and boot id")
+	require(len(e.votes) >= keys.getQuorumSize(), "the election has %d votes, expected at least %d", len(e.votes), keys.getQuorumSize())
+	if parent := state.header; parent.height == 0 || parent.epoch < header.epoch {
+		require(e.highestLock == nil, "the first block of epoch %d has a highest_lock", header.epoch)
+	} else {
+		require(e.highestLock != nil && e.highestLock.block == parent.getID(), "highest_lock does not name the parent")
+		keys.verifyQuorum(buildMessage(tagPrepare, encodedOrigin, e.highestLock.encodedBlock), e.highestLock.signatures)
+	}
+	for index, vote := range e.votes {
+		require(index == 0 || e.votes[index-1].voter < vote.voter, "voter %d is out of order", vote.voter)
+		require(vote.lock == nil || e.highestLock != nil && !vote.lock.isAbove(e.highestLock.block),
+			"the lock of voter %d is above highest_lock", vote.voter)
+		keys.verifySignature(vote.voter, buildMessage(tagTermVote, encodedOrigin, e.encodedCandidacy, vote.encodedLock), vote.signature)
+	}
+}
+
+func (c clientCertificate) applyRecord(state *shardState, header *blockHeader) {
+	configuration := state.chain.getConfiguration(header.epoch)
+	_, isRegistered := state.clientKeys[c.client]
+	require(!isRegistered && !configuration.revokedClients[c.client], "client %+v is already registered, or revoked", c.client)
+	message := buildMessage(tagClientCertificate, state.origin.genesisHash[:], c.signedPart)
+	configuration.adminKeys.verifySignature(c.client.member, message, c.signature)
+	state.clientKeys[c.client] = c.key
+}
+
+func (r report) applyRecord(state *shardState, _ *blockHeader) {
+	message := buildMessage(tagReport, state.origin.encodeBinary(), r.observation)
+	state.chain.getConfiguration(r.epoch).signingKeys.verifySignature(r.observer, message, r.signature)
+}
+
+func (e evidence) applyRecord(state *shardState, _ *blockHeader) { state.chain.verifyEvidence(e) }
+
+func (next signedConfiguration) applyRecord(state *shardState, _ *blockHeader) {
+	previous := state.chain.getNewest()
+	state.chain = state.chain.addSuccessor(next)
+	for client := range state.clientKeys {
+		if next.revokedClients[client] || next.memberNames[client.member] != previous.memberNames[client.member] ||
+			next.adminKeys[client.member] != previous.adminKeys[client.member] {
+			delete(state.clientKeys, client)
+		}
+	}
+}
+
+func (a anchor) applyRecord(state *shardState, _ *blockHeader) {
+	require(a.checkpoint.origin != state.origin, "the anchor is of this shard")
+	state.chain.verifyCheckpoint(a.checkpoint, a.signatures)
+}

@@ -1,0 +1,82 @@
+package main
+
+import (
+	"crypto/ed25519"
+	"encoding/binary"
+	"math/big"
+)
+
+const maximumMemberCount = 100
+
+type publicKey [ed25519.PublicKeySize]byte
+
+// memberSignatures maps a member number to its signature.
+type memberSignatures map[int][]byte
+
+var (
+	fieldPrime     = new(big.Int).Sub(new(big.Int).Lsh(big.NewInt(1), 255), big.NewInt(19))
+	orderEightY, _ = new(big.Int).SetString("05fc536d880238b13933c6d305acdfd5f098eff289f4c345b027b2c28f95e826", 16)
+)
+
+func (d *decoder) readPublicKey() publicKey {
+	key := publicKey(d.readHash())
+	var bigEndian publicKey
+	for index, value := range key {
+		bigEndian[len(key)-1-index] = value
+	}
+	bigEndian[0] &= 0x7f
+	y := new(big.Int).SetBytes(bigEndian[:])
+	require(y.Cmp(fieldPrime) < 0, "public key %x is not canonical", key)
+	for _, candidate := range []*big.Int{y, new(big.Int).Sub(fieldPrime, y)} {
+		require(candidate.BitLen() > 1 && candidate.Cmp(orderEightY) != 0, "public key %x has small order", key)
+	}
+	return key
+}
+
+func (d *decoder) readSignature() []byte { return d.readRaw(ed25519.SignatureSize) }
+
+func (d *decoder) readMemberNumber() int { return int(d.readUnsigned(2, maximumMemberCount-1)) }
+
+func (d *decoder) readMemberSet() (members []int) {
+	words := d.readRaw(16)
+	for member := 0; member < 128; member++ {
+		if binary.BigEndian.Uint64(words[member/64*8:])>>(member%64)&1 == 1 {
+			members = append(members, member)
+		}
+	}
+	return members
+}
+
+func (d *decoder) readMemberSignatures() memberSignatures {
+	signatures := memberSignatures{}
+	for _, member := range d.readMemberSet() {
+		signatures[member] = d.readSignature()
+	}
+	return signatures
+}
+
+func (s memberSignatures) addSignature(member int, signature []byte) {
+	require(s[member] == nil, "member %d signs twice", member)
+	s[member] = signature
+}
+
+func (key publicKey) isSignatureValid(message, signature []byte) bool {
+	return ed25519.Verify(key[:], message, signature)
+}
+
+// memberKeys holds one key per member, indexed by member number.
+type memberKeys []publicKey
+
+func (keys memberKeys) getQuorumSize() int { return 2*len(keys)/3 + 1 }
+
+func (keys memberKeys) verifySignature(member int, message, signature []byte) {
+	require(member < len(keys), "signer %d is not below the member count %d", member, len(keys))
+	require(keys[member].isSignatureValid(message, signature), "the signature of member %d is invalid", member)
+}
+
+func (keys memberKeys) verifyQuorum(message []byte, signatures memberSignatures) {
+	require(len(signatures) >= keys.getQuorumSize(), "%d signatures, expected at least %d", len(signatures), keys.getQuorumSize())
+	for member, signature := range signatures {
+		keys.verifySignature(member, message, signature)
+	}
+}

@@ -1,0 +1,118 @@
+package main
+
+import (
+	"bytes"
+	"encoding/binary"
+	"math/bits"
+)
+
+// shardState is the state after the block with the given header, whose height is 0 at genesis.
+type shardState struct {
+	origin     origin
+	header     blockHeader
+	chain      configurationChain
+	tree       merkleTree
+	clientKeys map[clientID]publicKey
+	producers  map[producerID]producerState
+}
+
+// readStart decodes and verifies the body of a START record.
+func readStart(d *decoder, genesis configurationChain) *shardState {
+	s := &shardState{origin: d.readOrigin(), chain: genesis, clientKeys: map[clientID]publicKey{}, producers: map[producerID]producerState{}}
+	genesis.verifyOrigin(s.origin)
+	if !d.readBool() {
+		return s
+	}
+	certified := d.readCertifiedHeader()
+	s.header, s.tree = certified.blockHeader, merkleTree{d.readU64(), readList(d, 62, (*decoder).readHash)}
+	for _, next := range readList(d, anyCount, (*decoder).readSignedConfiguration) {
+		s.chain = s.chain.addSuccessor(next)
+	}
+	require(certified.origin == s.origin, "the snapshot is of %s, expected %s", certified.origin, s.origin)
+	s.chain.verifyCertifiedHeader(certified)
+	require(len(s.tree.frontier) == bits.OnesCount64(s.tree.size), "the frontier does not fit tree_size %d", s.tree.size)
+	s.verifyTree(&s.header)
+	s.restoreSections(decodeAll(d.readBytes(), func(d *decoder) [][]byte {
+		require(bytes.Equal(d.readRaw(2), buildMessage(tagLedgerState)), "the state has an unknown prefix")
+		return readList(d, anyCount, (*decoder).readBytes)
+	}))
+	return s
+}
+
+func (s *shardState) restoreSections(sections [][]byte) {
+	message := buildMessage(tagLedgerState)
+	for _, section := range sections {
+		sectionHash := computeHash(section)
+		message = append(message, sectionHash[:]...)
+	}
+	require(computeHash(message) == s.header.stateHash, "the state does not match state_hash")
+	newest := s.chain.getNewest()
+	require(len(sections) == 3+2*len(newest.memberNames), "the state has %d sections for %d members", len(sections), len(newest.memberNames))
+	require(bytes.Equal(sections[0], newest.hash[:]), "section 0 is not the hash of epoch %d", newest.epoch)
+	for member := range newest.memberNames {
+		for d := (&decoder{sections[3+2*member]}); len(d.remaining) > 0; {
+			client := clientID{member, int(d.readU64())}
+			s.clientKeys[client] = d.readPublicKey()
+		}
+		for d := (&decoder{sections[4+2*member]}); len(d.remaining) > 0; {
+			producer := d.readProducerID()
+			s.producers[producer] = d.readProducerState()
+		}
+	}
+}
+
+func (s *shardState) verifyTree(header *blockHeader) {
+	require(s.tree.size == header.treeSize && s.tree.computeRoot() == header.treeRoot,
+		"the tree of size %d does not match tree_size %d and tree_root", s.tree.size, header.treeSize)
+}
+
+// verifyHeader implements steps 1 to 3 of "Verifying a segment", as far as they need no payload.
+func (s *shardState) verifyHeader(header signedHeader) {
+	parent := &s.header
+	require(header.origin == s.origin, "the block is of %s, expected %s", header.origin, s.origin)
+	require(header.height == parent.height+1 && (parent.height == 0 || header.parentHash == parent.hash),
+		"the block is not the child of the block at height %d", parent.height)
+	require(header.epoch == s.chain.getNewest().epoch, "the block has epoch %d, expected %d", header.epoch, s.chain.getNewest().epoch)
+	s.chain.verifySignedHeader(header)
+	if header.height == header.startHeight {
+		require(header.term > parent.term, "term %d is not above the parent's term %d", header.term, parent.term)
+	} else {
+		require(parent.height > 0 && header.leadership == parent.leadership && parent.handover == handoverNone,
+			"the block neither starts a term nor continues its parent's")
+	}
+}
+
+// applyPayload implements the rest of steps 3 to 7.
+func (s *shardState) applyPayload(header *blockHeader, p *payload) {
+	startsTerm, hasConfiguration := header.height == header.startHeight, false
+	require(!startsTerm || len(p.records) > 0 && len(p.bundles) == 0, "the first block of a term has bundles or no records")
+	for index, r := range p.records {
+		_, isElection := r.(election)
+		require(isElection == (startsTerm && index == 0), "record %d: exactly the first record of a term must be an election", index)
+		_, hasConfiguration = r.(signedConfiguration)
+		require(!hasConfiguration || index == len(p.records)-1 && len(p.bundles) == 0, "a record or bundle follows the configuration")
+		r.applyRecord(s, header)
+	}
+	require(hasConfiguration == (header.handover == handoverConfiguration), "handover %d does not fit the records", header.handover)
+	for _, b := range p.bundles {
+		s.applyBundle(b)
+	}
+	for _, leafHash := range p.leafHashes {
+		s.tree.appendLeaf(leafHash)
+	}
+	s.verifyTree(header)
+}
+
+func (s *shardState) applyBundle(b bundle) {
+	require(b.first == s.producers[b.producer], "the bundle at sequence %d does not continue producer %+v", b.first.sequence, b.producer)
+	for _, key := range b.keys {
+		keyHash := computeHash(key)
+		shard := int(binary.BigEndian.Uint64(keyHash[:]) % uint64(s.chain[0].shardCount))
+		require(shard == s.origin.shard, "key %q routes to shard %d, expected %d", key, shard, s.origin.shard)
+	}
+	clientKey, isRegistered := s.clientKeys[b.producer.client]
+	require(isRegistered, "client %+v is not registered", b.producer.client)
+	require(clientKey.isSignatureValid(buildMessage(tagBundle, s.origin.encodeBinary(), b.next.previousLeafHash[:]), b.signature),
+		"the signature of the bundle at sequence %d of producer %+v is invalid", b.first.sequence, b.producer)
+	s.producers[b.producer] = b.next
+}

@@ -1,0 +1,71 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+)
+
+const (
+	vectorDirectory = "../vectors/v1"
+	genesisPath     = vectorDirectory + "/genesis.json"
+)
+
+func TestFrozenVectors(t *testing.T) {
+	cases := getList[jsonObject](readVersionedJSON(vectorDirectory+"/cases.json"), "cases")
+	if len(cases) == 0 {
+		t.Fatal("cases.json has no cases")
+	}
+	for _, testCase := range cases {
+		t.Run(testCase.getString("path"), func(t *testing.T) {
+			result, err := verifyInput(testCase.getString("kind"), genesisPath, filepath.Join(vectorDirectory, testCase.getString("path")))
+			t.Log(err)
+			var located logError
+			if errors.As(err, &located) {
+				result = fmt.Sprint(located.firstBadIndex)
+			}
+			if (err == nil) != testCase["valid"] || result != testCase.getString("result") {
+				t.Errorf("valid=%v result=%q, expected valid=%v result=%q", err == nil, result, testCase["valid"], testCase["result"])
+			}
+		})
+	}
+}
+
+func TestAmbiguousReceiptsAreRejected(t *testing.T) {
+	receipt := string(readFile(vectorDirectory + "/receipts/all-members.jsonl"))
+	for name, replacement := range map[string][2]string{
+		"repeated name":      {`{`, `{"index":9,`},
+		"name in upper case": {`"index"`, `"INDEX"`},
+		"newline in base64":  {`"leaf":"`, `"leaf":"\n`},
+		"trailing text":      {`}`, `}{}`},
+		"leading zero":       {`block/v1 `, `block/v1 0`},
+	} {
+		path := filepath.Join(t.TempDir(), "receipts.jsonl")
+		requireNoError(os.WriteFile(path, []byte(strings.Replace(receipt, replacement[0], replacement[1], 1)), 0o600))
+		if _, err := verifyInput("receipts", genesisPath, path); err == nil {
+			t.Errorf("a receipt with a %s was accepted", name)
+		}
+	}
+}
+
+func TestDamagedSegmentsAreRejected(t *testing.T) {
+	paths, err := filepath.Glob(vectorDirectory + "/logs/data-directory/segments/*/*.segment")
+	requireNoError(err)
+	genesis, original := readGenesis(genesisPath), readFile(paths[len(paths)-1])
+	isValid := func(data []byte) bool {
+		return catchFailure(func() { requireNoError(verifySegment(genesis, data).err) }) == nil
+	}
+	if !isValid(original) {
+		t.Fatal("the original segment was rejected")
+	}
+	for offset := 0; offset < len(original); offset += 13 {
+		damaged := append([]byte(nil), original...)
+		damaged[offset] ^= 1
+		if isValid(damaged) {
+			t.Errorf("a flipped bit at offset %d was accepted", offset)
+		}
+	}
+}
