@@ -11,8 +11,14 @@ final class BlockPacer {
 
     private static final long MIN_WINDOW_BYTES = 3 * 1024 * 1024;
     private static final int MAX_WINDOW_BLOCKS = 32;
-    private static final int TARGET_BLOCKS_IN_FLIGHT = 8;
-    private static final long MAX_INTERVAL_MILLIS = 200;
+
+    /** Leaves room below the payload limit for records and for the bundle that crosses this size. */
+    private static final long MAX_BLOCK_BYTES = Limits.MAX_PAYLOAD_BYTES * 3L / 4;
+
+    private static final int QUEUEING_DIVISOR = 3;
+
+    /** A fifth above the peak load. Beyond it, processor time matters more than latency. */
+    private static final double LOW_LATENCY_BYTES_PER_SECOND = 16e6;
 
     /** Sending a block whole saves a hop and all relay messages; it is done when all copies together are this small. */
     private static final int MAX_UNCODED_FAN_OUT_BYTES = 128 * 1024;
@@ -29,29 +35,32 @@ final class BlockPacer {
 
     /**
      * Signature checks and votes cost each node time in proportion to the member count, per block. When the shard is
-     * short of processor time, blocks take longer, so the interval grows and that cost falls.
+     * short of processor time or far above its peak load, the interval grows and that cost falls.
      */
     long getIntervalMillis() {
         int configuredMillis = context.config.tuning().blockIntervalMillis();
         long minimumMillis =
                 configuredMillis > 0 ? configuredMillis : context.getCommittee().getMemberCount() * 5 / 9;
-        return Math.max(
-                minimumMillis, Math.min(metrics.getBlockMillis() / TARGET_BLOCKS_IN_FLIGHT, MAX_INTERVAL_MILLIS));
+        long loadMillis =
+                (long) (minimumMillis * Math.pow(metrics.getBytesPerSecond() / LOW_LATENCY_BYTES_PER_SECOND, 4));
+        long fullBlockMillis = 1000 * MAX_BLOCK_BYTES * 3 / 4 / Math.max(1, metrics.getBytesPerSecond());
+        long efficientMillis = Math.max(loadMillis, metrics.getQueueingMillis() / QUEUEING_DIVISOR);
+        return Math.max(minimumMillis, Math.min(efficientMillis, Math.min(fullBlockMillis, IDLE_INTERVAL_MILLIS)));
     }
 
     /**
      * Returns the bundle bytes that the block after {@code tip} may carry, or 0 if the window is full. The window holds
-     * half a second of the present throughput, so overload queues at the home nodes and not in the network.
+     * a second of the present throughput, so overload queues at the home nodes and not in the network.
      */
     long getByteLimit(LedgerState tip, long termStartHeight) {
         if (tip.getHeader().height() - Math.max(tree.getRootHeight(), termStartHeight) >= MAX_WINDOW_BLOCKS) {
             return 0;
         }
-        long windowBytes = Math.min(MAX_WINDOW_BYTES, MIN_WINDOW_BYTES + metrics.getHalfSecondBytes());
+        long windowBytes = Math.min(MAX_WINDOW_BYTES, MIN_WINDOW_BYTES + metrics.getSecondBytes());
         return Math.clamp(
                 windowBytes - tree.sumPayloadBytes(block -> block.proposed),
                 0,
-                Math.min(windowBytes / 3, Limits.MAX_PAYLOAD_BYTES * 3L / 4));
+                Math.min(windowBytes * 2 / 5, MAX_BLOCK_BYTES));
     }
 
     /** Returns the number of chunks that rebuild a payload, as a function of its length; 0 means uncoded. */

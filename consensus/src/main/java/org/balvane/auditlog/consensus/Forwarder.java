@@ -39,7 +39,7 @@ final class Forwarder {
     private final Map<ProducerId, ProducerQueue> queues = new TreeMap<>();
     private final Set<QueuedBundle> unsent = new LinkedHashSet<>();
     private final long[] weightByMember;
-    private final SlidingSum completedBytes = new SlidingSum(500);
+    private final SlidingSum completedBytes = new SlidingSum(1000);
     private long totalWeight;
     private long outstandingBytes;
     private @Nullable Election election;

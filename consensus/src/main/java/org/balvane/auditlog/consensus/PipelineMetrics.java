@@ -11,21 +11,23 @@ final class PipelineMetrics {
     private static final long MAX_STRETCH_MILLIS = 3000;
 
     private final Context context;
-    private final SlidingSum halfSecondBytes = new SlidingSum(500);
+    private final SlidingSum secondBytes = new SlidingSum(1000);
     private final SlidingSum twoSecondBytes = new SlidingSum(2000);
     private double voteMillis;
     private double blockMillis;
     private double commitMillis;
+    private long fastestBlockMillis = USUAL_VOTE_MILLIS;
 
     PipelineMetrics(Context context) {
         this.context = context;
     }
 
     void recordCheckpoint(PendingBlock block, long payloadBytes) {
-        halfSecondBytes.add(context.getTimeMillis(), payloadBytes);
+        secondBytes.add(context.getTimeMillis(), payloadBytes);
         twoSecondBytes.add(context.getTimeMillis(), payloadBytes);
         if (block.proposed && block.preparedMillis != Peers.NEVER && block.quorumPreparedMillis != Peers.NEVER) {
             blockMillis = update(blockMillis, block.certifiedMillis - block.firstSeenMillis);
+            fastestBlockMillis = Math.clamp(block.certifiedMillis - block.firstSeenMillis, 0, fastestBlockMillis);
             voteMillis = update(voteMillis, block.certifiedMillis - block.preparedMillis);
             commitMillis = update(commitMillis, block.certifiedMillis - block.quorumPreparedMillis);
         }
@@ -45,6 +47,11 @@ final class PipelineMetrics {
         return (long) blockMillis;
     }
 
+    /** Returns how much longer blocks take than the network alone explains. */
+    long getQueueingMillis() {
+        return Math.max(0, getBlockMillis() - fastestBlockMillis);
+    }
+
     /** Returns the time from a prepare certificate to the certified checkpoint, in which the leader has no part. */
     long getCommitMillis() {
         return (long) commitMillis;
@@ -55,8 +62,8 @@ final class PipelineMetrics {
         return Math.clamp(4 * ((long) voteMillis - USUAL_VOTE_MILLIS), 0, MAX_STRETCH_MILLIS);
     }
 
-    long getHalfSecondBytes() {
-        return halfSecondBytes.get(context.getTimeMillis());
+    long getSecondBytes() {
+        return secondBytes.get(context.getTimeMillis());
     }
 
     long getBytesPerSecond() {
