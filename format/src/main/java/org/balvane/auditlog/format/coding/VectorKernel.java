@@ -19,7 +19,7 @@ final class VectorKernel {
     static final int STRIPE_LENGTH = 2 * LANE_COUNT;
 
     /** The bytes per chunk that all rows process before moving on, so that the inputs stay in the cache. */
-    private static final int BLOCK_LENGTH = 4096;
+    private static final int BLOCK_LENGTH = 1024;
 
     /** Per coefficient, a vector of its products with each low nibble, then one with each high nibble. */
     private static final byte[] TABLES = new byte[256 * STRIPE_LENGTH];
@@ -40,16 +40,27 @@ final class VectorKernel {
     static void multiply(byte[][] matrix, Bytes[] inputs, Bytes[] outputs) {
         int length = outputs[0].length();
         int lastRow = outputs.length - 1;
-        for (int start = 0; start < length; start += BLOCK_LENGTH) {
-            int end = Math.min(length, start + BLOCK_LENGTH);
+        int blockLength = Math.min(length, BLOCK_LENGTH);
+        byte[] block = new byte[inputs.length * blockLength];
+        for (int next = 0; next < length; next += blockLength) {
+            int start = Math.min(next, length - blockLength);
+            // Received chunks are rarely in the cache, and the prefetcher cannot follow dozens of interleaved streams.
+            for (int column = 0; column < inputs.length; column++) {
+                System.arraycopy(
+                        inputs[column].array(),
+                        inputs[column].offset() + start,
+                        block,
+                        column * blockLength,
+                        blockLength);
+            }
             for (int row = 0; row <= lastRow; row += 4) {
                 // Outputs are overwritten, so the last pass may repeat a row and the last stripe may overlap.
                 int row1 = Math.min(row + 1, lastRow);
                 int row2 = Math.min(row + 2, lastRow);
                 int row3 = Math.min(row + 3, lastRow);
-                for (int position = start; position < end; position += STRIPE_LENGTH) {
-                    int offset = Math.min(position, length - STRIPE_LENGTH);
-                    multiplyStripe(matrix, inputs, outputs, row, row1, row2, row3, offset);
+                for (int position = 0; position < blockLength; position += STRIPE_LENGTH) {
+                    int offset = Math.min(position, blockLength - STRIPE_LENGTH);
+                    multiplyStripe(matrix, block, blockLength, offset, outputs, row, row1, row2, row3, start + offset);
                 }
             }
         }
@@ -57,7 +68,16 @@ final class VectorKernel {
 
     // No helper method takes or returns a vector: one that C2 does not inline would box it on the heap.
     private static void multiplyStripe(
-            byte[][] matrix, Bytes[] inputs, Bytes[] outputs, int row0, int row1, int row2, int row3, int offset) {
+            byte[][] matrix,
+            byte[] block,
+            int blockLength,
+            int blockOffset,
+            Bytes[] outputs,
+            int row0,
+            int row1,
+            int row2,
+            int row3,
+            int offset) {
         byte[] coefficients0 = matrix[row0];
         byte[] coefficients1 = matrix[row1];
         byte[] coefficients2 = matrix[row2];
@@ -65,10 +85,9 @@ final class VectorKernel {
         ByteVector zero = ByteVector.zero(SPECIES);
         ByteVector left0 = zero, left1 = zero, left2 = zero, left3 = zero;
         ByteVector right0 = zero, right1 = zero, right2 = zero, right3 = zero;
-        for (int column = 0; column < inputs.length; column++) {
-            Bytes input = inputs[column];
-            ByteVector left = ByteVector.fromArray(SPECIES, input.array(), input.offset() + offset);
-            ByteVector right = ByteVector.fromArray(SPECIES, input.array(), input.offset() + offset + LANE_COUNT);
+        for (int column = 0; column < block.length / blockLength; column++) {
+            ByteVector left = ByteVector.fromArray(SPECIES, block, column * blockLength + blockOffset);
+            ByteVector right = ByteVector.fromArray(SPECIES, block, column * blockLength + blockOffset + LANE_COUNT);
             // The tables repeat every 16 lanes and selectFrom wraps its indexes, so the nibbles need no mask.
             ByteVector leftHigh = left.lanewise(LSHR, 4);
             ByteVector rightHigh = right.lanewise(LSHR, 4);
