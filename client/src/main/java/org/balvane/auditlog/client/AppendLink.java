@@ -20,6 +20,7 @@ final class AppendLink {
     private final BiConsumer<Long, Response> onMessage;
     private @Nullable NodeConnection connection;
     private long connectedMillis;
+    private long progressMillis;
     private boolean connecting;
     private boolean probingHome;
     private boolean closed;
@@ -37,6 +38,11 @@ final class AppendLink {
     @Nullable
     NodeConnection getConnection() {
         return connection;
+    }
+
+    /** Returns when the connection opened or last delivered a receipt. */
+    long getProgressMillis() {
+        return progressMillis;
     }
 
     long getConnectedMillis() {
@@ -62,6 +68,7 @@ final class AppendLink {
 
     void recordProgress() {
         consecutiveFailureCount = 0;
+        progressMillis = Futures.getTimeMillis();
         lastProblem = null;
         if (connection != null) {
             selector.recordSuccess(connection.getMember());
@@ -160,6 +167,7 @@ final class AppendLink {
         disconnect();
         connection = opened;
         connectedMillis = Futures.getTimeMillis();
+        progressMillis = connectedMillis;
         opened.setListener(onMessage, error -> {
             if (opened.equals(connection)) {
                 failOver(NodeSelector.Failure.classify(error), error);

@@ -301,7 +301,10 @@ final class AppendPipeline {
         if (connection != null && sequence != null && !sequence.isEmpty()) {
             long signedMillis = sequence.getBundlesFrom(0).iterator().next().signedMillis;
             long waitedMillis = now - Math.max(signedMillis, link.getConnectedMillis());
-            if (waitedMillis > STALL_TIMEOUT_MILLIS * (link.getConsecutiveFailureCount() < 3 ? 1 : 2)) {
+            // A node that delivers receipts late is probably in an overloaded shard, where another one is no faster.
+            long timeoutMillis = STALL_TIMEOUT_MILLIS * (link.getConsecutiveFailureCount() < 3 ? 1 : 2);
+            if (Math.min(waitedMillis, now - link.getProgressMillis()) > timeoutMillis
+                    || waitedMillis > 3 * timeoutMillis) {
                 window.shrink();
                 link.failOver(
                         NodeSelector.Failure.STALLED,

@@ -31,6 +31,9 @@ import picocli.CommandLine.Option;
         description = "Send open-loop load to a test cluster, report latency, and check every receipt against the log.",
         subcommands = MergeCommand.class)
 public final class BenchCommand implements Callable<Integer> {
+    /** Large, so that a pause of the cluster shows as latency and not as refused entries. */
+    private static final int BUFFER_BYTES = 64 << 20;
+
     @Option(names = "--directory", paramLabel = "D", description = "The cluster directory. Required.")
     private @Nullable Path path;
 
@@ -85,8 +88,9 @@ public final class BenchCommand implements Callable<Integer> {
         MemberSet all = MemberSet.ofAll(memberCount);
         MemberSet senders = memberList == null ? all : parseMembers(memberList, memberCount);
         LoadOptions.Load load = loadOptions.createLoad(memberCount, senders);
-        ClientOptions options = ClientOptions.DEFAULT.withTimeout(
-                Duration.ofSeconds(FormatException.checkRange("--timeout", timeoutSeconds, 1, 86_400)));
+        ClientOptions options = ClientOptions.DEFAULT
+                .withMaxBufferedBytes(BUFFER_BYTES)
+                .withTimeout(Duration.ofSeconds(FormatException.checkRange("--timeout", timeoutSeconds, 1, 86_400)));
         int threads = threadCount == null
                 ? Math.ceilDiv(Runtime.getRuntime().availableProcessors(), 8)
                 : FormatException.checkRange("--threads", threadCount, 1, 1024);
