@@ -17,7 +17,10 @@ final class BlockPacer {
 
     private static final int QUEUEING_DIVISOR = 3;
 
-    /** A fifth above the peak load. Beyond it, processor time matters more than latency. */
+    /** The code rate far above the peak load. */
+    private static final int MAX_DATA_CHUNK_PERCENT = 87;
+
+    /** A fifth above the peak load. Beyond it, processor time and bandwidth matter more than latency. */
     private static final double LOW_LATENCY_BYTES_PER_SECOND = 16e6;
 
     /** Sending a block whole saves a hop and all relay messages; it is done when all copies together are this small. */
@@ -67,10 +70,14 @@ final class BlockPacer {
     IntUnaryOperator getCodeRule() {
         Tuning tuning = context.config.tuning();
         int followerCount = context.others.size();
+        double excessLoad = Math.clamp(metrics.getBytesPerSecond() / LOW_LATENCY_BYTES_PER_SECOND - 1, 0, 0.5);
+        int percent = Math.max(
+                tuning.dataChunkPercent(),
+                Math.min(MAX_DATA_CHUNK_PERCENT, tuning.dataChunkPercent() + (int) (50 * excessLoad)));
         int liveCount = context.peers.getHeard(2 * IDLE_INTERVAL_MILLIS).size();
         int dataChunkCount = Math.max(
                 context.getCommittee().getFaultLimit() + 1,
-                Math.max(liveCount, context.getQuorum() - 1) * tuning.dataChunkPercent() / 100);
+                Math.max(liveCount, context.getQuorum() - 1) * percent / 100);
         return length -> tuning.sendWholeBlocks() || (long) length * followerCount <= MAX_UNCODED_FAN_OUT_BYTES
                 ? 0
                 : dataChunkCount;

@@ -13,8 +13,8 @@ import org.balvane.auditlog.format.Report;
 final class HandoverPolicy {
     private static final long SLOW_WRITE_MILLIS = 250;
     private static final long SLOW_DISSEMINATION_MILLIS = 400;
+    /** Degraded time counts up and other time counts down, so occasional stalls never add up to this. */
     private static final long DEGRADED_FOR_MILLIS = 4000;
-    private static final long RECOVERY_GAP_MILLIS = 1500;
 
     /** If the previous leader also left for slowness, the cause is probably not this one. */
     private static final long MIN_SPACING_MILLIS = 60_000;
@@ -36,8 +36,7 @@ final class HandoverPolicy {
     private MemberSet rolledBack = MemberSet.EMPTY;
     private long termStartMillis;
     private long spacingMillis;
-    private long degradedSinceMillis = Peers.NEVER;
-    private long degradedSeenMillis = Peers.NEVER;
+    private long degradedMillis;
 
     HandoverPolicy(
             Context context,
@@ -67,6 +66,7 @@ final class HandoverPolicy {
             }
             if (block.header().isTermStart()) {
                 termStartMillis = now;
+                degradedMillis = 0;
                 rolledBack = MemberSet.EMPTY;
             }
             for (ControlRecord record : block.payload().records()) {
@@ -86,12 +86,10 @@ final class HandoverPolicy {
         if (!proposer.isLeader() || tree.getRoot().getHeader().term() != votes.getTerm()) {
             return;
         }
-        if (isDiskSlow() || isLinkSlow()) {
-            degradedSinceMillis = now - degradedSeenMillis > RECOVERY_GAP_MILLIS ? now : degradedSinceMillis;
-            degradedSeenMillis = now;
-            if (now - degradedSinceMillis >= DEGRADED_FOR_MILLIS && now - termStartMillis >= spacingMillis) {
-                proposer.requestHandover(Handover.DEGRADED);
-            }
+        long stepMillis = isDiskSlow() || isLinkSlow() ? HealthClock.TICK_MILLIS : -HealthClock.TICK_MILLIS / 2;
+        degradedMillis = Math.clamp(degradedMillis + stepMillis, 0, DEGRADED_FOR_MILLIS);
+        if (degradedMillis == DEGRADED_FOR_MILLIS && now - termStartMillis >= spacingMillis) {
+            proposer.requestHandover(Handover.DEGRADED);
         }
         if (!rolledBack.isEmpty() && now - termStartMillis >= ROLLBACK_MIN_TERM_MILLIS) {
             proposer.requestHandover(Handover.ROLLBACK);
@@ -106,9 +104,9 @@ final class HandoverPolicy {
                                 && context.getTimeMillis() - block.certifiedMillis >= SLOW_WRITE_MILLIS / 2);
     }
 
-    /** Blocks are slow to reach the quorum, which then votes quickly, and overload does not explain it. */
+    /** The quorum prepares long after this node, which then votes quickly, and overload does not explain it. */
     private boolean isLinkSlow() {
-        long disseminationMillis = metrics.getBlockMillis() - metrics.getCommitMillis();
+        long disseminationMillis = metrics.getVoteMillis() - metrics.getCommitMillis();
         return disseminationMillis >= SLOW_DISSEMINATION_MILLIS
                 && disseminationMillis >= 4 * metrics.getCommitMillis()
                 && !metrics.isThroughputSufficient();

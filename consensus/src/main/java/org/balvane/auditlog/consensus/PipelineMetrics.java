@@ -47,6 +47,11 @@ final class PipelineMetrics {
         return (long) blockMillis;
     }
 
+    /** Returns the time from this node's prepare vote to the certified checkpoint. */
+    long getVoteMillis() {
+        return (long) voteMillis;
+    }
+
     /** Returns how much longer blocks take than the network alone explains. */
     long getQueueingMillis() {
         return Math.max(0, getBlockMillis() - fastestBlockMillis);
