@@ -66,8 +66,7 @@ final class CatchUp {
         }
         snapshotRequested = head.getHeight() - tree.getRootHeight()
                         > context.config.tuning().snapshotLagBlocks()
-                || (missingRootHeight == tree.getRootHeight()
-                        && missingPeers.size() > context.getCommittee().getFaultLimit());
+                || isHistoryMissing();
         if (snapshotRequested) {
             request(
                     context.peers.select(peer -> peer.committedHeight > tree.getRootHeight()),
@@ -148,6 +147,19 @@ final class CatchUp {
         } catch (VerificationException e) {
             context.reject(sender, e.getMessage());
         }
+    }
+
+    /** Returns whether an honest peer, or every peer that claims to be ahead, lacks the blocks above the root. */
+    private boolean isHistoryMissing() {
+        if (missingRootHeight != tree.getRootHeight() || missingPeers.isEmpty()) {
+            return false;
+        }
+        MemberSet ahead = context.peers.select(peer -> peer.committedHeight > tree.getRootHeight());
+        return missingPeers.size() > context.getCommittee().getFaultLimit()
+                || (head.getHeight() > tree.getRootHeight()
+                        && ahead.intersect(context.peers.getReachable())
+                                .subtract(missingPeers)
+                                .isEmpty());
     }
 
     private void request(MemberSet holders, Message message, long timeoutMillis) {

@@ -11,7 +11,9 @@ final class LeaderMonitor {
     private static final long PROGRESS_TIMEOUT_MILLIS = 1200;
     private static final long ELECTION_TIMEOUT_MILLIS = 500;
     private static final long TERM_START_TIMEOUT_MILLIS = 700;
-    private static final int MAX_DOUBLING_COUNT = 5;
+
+    /** A term that cannot elect anyone must end, with the full stretch, within the 10 s allowed for resuming. */
+    private static final int MAX_DOUBLING_COUNT = 3;
 
     private final Context context;
     private final VoteJournal votes;

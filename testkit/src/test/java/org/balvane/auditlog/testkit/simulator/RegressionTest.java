@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.balvane.auditlog.consensus.message.Ballot;
 import org.balvane.auditlog.consensus.message.CheckpointVote;
 import org.balvane.auditlog.consensus.message.Commit;
 import org.balvane.auditlog.consensus.message.HeaderRequest;
@@ -18,8 +19,10 @@ import org.balvane.auditlog.format.Evidence;
 import org.balvane.auditlog.format.Handover;
 import org.balvane.auditlog.format.Hash;
 import org.balvane.auditlog.format.Leadership;
+import org.balvane.auditlog.format.MemberSet;
 import org.balvane.auditlog.format.SignedHeader;
 import org.balvane.auditlog.format.Signer;
+import org.balvane.auditlog.ledger.LeaderRing;
 import org.balvane.auditlog.testkit.liar.Lie;
 import org.junit.jupiter.api.Test;
 
@@ -119,6 +122,45 @@ class RegressionTest {
 
             scenario.simulation.healAndVerify();
         }
+    }
+
+    @Test
+    void doubledTimeoutsStayWithinTheLimitForResuming() {
+        Scenario scenario = Scenario.start(4);
+        scenario.network.setFilter((sender, recipient, message) -> !(message instanceof Ballot));
+        scenario.handOver();
+        scenario.waitUntil(() -> scenario.getStatus(0).term() >= 13);
+        scenario.runFor(100);
+
+        // A restarted node casts no term vote in its recovered term, so this term cannot elect anyone.
+        int candidate = new LeaderRing(scenario.shard.getNewestHeader().origin(), 4)
+                .getCandidate(scenario.shard.getNewestHeader(), 13);
+        int[] voters = MemberSet.ofAll(4).without(candidate).toArray();
+        scenario.shard.crash(voters[0]);
+        scenario.shard.start(voters[0]);
+        scenario.shard.crash(voters[1]);
+        scenario.shard.start(voters[1]);
+        scenario.network.setFilter(null);
+
+        assertThat(scenario.waitForReceipt()).isLessThan(10_000);
+    }
+
+    @Test
+    void onlyPeerThatIsAheadSuppliesASnapshot() {
+        Settings settings = Scenario.createSettings(4);
+        settings.retainedBlockCount = 2;
+        Scenario scenario = new Scenario(settings);
+        int[] followers = scenario.getFollowers(3).toArray();
+        scenario.shard.crash(followers[0]);
+        DiskImage backup = scenario.shard.getDisk(followers[1]).copy();
+        scenario.runFor(10_000);
+
+        scenario.shard.crash(followers[2]);
+        scenario.shard.replaceDisk(followers[1], backup);
+        scenario.shard.start(followers[0]);
+        scenario.shard.start(followers[1]);
+
+        assertThat(scenario.waitForReceipt()).isLessThan(10_000);
     }
 
     private static Evidence createEvidence(Scenario scenario, int member) {
