@@ -51,3 +51,7 @@ scalar one. On a CPU without usable SIMD that never happens, and the scalar kern
 |---|---|
 | 8 rows by 24 columns, four stripes a round | Over 2.4 s: reaching C2's thresholds in the interpreter is itself the cost |
 | One real stripe, then 100 stripes with no columns, which only count invocations | 0.7 s |
+
+With 45 nodes starting on a saturated machine, the warm-up threads still used 0.7 cores in all after two minutes. C2 takes the
+method with the highest invocation rate first, and a kernel that is only polled never is that method. `conf/node.jvm.options`
+now makes this one compilation blocking, which puts it first in the queue. In the next run they used under 0.1 cores 75 s after the start.

@@ -5,6 +5,8 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import org.balvane.auditlog.cli.bench.LoadGenerator;
 import org.balvane.auditlog.cli.bench.result.Tallies;
 import org.balvane.auditlog.cli.bench.workload.GeneratedWorkload;
@@ -16,7 +18,7 @@ import org.balvane.auditlog.testkit.history.HistoryCheck;
 
 /** Runs a schedule under load, undoes its faults, lets every node catch up, and checks the history and the logs. */
 final class FaultRunner {
-    private static final Duration RECOVERY_TIMEOUT = Duration.ofMinutes(1);
+    private static final Duration START_TIMEOUT = Duration.ofMinutes(2);
     private static final Duration MAX_LOAD_DURATION = Duration.ofDays(1);
 
     private final Testbed testbed;
@@ -44,7 +46,7 @@ final class FaultRunner {
         testbed.printProgress("starting %d members in %d shards, at %.0f entries/s"
                 .formatted(schedule.memberCount, schedule.shardCount, schedule.rate));
         ProcessFaults.start(testbed, testbed.all);
-        testbed.cluster.waitUntilReady(testbed.cluster.getNodes(), RECOVERY_TIMEOUT);
+        testbed.cluster.waitUntilReady(testbed.cluster.getNodes(), START_TIMEOUT);
         testbed.clients.prepareAppends();
         testbed.state.recordChange("start of the load", () -> {});
         FutureTask<Boolean> load = startLoad();
@@ -57,16 +59,22 @@ final class FaultRunner {
             }
             runStep("(undo all faults)", _ -> {
                 testbed.state.recordChange("end of all faults", this::undoFaults);
-                Expectations.waitForAppend(testbed, RECOVERY_TIMEOUT);
+                Expectations.waitForAppend(testbed, schedule.recoveryTimeout);
             });
         } finally {
             isLoadStopped = true;
         }
-        load.get();
+        try {
+            load.get(schedule.recoveryTimeout.toMillis(), TimeUnit.MILLISECONDS);
+        } catch (TimeoutException e) {
+            // Closing the clients fails the outstanding appends, which records them in the history.
+            testbed.clients.close();
+            load.get();
+        }
         runStep(
                 "(wait until every honest node holds the whole log)",
                 _ -> Conditions.createCaughtUp(testbed, testbed.state.getResponsive())
-                        .waitUntilTrue(testbed, RECOVERY_TIMEOUT));
+                        .waitUntilTrue(testbed, schedule.recoveryTimeout));
         if (schedule.facilities.contains(Facility.NETWORK)) {
             testbed.printProgress("switch: " + testbed.getNetwork().takeStatistics());
         }

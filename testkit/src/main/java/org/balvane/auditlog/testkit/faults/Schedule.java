@@ -3,6 +3,7 @@ package org.balvane.auditlog.testkit.faults;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.HashSet;
@@ -37,6 +38,7 @@ final class Schedule {
     @Nullable
     Integer basePort;
 
+    Duration recoveryTimeout = Duration.ofMinutes(1);
     LinkProfile profile = LinkProfile.LAN;
     final List<String> nodeSettings = new ArrayList<>();
     final Set<Facility> facilities = EnumSet.noneOf(Facility.class);
@@ -100,6 +102,7 @@ final class Schedule {
             case "shards" -> shardCount = (int) words.readNumber();
             case "rate" -> rate = words.readNumber();
             case "disk-mib" -> diskMebibytes = (int) words.readNumber();
+            case "recovery" -> recoveryTimeout = words.readDuration();
             case "node" -> nodeSettings.add(words.readRest("a line of node.toml"));
             case "wan" -> useWideArea();
             default -> {

@@ -47,6 +47,7 @@ final class FaultScheduleIT {
     @Test
     void skippedSyncsAreCaughtAfterPowerLoss() throws Exception {
         Path file = Files.writeString(directory.resolve("schedule.txt"), """
+                recovery 2s
                 await-append 30s
                 skip-syncs all
                 wait 2s

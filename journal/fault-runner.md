@@ -1,0 +1,33 @@
+# The fault runner
+
+**Problem.** The simulator runs the state machine, but not the threads, sockets, TLS, files and clients around it. The promises have to
+be checked on real processes, on a kernel without netem, by code that does not share the product's mistakes.
+
+## Choices
+
+| Need | Choice | Rejected |
+|---|---|---|
+| Packet loss | A TUN switch in Java, dropping single segments of TCP and UDP offload packets. Over 10.8 million segments it dropped 2.00% | A second, netem implementation: no available kernel could run it. C: a second build for the same system calls |
+| Clean-up | The runner restarts itself in private network, mount and process namespaces, so the kernel removes everything | Undoing each step, which a killed runner cannot do |
+| Power loss | `EXT4_IOC_SHUTDOWN` on an image per node | Killing the process, which loses nothing. With syncs turned into no-ops, P2 fails, so the fault does discard data |
+| Slow disk, wrong clock | One `LD_PRELOAD` library with a mapped settings file | `fsfreeze`: a runner that dies leaves processes that cannot be killed. Block throttling: it differs between cgroup versions |
+| Clone | A spare namespace with the same address, chosen per peer | A second process on another port: the lower member number dials, so most peers would never reach it |
+| Reads | Raw requests to each node | The client library: it presents its newest checkpoint and fails over, so a stale node would go unnoticed |
+| Clients in a split | They reach every node | Splitting them too. A client that holds the majority's receipts and asks the minority is the harder case for P5 |
+
+## What went wrong
+
+- **Starvation looked like protocol failure.** With the default block interval and a load average of 110 to 155 on 32 cores, 45 nodes got
+  about 14 cores, half of them for the JIT compilers. A leader's crash then cost 6.5 and 10.9 s, and four runs were cut off after three
+  minutes, before their checkers ran. With `block_interval_millis = 100`, half the rate and new JVM options, at a load of 93, it cost 1.6 s.
+  Each progress line now shows the load average.
+- **But part of it was the protocol.** On `wan`, a split that cut off the leader and 13 candidates took 7.9 and 9.2 s. The logs showed 1 s for
+  skipping the 13 candidates and 6 s for deposing a leader that sent nothing: slow votes before the split had stretched the timeout by its full
+  3 s, the likely largest part. A silent leader now gets no stretch. The simulator reproduces it (3,520 ms before the change).
+- **The read probe blocked the status requests.** A node without a quorum holds a read for 2 s, and serves four requests per connection.
+  Status now has its own connection, and the probe keeps one read per node outstanding.
+- **`lagging-node` was wrong for four members.** Stopping the leader made the node with 4 s syncs part of the quorum; nothing was saved for
+  30 s and four terms passed. It needs seven members.
+- **Liars ended a healthy leader's term** in `slanderers`, by reporting that their own disks were rolled back. The claim cannot be
+  disproved, since a liar can really wipe its disk. It remains a limit: one handover, without a strike, per liar and day. Keeping the same leader in
+  the new term would close it, but a slow leader could then reset its own verdict, unless the ledger ties the flag to a logged claim.
