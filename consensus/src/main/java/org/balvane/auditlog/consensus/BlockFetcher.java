@@ -56,6 +56,16 @@ final class BlockFetcher {
         }
     }
 
+    /** Asks another peer at once, instead of waiting for a timeout that may have grown to seconds. */
+    void onHistoryMissing(int sender, long height) {
+        for (PendingBlock block : tree.getBlocks()) {
+            if (block.getHeight() == height && block.source == sender && !block.lackingPeers.contains(sender)) {
+                block.lackingPeers = block.lackingPeers.with(sender);
+                block.retryMillis = Peers.NEVER;
+            }
+        }
+    }
+
     private boolean isNeeded(PendingBlock block) {
         return block.endorsed
                 || (block.header == null
@@ -82,8 +92,9 @@ final class BlockFetcher {
         if (block.source >= 0) {
             context.peers.avoid(block.source);
         }
-        MemberSet holders = block.holders.union(
-                context.peers.select(peer -> block.endorsed && peer.committedHeight >= block.getHeight()));
+        MemberSet holders = block.holders
+                .union(context.peers.select(peer -> block.endorsed && peer.committedHeight >= block.getHeight()))
+                .subtract(block.lackingPeers);
         block.source = context.peers.chooseSource(
                 holders.isEmpty() && block.header != null ? MemberSet.of(block.header.leader()) : holders);
         block.retryMillis = now

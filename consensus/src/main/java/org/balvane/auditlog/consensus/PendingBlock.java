@@ -56,6 +56,9 @@ final class PendingBlock {
 
     boolean committed;
     MemberSet holders = MemberSet.EMPTY;
+    /** The peers that answered that they cannot serve it. */
+    MemberSet lackingPeers = MemberSet.EMPTY;
+
     MemberSet commitVoters = MemberSet.EMPTY;
 
     @Nullable

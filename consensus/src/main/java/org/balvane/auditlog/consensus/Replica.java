@@ -290,7 +290,10 @@ public final class Replica {
             case PayloadRequest request -> server.onPayloadRequest(sender, request);
             case PayloadReply reply -> receiver.onPayload(sender, reply.header(), reply.payload());
             case ChunkReply reply -> receiver.onChunkReply(sender, reply);
-            case HistoryMissing missing -> catchUp.onHistoryMissing(sender, missing);
+            case HistoryMissing missing -> {
+                catchUp.onHistoryMissing(sender, missing);
+                fetcher.onHistoryMissing(sender, missing.height());
+            }
             case SnapshotRequest request -> server.onSnapshotRequest(sender, request);
             case SnapshotReply reply -> catchUp.onSnapshot(sender, reply.snapshot());
             default ->

@@ -9,6 +9,9 @@ import org.balvane.auditlog.consensus.message.Ballot;
 import org.balvane.auditlog.consensus.message.CheckpointVote;
 import org.balvane.auditlog.consensus.message.Commit;
 import org.balvane.auditlog.consensus.message.HeaderRequest;
+import org.balvane.auditlog.consensus.message.HistoryMissing;
+import org.balvane.auditlog.consensus.message.PayloadReply;
+import org.balvane.auditlog.consensus.message.Proposal;
 import org.balvane.auditlog.consensus.message.RangeReply;
 import org.balvane.auditlog.consensus.message.RecordOffer;
 import org.balvane.auditlog.consensus.message.Status;
@@ -161,6 +164,29 @@ class RegressionTest {
         scenario.shard.start(followers[1]);
 
         assertThat(scenario.waitForReceipt()).isLessThan(10_000);
+    }
+
+    @Test
+    void peerThatLacksABlockIsReplacedWithoutWaitingForATimeout() {
+        Settings settings = Scenario.createSettings(10);
+        settings.retainedBlockCount = 2;
+        settings.snapshotIntervalBlocks = 1;
+        Scenario scenario = new Scenario(settings);
+        int follower = scenario.getFollower();
+        long lostHeight = scenario.shard.getNewestHeader().height() + 3;
+        scenario.network.setFilter((sender, recipient, message) -> recipient != follower
+                || switch (message) {
+                    case Proposal proposal -> proposal.header().header().height() != lostHeight;
+                    case PayloadReply _, HistoryMissing _ -> false;
+                    default -> true;
+                });
+        scenario.runFor(9000);
+
+        scenario.network.setFilter(null);
+
+        assertThat(scenario.waitUntil(() ->
+                        scenario.shard.getNode(follower).getCheckpointedHeader().height() > lostHeight))
+                .isLessThan(3000);
     }
 
     private static Evidence createEvidence(Scenario scenario, int member) {
