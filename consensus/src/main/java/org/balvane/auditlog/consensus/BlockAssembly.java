@@ -46,7 +46,7 @@ record BlockAssembly(
         IntUnaryOperator codeRule) {
     /**
      * @param chunks by chunk index; empty if the block is uncoded
-     * @param forgedRuns runs with an invalid signature, which no honest node forwards
+     * @param forgedRuns runs with an invalid signature or a key of another shard, which no honest node forwards
      * @param refusedRuns runs that the ledger does not allow
      */
     record Result(
@@ -136,7 +136,7 @@ record BlockAssembly(
         for (BundlePool.Run run : runs) {
             Bundle bundle = verified.get(run);
             if (bundle != null && !builder.tryAdd(bundle)) {
-                refusedRuns.add(run);
+                (bundle.routesTo(committee) ? refusedRuns : forgedRuns).add(run);
             }
         }
         return builder.build(handover);

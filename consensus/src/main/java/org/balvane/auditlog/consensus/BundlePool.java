@@ -38,6 +38,9 @@ final class BundlePool {
     private static final long EXPIRY_MILLIS = 10_000;
     private static final int MAX_RUNS_PER_MEMBER = 16;
 
+    /** Every selection visits every queue, so a queue counts as this many bytes of its sender's share. */
+    private static final long QUEUE_COST_BYTES = 16 * 1024;
+
     /** Consecutive bundles of one producer from one sender, not yet verified. */
     record Run(int sender, @Nullable ClientCertificate certificate, List<Bundle> bundles) {
         long getEndSequence() {
@@ -48,8 +51,12 @@ final class BundlePool {
     /** One producer's queues, by sender. */
     private static final class Producer {
         final Map<Integer, ProducerQueue> queues = new TreeMap<>();
-        long selectedMillis = Peers.NEVER;
+        long waitingSinceMillis;
         long gapRequestedMillis = Peers.NEVER;
+
+        Producer(long nowMillis) {
+            waitingSinceMillis = nowMillis;
+        }
     }
 
     /** One member's part of a selection in progress. */
@@ -67,14 +74,16 @@ final class BundlePool {
     }
 
     private final Context context;
+    private final BlockTree tree;
     private final VoteJournal votes;
     private final Map<ProducerId, Producer> producers = new TreeMap<>();
     private final long[] weightBySender;
     private long totalWeight;
     private boolean offered;
 
-    BundlePool(Context context, VoteJournal votes) {
+    BundlePool(Context context, BlockTree tree, VoteJournal votes) {
         this.context = context;
+        this.tree = tree;
         this.votes = votes;
         this.weightBySender = new long[context.getCommittee().getMemberCount()];
     }
@@ -90,10 +99,7 @@ final class BundlePool {
 
     void add(int sender, Forward forward) {
         Bundle bundle = forward.bundle();
-        if (!votes.isCurrent(forward.epoch(), forward.term())
-                || votes.getLeader() != context.self
-                || weightBySender[sender] >= MAX_SENDER_BYTES
-                || (weightBySender[sender] >= GUARANTEED_SENDER_BYTES && totalWeight >= SHARED_BYTES)) {
+        if (!votes.isCurrent(forward.epoch(), forward.term()) || votes.getLeader() != context.self) {
             return;
         }
         if (!context.getCommittee().hasMember(bundle.getProducer().member())
@@ -101,11 +107,24 @@ final class BundlePool {
             context.reject(sender, "forwarded " + bundle + " is too large or names no member");
             return;
         }
+        LedgerState tip = tree.getTipState(votes.getTerm());
+        ClientCertificate certificate = forward.certificate();
+        // Without a usable key, selection could neither take the bundle nor prove it forged.
+        boolean hasKey = certificate == null
+                ? tip.findClientKey(bundle.getProducer().getClientId()) != null
+                : tip.canAppend(bundle.getProducer(), certificate);
+        if (!hasKey || !hasRoom(sender, bundle, tip)) {
+            return;
+        }
         ProducerQueue queue = producers
-                .computeIfAbsent(bundle.getProducer(), _ -> new Producer())
+                .computeIfAbsent(bundle.getProducer(), _ -> new Producer(context.getTimeMillis()))
                 .queues
-                .computeIfAbsent(sender, _ -> new ProducerQueue(queued -> addWeight(sender, -queued.getWeight())));
-        queue.certificate = forward.certificate() != null ? forward.certificate() : queue.certificate;
+                .computeIfAbsent(sender, this::createQueue);
+        // A member can certify two keys for one client, and an honest node may then forward bundles of both.
+        if (certificate != null && !certificate.equals(queue.certificate)) {
+            queue.clear();
+            queue.certificate = certificate;
+        }
         // Hashing now keeps it off the path from the cut to the proposal.
         bundle.getLeafHashes();
         QueuedBundle queued = new QueuedBundle(bundle, context.getTimeMillis());
@@ -122,6 +141,7 @@ final class BundlePool {
         ProducerQueue queue = producer == null ? null : producer.queues.remove(sender);
         if (queue != null) {
             queue.clear();
+            addWeight(sender, -QUEUE_COST_BYTES);
         }
         offered = true;
     }
@@ -145,12 +165,16 @@ final class BundlePool {
             producer.queues.forEach((sender, queue) -> {
                 queue.removeThrough(nextSequence);
                 queue.removeOlderThan(now - EXPIRY_MILLIS);
-                QueuedBundle first =
-                        queue.isEmpty() ? null : queue.getAfter(0).iterator().next();
-                if (first != null
-                        && first.bundle.getFirstSequence() > nextSequence
-                        && now - first.queuedMillis >= GAP_MILLIS
-                        && now - producer.gapRequestedMillis >= GAP_REQUEST_INTERVAL_MILLIS) {
+                if (queue.isEmpty()) {
+                    addWeight(sender, -QUEUE_COST_BYTES);
+                    return;
+                }
+                QueuedBundle first = queue.getAfter(0).iterator().next();
+                long waitedMillis = now - first.queuedMillis;
+                if (first.bundle.getFirstSequence() > nextSequence
+                        && waitedMillis >= GAP_MILLIS
+                        && now - producer.gapRequestedMillis
+                                >= Math.max(GAP_REQUEST_INTERVAL_MILLIS, waitedMillis / 2)) {
                     producer.gapRequestedMillis = now;
                     context.send(sender, new ForwardRequest(id, nextSequence, first.bundle.getFirstSequence()));
                 }
@@ -202,7 +226,7 @@ final class BundlePool {
         }
         offered |= !waiting.isEmpty() || byteCount >= byteLimit;
         selected.forEach(run ->
-                Objects.requireNonNull(producers.get(run.bundles().getFirst().getProducer())).selectedMillis =
+                Objects.requireNonNull(producers.get(run.bundles().getFirst().getProducer())).waitingSinceMillis =
                         context.getTimeMillis());
         return selected;
     }
@@ -211,7 +235,7 @@ final class BundlePool {
         offered = false;
         Map<Integer, Share> shares = new TreeMap<>();
         producers.entrySet().stream()
-                .sorted(Comparator.comparingLong(entry -> entry.getValue().selectedMillis))
+                .sorted(Comparator.comparingLong(entry -> entry.getValue().waitingSinceMillis))
                 .forEach(entry -> {
                     Run run = findLongestRun(entry.getValue(), tip.getProducerState(entry.getKey()), byteLimit);
                     if (run != null) {
@@ -236,6 +260,20 @@ final class BundlePool {
                 .filter(run -> !run.bundles().isEmpty())
                 .max(Comparator.comparingLong(Run::getEndSequence))
                 .orElse(null);
+    }
+
+    /** A bundle that the next block can take has room of its own, so that bundles behind gaps cannot crowd it out. */
+    private boolean hasRoom(int sender, Bundle bundle, LedgerState tip) {
+        return weightBySender[sender] < MAX_SENDER_BYTES
+                && (weightBySender[sender] < GUARANTEED_SENDER_BYTES
+                        || totalWeight < SHARED_BYTES
+                        || (totalWeight < 2 * SHARED_BYTES
+                                && bundle.findContinuation(tip.getProducerState(bundle.getProducer())) != null));
+    }
+
+    private ProducerQueue createQueue(int sender) {
+        addWeight(sender, QUEUE_COST_BYTES);
+        return new ProducerQueue(queued -> addWeight(sender, -queued.getWeight()));
     }
 
     private void addWeight(int sender, long weight) {

@@ -7,7 +7,6 @@ import java.util.stream.Stream;
 import org.balvane.auditlog.consensus.message.Escalation;
 import org.balvane.auditlog.format.Block;
 import org.balvane.auditlog.format.Bundle;
-import org.balvane.auditlog.format.Entry;
 import org.balvane.auditlog.format.Limits;
 import org.balvane.auditlog.ledger.LedgerState;
 
@@ -94,11 +93,8 @@ final class Escalations {
                 || !forwarder.isAppendable(bundle.getProducer(), escalation.certificate())) {
             return;
         }
-        int shardCount = context.getCommittee().configuration().shardCount();
         if (!bundle.isSignedBy(escalation.certificate().publicKey(), context.getCommittee())
-                || bundle.getEntries().stream()
-                        .anyMatch(entry -> Entry.computeShard(entry.key(), shardCount)
-                                != context.getOrigin().shard())) {
+                || !bundle.routesTo(context.getCommittee())) {
             context.reject(sender, "escalated " + bundle + " has an invalid signature or a key of another shard");
             return;
         }

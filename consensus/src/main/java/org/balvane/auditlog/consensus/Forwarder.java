@@ -31,17 +31,24 @@ final class Forwarder {
     /** The oldest bundles that the log could take next, and how long they have waited. */
     record Backlog(ClientCertificate certificate, List<Bundle> run, long waitedMillis) {}
 
+    /** The bundles that wait to be sent, and the size of those that were sent and are not checkpointed. */
+    private static final class Window {
+        final Set<QueuedBundle> unsent = new LinkedHashSet<>();
+        long outstandingBytes;
+    }
+
     private final Context context;
     private final BlockTree tree;
     private final VoteJournal votes;
     private final PipelineMetrics metrics;
     private final BundlePool pool;
     private final Map<ProducerId, ProducerQueue> queues = new TreeMap<>();
-    private final Set<QueuedBundle> unsent = new LinkedHashSet<>();
+    /** For the own member, then for the others, whose clients could fill a window with bundles that the log never takes. */
+    private final List<Window> windows = List.of(new Window(), new Window());
+
     private final long[] weightByMember;
     private final SlidingSum completedBytes = new SlidingSum(1000);
     private long totalWeight;
-    private long outstandingBytes;
     private @Nullable Election election;
 
     Forwarder(Context context, BlockTree tree, VoteJournal votes, PipelineMetrics metrics, BundlePool pool) {
@@ -75,7 +82,7 @@ final class Forwarder {
         queue.certificate = certificate;
         QueuedBundle queued = new QueuedBundle(bundle, context.getTimeMillis());
         queue.add(queued);
-        unsent.add(queued);
+        getWindow(producer).unsent.add(queued);
         weightByMember[producer.member()] += queued.getWeight();
         totalWeight += queued.getWeight();
         advance();
@@ -90,14 +97,20 @@ final class Forwarder {
                     .flatMap(queue -> queue.getAfter(0).stream())
                     .sorted(Comparator.comparingLong(queued -> queued.queuedMillis))
                     .toList();
-            all.forEach(queued -> queued.sentMillis = Peers.NEVER);
-            unsent.clear();
-            unsent.addAll(all);
-            outstandingBytes = 0;
+            for (Window window : windows) {
+                window.unsent.clear();
+                window.outstandingBytes = 0;
+            }
+            for (QueuedBundle queued : all) {
+                queued.sentMillis = Peers.NEVER;
+                getWindow(queued.bundle.getProducer()).unsent.add(queued);
+            }
         }
         long windowBytes = Math.min(MAX_WINDOW_BYTES, MIN_WINDOW_BYTES + completedBytes.get(context.getTimeMillis()));
-        while (election != null && !unsent.isEmpty() && outstandingBytes < windowBytes) {
-            send(unsent.iterator().next());
+        for (Window window : windows) {
+            while (election != null && !window.unsent.isEmpty() && window.outstandingBytes < windowBytes) {
+                send(window.unsent.iterator().next());
+            }
         }
     }
 
@@ -127,9 +140,10 @@ final class Forwarder {
     void onCheckpoint(boolean isNewEpoch) {
         queues.forEach((producer, queue) -> {
             ClientCertificate certificate = Objects.requireNonNull(queue.certificate);
-            long bytesBefore = outstandingBytes;
+            Window window = getWindow(producer);
+            long bytesBefore = window.outstandingBytes;
             queue.removeThrough(tree.getRoot().getProducerState(producer).nextSequence());
-            completedBytes.add(context.getTimeMillis(), bytesBefore - outstandingBytes);
+            completedBytes.add(context.getTimeMillis(), bytesBefore - window.outstandingBytes);
             if (isNewEpoch
                     ? !isAppendable(producer, certificate)
                     : !tree.getRoot().canAppend(producer, certificate)) {
@@ -186,6 +200,10 @@ final class Forwarder {
                 current == null ? null : current.candidacy(), election == null ? null : election.candidacy());
     }
 
+    private Window getWindow(ProducerId producer) {
+        return producer.member() == context.self ? windows.getFirst() : windows.getLast();
+    }
+
     private boolean isFull(int member) {
         return member == context.self
                 ? weightByMember[member] >= OWN_MEMBER_BYTES
@@ -221,8 +239,9 @@ final class Forwarder {
     }
 
     private void send(QueuedBundle queued) {
-        if (unsent.remove(queued)) {
-            outstandingBytes += queued.bundle.getEncodedLength();
+        Window window = getWindow(queued.bundle.getProducer());
+        if (window.unsent.remove(queued)) {
+            window.outstandingBytes += queued.bundle.getEncodedLength();
         }
         queued.sentMillis = context.getTimeMillis();
         sendToLeader(
@@ -233,8 +252,9 @@ final class Forwarder {
     private void release(QueuedBundle queued) {
         weightByMember[queued.bundle.getProducer().member()] -= queued.getWeight();
         totalWeight -= queued.getWeight();
-        if (!unsent.remove(queued)) {
-            outstandingBytes -= queued.bundle.getEncodedLength();
+        Window window = getWindow(queued.bundle.getProducer());
+        if (!window.unsent.remove(queued)) {
+            window.outstandingBytes -= queued.bundle.getEncodedLength();
         }
     }
 }

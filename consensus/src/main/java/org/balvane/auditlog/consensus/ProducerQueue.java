@@ -9,6 +9,7 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.balvane.auditlog.format.Bundle;
 import org.balvane.auditlog.format.ClientCertificate;
+import org.balvane.auditlog.format.Limits;
 import org.balvane.auditlog.format.ProducerState;
 import org.jspecify.annotations.Nullable;
 
@@ -48,12 +49,15 @@ final class ProducerQueue {
         return bundlesByEnd.tailMap(sequence, false).values();
     }
 
-    /** Returns consecutive bundles from {@code state} on, stopping once they reach {@code byteLimit}. */
+    /** Returns consecutive bundles from {@code state} on, up to {@code byteLimit} and the entries of one block. */
     List<Bundle> findRun(ProducerState state, long byteLimit) {
         List<Bundle> run = new ArrayList<>();
         ProducerState end = state;
         long byteCount = 0;
-        for (QueuedBundle queued : getAfter(state.nextSequence())) {
+        long lastEndSequence = state.nextSequence() + Limits.MAX_BLOCK_ENTRY_COUNT;
+        for (QueuedBundle queued : bundlesByEnd
+                .subMap(state.nextSequence(), false, lastEndSequence, true)
+                .values()) {
             Bundle next = queued.bundle.findContinuation(end);
             if (next != null) {
                 run.add(next);

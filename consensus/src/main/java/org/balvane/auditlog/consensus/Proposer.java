@@ -174,7 +174,9 @@ final class Proposer {
                 .forEach(run -> pool.removeProducer(run.bundles().getFirst().getProducer(), run.sender()));
         for (BundlePool.Run run : result.forgedRuns()) {
             pool.removeSender(run.sender());
-            context.reject(run.sender(), "forwarded " + run.bundles().getLast() + " has an invalid signature");
+            context.reject(
+                    run.sender(),
+                    "forwarded " + run.bundles().getLast() + " has an invalid signature or a key of another shard");
         }
         pool.prune(result.state());
     }

@@ -133,7 +133,7 @@ public final class Replica {
                 validator,
                 inclusion,
                 status);
-        pool = new BundlePool(context, votes);
+        pool = new BundlePool(context, tree, votes);
         forwarder = new Forwarder(context, tree, votes, metrics, pool);
         proposer = new Proposer(
                 context, tree, votes, headers, validator, pool, records, new BlockPacer(context, tree, metrics));

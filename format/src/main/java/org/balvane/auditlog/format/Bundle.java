@@ -161,6 +161,22 @@ public final class Bundle implements Encodable {
                 .verify(key, getSignedMessage(committee.origin(), getEnd().lastLeafHash()), signature);
     }
 
+    /** Returns whether the key of every entry routes to the shard of {@code committee}. */
+    public boolean routesTo(Committee committee) {
+        int shardCount = committee.configuration().shardCount();
+        Bytes checkedKey = null;
+        for (Entry entry : entries) {
+            if (shardCount > 1 && !entry.key().equals(checkedKey)) {
+                checkedKey = entry.key();
+                if (Entry.computeShard(checkedKey, shardCount)
+                        != committee.origin().shard()) {
+                    return false;
+                }
+            }
+        }
+        return true;
+    }
+
     @Override
     public void writeTo(Encoder encoder) {
         encoder.write(producer).write(start).writeList(entries).write(signature);

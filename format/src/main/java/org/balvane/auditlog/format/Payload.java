@@ -12,11 +12,16 @@ public record Payload(List<ControlRecord> records, List<Bundle> bundles) impleme
     }
 
     public static Payload readFrom(Decoder decoder) {
-        Payload payload = new Payload(
+        // Checked after each bundle: 8 MiB of tiny entries would otherwise parse into 15 times as much heap.
+        int[] entryCount = {0};
+        return new Payload(
                 decoder.readList("control record", Limits.MAX_BLOCK_RECORD_COUNT, ControlRecord.CODEC::readFrom),
-                decoder.readList("bundle", Limits.MAX_BLOCK_BUNDLE_COUNT, Bundle::readFrom));
-        FormatException.checkRange("block entry count", payload.getEntryCount(), 0, Limits.MAX_BLOCK_ENTRY_COUNT);
-        return payload;
+                decoder.readList("bundle", Limits.MAX_BLOCK_BUNDLE_COUNT, input -> {
+                    Bundle bundle = Bundle.readFrom(input);
+                    entryCount[0] += bundle.getEntries().size();
+                    FormatException.checkRange("block entry count", entryCount[0], 0, Limits.MAX_BLOCK_ENTRY_COUNT);
+                    return bundle;
+                }));
     }
 
     public int getEntryCount() {

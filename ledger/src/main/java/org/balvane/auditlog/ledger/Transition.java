@@ -10,7 +10,6 @@ import org.balvane.auditlog.format.Committee;
 import org.balvane.auditlog.format.ControlRecord;
 import org.balvane.auditlog.format.Election;
 import org.balvane.auditlog.format.Encoder;
-import org.balvane.auditlog.format.Entry;
 import org.balvane.auditlog.format.Handover;
 import org.balvane.auditlog.format.Hash;
 import org.balvane.auditlog.format.Leadership;
@@ -102,7 +101,7 @@ final class Transition {
         }
         ClientRegistry clients = contents.clients();
         checkRule(clients.findViolation(bundle));
-        checkRule(findRoutingViolation(bundle));
+        checkRule(bundle.routesTo(committee) ? null : bundle + " has a key of another shard");
         if (validation == Validation.FULL
                 && !bundle.isSignedBy(
                         Objects.requireNonNull(
@@ -212,19 +211,6 @@ final class Transition {
         return closesEpoch()
                 ? "a record or bundle follows the configuration that closed epoch " + leadership.epoch()
                 : null;
-    }
-
-    private @Nullable String findRoutingViolation(Bundle bundle) {
-        int shardCount = committee.configuration().shardCount();
-        if (shardCount > 1) {
-            for (Entry entry : bundle.getEntries()) {
-                int shard = Entry.computeShard(entry.key(), shardCount);
-                if (shard != committee.origin().shard()) {
-                    return bundle + " has a key of shard " + shard;
-                }
-            }
-        }
-        return null;
     }
 
     private static @Nullable String findLeadershipViolation(

@@ -82,7 +82,7 @@ class BlockRulesTest {
                 leadership,
                 List.of(),
                 List.of(chain.signBundle(PRODUCER, new TestChain(cluster, 1).createEntries(1, 10))),
-                "has a key of shard 1");
+                "has a key of another shard");
     }
 
     @Test

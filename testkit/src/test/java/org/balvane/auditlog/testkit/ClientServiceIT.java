@@ -202,7 +202,7 @@ final class ClientServiceIT {
                         certificate,
                         Bundle.sign(origin, producer, ProducerState.INITIAL, List.of(new Entry(findKey(1), KEY)), key)),
                 RefusalReason.INVALID,
-                "routes to shard 1");
+                "does not route to shard 0");
         String longest = "x".repeat(Limits.MAX_ENTRY_BYTES);
         assertRefused(
                 createAppend(ProducerState.INITIAL, longest, longest), RefusalReason.INVALID, "the limit is 524288");

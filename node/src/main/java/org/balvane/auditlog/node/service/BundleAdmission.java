@@ -3,10 +3,8 @@ package org.balvane.auditlog.node.service;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import org.balvane.auditlog.format.Bundle;
-import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.ClientCertificate;
 import org.balvane.auditlog.format.Committee;
-import org.balvane.auditlog.format.Entry;
 import org.balvane.auditlog.format.Limits;
 import org.balvane.auditlog.format.ProducerId;
 import org.balvane.auditlog.format.ProducerState;
@@ -138,19 +136,9 @@ final class BundleAdmission {
             throw new RefusalException(
                     RefusalReason.INVALID, "the signature of " + submission.bundle() + " is invalid");
         }
-        int shardCount = committee.configuration().shardCount();
-        Bytes checkedKey = null;
-        for (Entry entry : submission.bundle().getEntries()) {
-            if (shardCount > 1 && !entry.key().equals(checkedKey)) {
-                checkedKey = entry.key();
-                int entryShard = Entry.computeShard(checkedKey, shardCount);
-                if (entryShard != shard) {
-                    throw new RefusalException(
-                            RefusalReason.INVALID,
-                            "a key of " + submission.bundle() + " routes to shard " + entryShard + "; this is shard "
-                                    + shard);
-                }
-            }
+        if (!submission.bundle().routesTo(committee)) {
+            throw new RefusalException(
+                    RefusalReason.INVALID, "a key of " + submission.bundle() + " does not route to shard " + shard);
         }
         return submission;
     }
