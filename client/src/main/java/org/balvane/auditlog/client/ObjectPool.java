@@ -1,15 +1,17 @@
 package org.balvane.auditlog.client;
 
+import java.util.Deque;
 import java.util.Objects;
-import java.util.Queue;
-import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Reuses objects that are costly to create and not thread-safe. Unlike a thread-local, it suits virtual threads. */
 public final class ObjectPool<T> {
-    private final Queue<T> idle = new ConcurrentLinkedQueue<>();
+    /** A stack, so that the objects in use stay in the processor's cache. */
+    private final Deque<T> idle = new ConcurrentLinkedDeque<>();
+
     private final Supplier<T> factory;
 
     public ObjectPool(Supplier<T> factory) {
@@ -20,7 +22,7 @@ public final class ObjectPool<T> {
     public <R extends @Nullable Object> R apply(Function<T, R> action) {
         T instance = Objects.requireNonNullElseGet(idle.poll(), factory);
         R result = action.apply(instance);
-        idle.add(instance);
+        idle.push(instance);
         return result;
     }
 }

@@ -121,17 +121,15 @@ public final class Gateway {
      */
     public static void run(Path settingsFile) throws IOException, InterruptedException, ExecutionException {
         Gateway gateway = new Gateway(GatewayFiles.load(settingsFile));
-        Thread shutdownHook = new Thread(gateway::drain, "shutdown");
-        Runtime.getRuntime().addShutdownHook(shutdownHook);
-        try {
-            gateway.supervisor.awaitFailure();
-        } finally {
-            Runtime.getRuntime().removeShutdownHook(shutdownHook);
-        }
+        Runtime.getRuntime().addShutdownHook(new Thread(gateway::drain, "shutdown"));
+        gateway.supervisor.awaitFailure();
     }
 
     /** Answers the requests in progress, and spools what syslog senders have sent. */
     private void drain() {
+        if (supervisor.hasFailed()) {
+            return;
+        }
         try {
             httpListener.drain();
             if (syslogListener != null) {

@@ -42,6 +42,10 @@ public final class Supervisor {
         });
     }
 
+    boolean hasFailed() {
+        return failure.isDone();
+    }
+
     void awaitFailure() throws InterruptedException, ExecutionException {
         failure.get();
     }

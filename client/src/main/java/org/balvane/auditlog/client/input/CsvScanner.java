@@ -9,6 +9,8 @@ final class CsvScanner {
         UNQUOTED,
         QUOTED,
         AFTER_QUOTE,
+        AFTER_CARRIAGE_RETURN,
+        BARE_CARRIAGE_RETURN,
         /** The record ends at the next newline, so that one damaged record cannot absorb the following ones. */
         MALFORMED
     }
@@ -19,17 +21,18 @@ final class CsvScanner {
         for (int i = start; i < end; i++) {
             byte next = array[i];
             state = switch (state) {
-                case FIELD_START -> next == '"' ? State.QUOTED : next == ',' ? State.FIELD_START : State.UNQUOTED;
-                case UNQUOTED -> next == ',' ? State.FIELD_START : State.UNQUOTED;
+                case FIELD_START -> next == '"' ? State.QUOTED : scanUnquoted(next);
+                case UNQUOTED -> scanUnquoted(next);
                 case QUOTED -> next == '"' ? State.AFTER_QUOTE : State.QUOTED;
                 case AFTER_QUOTE ->
                     switch (next) {
                         case '"' -> State.QUOTED;
                         case ',' -> State.FIELD_START;
-                        case '\r' -> State.UNQUOTED;
+                        case '\r' -> State.AFTER_CARRIAGE_RETURN;
                         default -> State.MALFORMED;
                     };
-                case MALFORMED -> State.MALFORMED;
+                case AFTER_CARRIAGE_RETURN -> State.BARE_CARRIAGE_RETURN;
+                case BARE_CARRIAGE_RETURN, MALFORMED -> state;
             };
         }
     }
@@ -46,7 +49,17 @@ final class CsvScanner {
         return switch (last) {
             case QUOTED -> "a quoted CSV field has no closing quote";
             case MALFORMED -> "a closing CSV quote is followed by another character than a comma or a newline";
+            case BARE_CARRIAGE_RETURN ->
+                "a carriage return outside CSV quotes has no line feed; expected LF or CRLF line ends";
             default -> null;
+        };
+    }
+
+    private static State scanUnquoted(byte next) {
+        return switch (next) {
+            case ',' -> State.FIELD_START;
+            case '\r' -> State.AFTER_CARRIAGE_RETURN;
+            default -> State.UNQUOTED;
         };
     }
 }

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.util.Arrays;
 import org.balvane.auditlog.format.Bytes;
+import org.balvane.auditlog.format.FormatException;
 import org.balvane.auditlog.format.Limits;
 import org.jspecify.annotations.Nullable;
 
@@ -16,7 +17,12 @@ public final class RecordReader {
     private static final int INITIAL_BUFFER_BYTES = 16 * 1024;
     private static final int MAX_BUFFER_BYTES = 2 * Limits.MAX_ENTRY_BYTES;
 
+    /** An input that may never end is abandoned at a record of this length. */
+    private static final long MAX_SKIPPED_BYTES = 64 << 20;
+
     private final InputStream input;
+    private final boolean isWhole;
+    private final long maxSkippedBytes;
     private final @Nullable CsvScanner csv;
     private byte[] buffer = new byte[INITIAL_BUFFER_BYTES];
     // The buffer holds the current record from start; it is scanned up to position, and filled up to limit.
@@ -27,14 +33,21 @@ public final class RecordReader {
     private long offset;
     private long line;
     private long innerNewlineCount;
+    private long emptyLineCount;
 
     public RecordReader(InputStream input, RecordFormat format) {
-        this(input, format, 0, 1);
+        this(input, format, 0, 1, MAX_SKIPPED_BYTES);
     }
 
-    /** Continues at an earlier {@link #getOffset} and {@link #getLine}, where {@code input} is positioned. */
+    /** Continues a finite input at an earlier {@link #getOffset} and {@link #getLine}, where it is positioned. */
     public RecordReader(InputStream input, RecordFormat format, long offset, long line) {
+        this(input, format, offset, line, Long.MAX_VALUE);
+    }
+
+    private RecordReader(InputStream input, RecordFormat format, long offset, long line, long maxSkippedBytes) {
         this.input = input;
+        this.isWhole = format == RecordFormat.WHOLE;
+        this.maxSkippedBytes = maxSkippedBytes;
         this.csv = format == RecordFormat.CSV ? new CsvScanner() : null;
         this.offset = offset;
         this.line = line;
@@ -43,6 +56,10 @@ public final class RecordReader {
     /** Returns the position after the last record or empty line that was consumed. */
     public long getOffset() {
         return offset;
+    }
+
+    public long getEmptyLineCount() {
+        return emptyLineCount;
     }
 
     public long getLine() {
@@ -58,7 +75,7 @@ public final class RecordReader {
     /** Returns the next record that ends in a newline, or null if the input has none yet. */
     public @Nullable InputRecord readTerminated() throws IOException {
         while (position < limit || fillBuffer()) {
-            int newline = position;
+            int newline = isWhole ? limit : position;
             while (newline < limit && buffer[newline] != '\n') {
                 newline++;
             }
@@ -85,7 +102,7 @@ public final class RecordReader {
     /** Consumes the bytes up to {@code position}, and returns null for an empty line. */
     private @Nullable InputRecord takeRecord(int newlineLength) {
         int end = position - newlineLength;
-        if (end > start && buffer[end - 1] == '\r') {
+        if (newlineLength > 0 && end > start && buffer[end - 1] == '\r') {
             end--;
         }
         long length = discardedLength + end - start;
@@ -95,6 +112,8 @@ public final class RecordReader {
             record = new InputRecord(line, offset, length, null, describeOversize(length));
         } else if (length > 0) {
             record = new InputRecord(line, offset, length, Bytes.wrap(Arrays.copyOfRange(buffer, start, end)), problem);
+        } else {
+            emptyLineCount++;
         }
         offset += discardedLength + position - start;
         line += innerNewlineCount + newlineLength;
@@ -105,6 +124,10 @@ public final class RecordReader {
     }
 
     public static String describeOversize(long length) {
+        return describeOversize(Long.toString(length));
+    }
+
+    private static String describeOversize(String length) {
         return "the record has " + length + " bytes; the limit of an entry is " + Limits.MAX_ENTRY_BYTES
                 + " bytes (256 KiB)";
     }
@@ -115,6 +138,9 @@ public final class RecordReader {
             // The last byte stays, because it may be the CR of a CRLF.
             discardedLength += MAX_BUFFER_BYTES - 1;
             start = limit - 1;
+            if (discardedLength > maxSkippedBytes) {
+                throw new FormatException("line " + line + ": " + describeOversize("over " + maxSkippedBytes));
+            }
         }
         if (limit == buffer.length) {
             byte[] target = start == 0 ? new byte[2 * buffer.length] : buffer;
@@ -129,7 +155,7 @@ public final class RecordReader {
             return false;
         }
         limit += count;
-        if (offset == 0 && discardedLength == 0 && startsWithByteOrderMark()) {
+        if (!isWhole && offset == 0 && discardedLength == 0 && startsWithByteOrderMark()) {
             start = position = BYTE_ORDER_MARK.length();
             offset = start;
             if (csv != null) {

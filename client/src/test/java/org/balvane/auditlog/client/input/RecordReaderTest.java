@@ -65,6 +65,12 @@ class RecordReaderTest {
         assertThatThrownBy(records.get(2)::requireData).hasMessage("line 4: a quoted CSV field has no closing quote");
     }
 
+    @Test
+    void rejectsCsvWhoseLinesEndInCarriageReturnsAlone() throws IOException {
+        assertThatThrownBy(readAll("1,a\r2,b\r", RecordFormat.CSV, 4096).getFirst()::requireData)
+                .hasMessageContaining("line 1: a carriage return");
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {262145, 524287, 524288, 3000000})
     void reportsAnOversizeRecordAndContinues(int length) throws IOException {

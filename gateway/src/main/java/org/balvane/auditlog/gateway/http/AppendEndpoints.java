@@ -9,6 +9,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import org.balvane.auditlog.client.input.InputRecord;
 import org.balvane.auditlog.client.input.RecordFormat;
 import org.balvane.auditlog.client.input.RecordReader;
@@ -16,7 +17,6 @@ import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.Entry;
 import org.balvane.auditlog.format.FormatException;
 import org.balvane.auditlog.format.Limits;
-import org.balvane.auditlog.format.receipt.Receipt;
 import org.balvane.auditlog.gateway.JsonRecords;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
@@ -35,25 +35,26 @@ public final class AppendEndpoints {
         this.receiptWriter = receiptWriter;
     }
 
-    Reply appendEntry(Call call) throws HttpError, InterruptedException {
-        Receipt receipt = appender.append(call, List.of(new Entry(getRoutingKey(call, null), readSingleEntry(call))))
-                .next();
-        return receiptWriter
-                .createReply(
-                        HttpResponseStatus.CREATED, Reply.JSON, List.of(receipt).iterator())
-                .withHeader(
-                        HttpHeaderNames.LOCATION, "/v1/shards/" + receipt.getShard() + "/entries/" + receipt.index());
+    CompletableFuture<Reply> appendEntry(Call call) {
+        return appender.appendOne(call, new Entry(getRoutingKey(call, null), readSingleEntry(call)))
+                .thenApply(receipt -> receiptWriter
+                        .createReply(HttpResponseStatus.CREATED, receipt)
+                        .withHeader(
+                                HttpHeaderNames.LOCATION,
+                                "/v1/shards/" + receipt.getShard() + "/entries/" + receipt.index()));
     }
 
-    Reply appendAuditEvent(Call call) throws HttpError, InterruptedException {
+    CompletableFuture<Reply> appendAuditEvent(Call call) {
         Bytes data = readSingleEntry(call);
         Bytes key = getRoutingKey(call, Fhir.findPatient(Fhir.parseAuditEvent(data)));
-        Receipt receipt = appender.append(call, List.of(new Entry(key, data))).next();
-        return Fhir.createSuccess(receiptWriter.format(receipt))
-                .withHeader(HttpHeaderNames.LOCATION, "/fhir/AuditEvent/" + receipt.getShard() + "-" + receipt.index());
+        return appender.appendOne(call, new Entry(key, data))
+                .thenApply(receipt -> Fhir.createSuccess(output -> receiptWriter.writeLine(receipt, output))
+                        .withHeader(
+                                HttpHeaderNames.LOCATION,
+                                "/fhir/AuditEvent/" + receipt.getShard() + "-" + receipt.index()));
     }
 
-    Reply appendBatch(Call call) throws HttpError, InterruptedException {
+    CompletableFuture<Reply> appendBatch(Call call) {
         String mediaType = call.getMediaType();
         RecordFormat format = switch (mediaType) {
             case Reply.NDJSON, "application/ndjson", "application/jsonl", Reply.JSON, "text/plain" ->
@@ -65,10 +66,10 @@ public final class AppendEndpoints {
                         "Content-Type is '" + mediaType + "'; expected " + Reply.NDJSON + ", text/csv or text/plain");
         };
         List<Entry> entries = splitBatch(call, format, !mediaType.startsWith("text/"));
-        return receiptWriter.createReply(HttpResponseStatus.OK, Reply.NDJSON, appender.append(call, entries));
+        return appender.appendAll(call, entries).thenApply(receiptWriter::createListReply);
     }
 
-    private static List<Entry> splitBatch(Call call, RecordFormat format, boolean isJson) throws HttpError {
+    private static List<Entry> splitBatch(Call call, RecordFormat format, boolean isJson) {
         String pointer = call.findParameter("key_pointer");
         if (pointer != null && !(isJson && pointer.startsWith("/"))) {
             throw new FormatException("key_pointer is '" + pointer
@@ -119,7 +120,7 @@ public final class AppendEndpoints {
         }
     }
 
-    private static Bytes readSingleEntry(Call call) throws HttpError {
+    private static Bytes readSingleEntry(Call call) {
         Bytes body = call.decodeBody();
         if (body.length() > Limits.MAX_ENTRY_BYTES) {
             throw new HttpError(

@@ -26,7 +26,7 @@ record Call(
         Matcher path,
         RequestBody rawBody,
         MemoryBudget.Reservation reservation) {
-    Bytes decodeBody() throws HttpError {
+    Bytes decodeBody() {
         String encoding = headers.get(HttpHeaderNames.CONTENT_ENCODING, "identity");
         return switch (encoding.toLowerCase(Locale.ROOT)) {
             case "identity" -> rawBody.toBytes();

@@ -41,7 +41,7 @@ public final class Callers {
     }
 
     /** Returns the name of the caller, who has one of {@code permissions}. */
-    String authorize(HttpHeaders headers, Set<Permission> permissions) throws HttpError {
+    String authorize(HttpHeaders headers, Set<Permission> permissions) {
         GatewaySettings.Caller caller = callersByTokenHash.get(
                 Hash.compute(Bytes.fromUtf8(extractToken(headers.get(HttpHeaderNames.AUTHORIZATION, "")))));
         if (caller == null) {

@@ -19,6 +19,7 @@ import io.netty.handler.timeout.IdleStateEvent;
 import java.io.IOException;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
 import org.balvane.auditlog.format.FormatException;
 import org.balvane.auditlog.gateway.GatewayMetrics;
@@ -26,11 +27,11 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Collects the requests of one connection on its event loop, and serves each on a virtual thread. Responses keep their order. */
+/** Serves the requests of one connection, on its event loop. Responses keep the order of their requests. */
 final class ConnectionHandler extends SimpleChannelInboundHandler<HttpObject> {
     private static final Logger LOG = LoggerFactory.getLogger(ConnectionHandler.class);
-    /** A request's thread, headers, receipt and response buffer. */
-    private static final int REQUEST_OVERHEAD_BYTES = 24 * 1024;
+    /** A request's headers, receipt and response buffer. */
+    private static final int REQUEST_OVERHEAD_BYTES = 16 * 1024;
     /** Reading pauses at this many pipelined requests without a response. */
     private static final int MAX_PENDING_COUNT = 16;
 
@@ -130,7 +131,7 @@ final class ConnectionHandler extends SimpleChannelInboundHandler<HttpObject> {
         var _ = context.close();
     }
 
-    private void admitRequest(Channel channel, Incoming current) throws HttpError {
+    private void admitRequest(Channel channel, Incoming current) {
         if (isDraining.getAsBoolean()) {
             throw new HttpError(HttpResponseStatus.SERVICE_UNAVAILABLE, "the gateway is stopping");
         }
@@ -154,24 +155,30 @@ final class ConnectionHandler extends SimpleChannelInboundHandler<HttpObject> {
         CompletableFuture<Void> sent = new CompletableFuture<>();
         lastResponse = sent;
         channel.config().setAutoRead(++pendingCount < MAX_PENDING_COUNT);
-        Thread.startVirtualThread(() -> {
-            Reply reply = createReply(request);
-            metrics.recordResponse(reply.status().code());
-            reply.headers()
-                    .set(HttpHeaderNames.CONNECTION, keepsAlive ? HttpHeaderValues.KEEP_ALIVE : HttpHeaderValues.CLOSE);
-            previous.join();
-            var _ = sendReply(channel, reply).addListener(written -> {
-                request.reservation.release();
-                channel.config().setAutoRead(--pendingCount < MAX_PENDING_COUNT);
-                if (!keepsAlive || !written.isSuccess()) {
-                    var _ = channel.close();
-                }
-                sent.complete(null);
-            });
-        });
+        boolean isFhir = request.request.uri().startsWith("/fhir/");
+        var _ = startEndpoint(request)
+                .exceptionally(
+                        failure -> convertFailure(HttpError.unwrap(failure)).toReply(isFhir))
+                .thenCombine(previous, (reply, _) -> reply)
+                .thenAccept(reply -> {
+                    Executor executor = reply.isStreamed() ? Thread::startVirtualThread : channel.eventLoop();
+                    executor.execute(() -> {
+                        var _ = sendReply(channel, reply, keepsAlive).addListener(written -> {
+                            request.reservation.release();
+                            channel.config().setAutoRead(--pendingCount < MAX_PENDING_COUNT);
+                            if (!keepsAlive || !written.isSuccess()) {
+                                var _ = channel.close();
+                            }
+                            sent.complete(null);
+                        });
+                    });
+                });
     }
 
-    private static ChannelFuture sendReply(Channel channel, Reply reply) {
+    private ChannelFuture sendReply(Channel channel, Reply reply, boolean keepsAlive) {
+        metrics.recordResponse(reply.status().code());
+        reply.headers()
+                .set(HttpHeaderNames.CONNECTION, keepsAlive ? HttpHeaderValues.KEEP_ALIVE : HttpHeaderValues.CLOSE);
         try {
             return ResponseStream.send(channel, reply);
         } catch (IOException e) {
@@ -182,23 +189,23 @@ final class ConnectionHandler extends SimpleChannelInboundHandler<HttpObject> {
         }
     }
 
-    private static Reply createReply(Incoming request) {
-        HttpError error;
-        try {
-            if (request.match != null) {
-                return request.match.endpoint().serve(request.match.call());
+    private static CompletableFuture<Reply> startEndpoint(Incoming request) {
+        Router.Match match = request.match;
+        return match == null
+                ? CompletableFuture.failedFuture(Objects.requireNonNull(request.error))
+                : CompletableFuture.completedFuture(match.call()).thenCompose(match.endpoint()::serve);
+    }
+
+    private static HttpError convertFailure(Throwable failure) {
+        return switch (failure) {
+            case HttpError e -> e;
+            case FormatException e -> new HttpError(HttpResponseStatus.BAD_REQUEST, String.valueOf(e.getMessage()));
+            default -> {
+                LOG.error("A request failed", failure);
+                // Shippers discard a batch after most other statuses.
+                yield new HttpError(
+                        HttpResponseStatus.SERVICE_UNAVAILABLE, "internal error; see the gateway's log", true);
             }
-            error = Objects.requireNonNull(request.error);
-        } catch (HttpError e) {
-            error = e;
-        } catch (FormatException e) {
-            error = new HttpError(HttpResponseStatus.BAD_REQUEST, String.valueOf(e.getMessage()));
-        } catch (InterruptedException | RuntimeException e) {
-            LOG.error("A request failed", e);
-            // Shippers discard a batch after most other statuses.
-            error = new HttpError(
-                    HttpResponseStatus.SERVICE_UNAVAILABLE, "internal error; see the gateway's log", true);
-        }
-        return error.toReply(request.request.uri().startsWith("/fhir/"));
+        };
     }
 }

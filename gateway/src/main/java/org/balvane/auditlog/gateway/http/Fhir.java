@@ -1,6 +1,8 @@
 package org.balvane.auditlog.gateway.http;
 
 import io.netty.handler.codec.http.HttpResponseStatus;
+import java.io.ByteArrayOutputStream;
+import java.nio.charset.StandardCharsets;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.balvane.auditlog.format.Bytes;
@@ -42,10 +44,17 @@ final class Fhir {
         return null;
     }
 
-    static Reply createSuccess(String receipt) {
-        ObjectNode outcome = createOutcome("information", "informational", "saved");
-        outcome.putArray("extension").addObject().put("url", RECEIPT_EXTENSION).put("valueString", receipt);
-        return Reply.createText(HttpResponseStatus.CREATED, MEDIA_TYPE, outcome + "\n");
+    static Reply createSuccess(Reply.Body receiptLine) {
+        return Reply.create(HttpResponseStatus.CREATED, MEDIA_TYPE, output -> {
+            ByteArrayOutputStream line = new ByteArrayOutputStream();
+            receiptLine.writeTo(line);
+            ObjectNode outcome = createOutcome("information", "informational", "saved");
+            outcome.putArray("extension")
+                    .addObject()
+                    .put("url", RECEIPT_EXTENSION)
+                    .put("valueString", line.toString(StandardCharsets.UTF_8).strip());
+            output.write((outcome + "\n").getBytes(StandardCharsets.UTF_8));
+        });
     }
 
     static Reply createError(HttpResponseStatus status, String detail) {

@@ -2,10 +2,11 @@ package org.balvane.auditlog.gateway.http;
 
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpResponseStatus;
+import java.util.concurrent.CompletionException;
 import org.balvane.auditlog.format.json.Json;
 
 /** A request that failed. The message goes to the caller only, never to the log. */
-final class HttpError extends Exception {
+final class HttpError extends RuntimeException {
     private static final long serialVersionUID = 1;
 
     private final int statusCode;
@@ -19,6 +20,10 @@ final class HttpError extends Exception {
         super(message, null, false, false);
         this.statusCode = status.code();
         this.mayBeSaved = mayBeSaved;
+    }
+
+    static Throwable unwrap(Throwable failure) {
+        return failure instanceof CompletionException && failure.getCause() != null ? failure.getCause() : failure;
     }
 
     private record Problem(int status, String title, String detail, boolean mayBeSaved) {}

@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The HTTP/1.1 server. */
 public final class HttpListener {
-    private static final int MAX_THREAD_COUNT = 4;
+    private static final int MAX_THREAD_COUNT = 8;
     private static final int IDLE_TIMEOUT_SECONDS = 120;
     private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(5);
 

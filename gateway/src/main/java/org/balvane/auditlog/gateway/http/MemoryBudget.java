@@ -13,7 +13,7 @@ final class MemoryBudget {
     final class Reservation {
         private long byteCount;
 
-        void add(long length) throws HttpError {
+        void add(long length) {
             if (usedBytes.addAndGet(length) > MAX_BYTES) {
                 usedBytes.addAndGet(-length);
                 throw new HttpError(

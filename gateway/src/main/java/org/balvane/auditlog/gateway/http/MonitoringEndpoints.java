@@ -2,7 +2,6 @@ package org.balvane.auditlog.gateway.http;
 
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpResponseStatus;
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -27,7 +26,7 @@ public final class MonitoringEndpoints {
         this.statusPage = statusPage;
     }
 
-    static Router.Endpoint serveResource(String name, String contentType) {
+    static Router.BlockingEndpoint serveResource(String name, String contentType) {
         String text = readResource(name);
         return _ -> Reply.createText(HttpResponseStatus.OK, contentType, text);
     }
@@ -45,7 +44,7 @@ public final class MonitoringEndpoints {
         return Reply.createText(HttpResponseStatus.OK, TEXT, "ok\n");
     }
 
-    Reply showReadiness(Call call) throws HttpError {
+    Reply showReadiness(Call call) {
         for (Spool spool : spools) {
             Duration stallTime = spool.getStallTime();
             if (stallTime.compareTo(Spool.STALL_LIMIT) > 0) {
@@ -58,11 +57,7 @@ public final class MonitoringEndpoints {
     }
 
     Reply showMetrics(Call call) {
-        return Reply.create(HttpResponseStatus.OK, "text/plain; version=0.0.4; charset=utf-8", output -> {
-            ByteArrayOutputStream text = new ByteArrayOutputStream();
-            metrics.writeText(text);
-            text.writeTo(output);
-        });
+        return Reply.createStreamed("text/plain; version=0.0.4; charset=utf-8", metrics::writeText);
     }
 
     Reply showStatus(Call call) {

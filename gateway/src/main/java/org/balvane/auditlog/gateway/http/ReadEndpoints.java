@@ -40,17 +40,16 @@ public final class ReadEndpoints {
         this.receiptWriter = receiptWriter;
     }
 
-    Reply listEntries(Call call) throws HttpError, InterruptedException {
+    Reply listEntries(Call call) throws InterruptedException {
         List<LogEntry> entries = fetchEntries(call, getFirstIndex(call), getLimit(call));
-        return Reply.create(
-                HttpResponseStatus.OK, Reply.NDJSON, output -> new EntryPrinter(output, opener).print(entries));
+        return Reply.createStreamed(Reply.NDJSON, output -> new EntryPrinter(output, opener).print(entries));
     }
 
-    Reply readEntry(Call call) throws HttpError, InterruptedException {
+    Reply readEntry(Call call) throws InterruptedException {
         return createContentReply("application/octet-stream", fetchContent(call));
     }
 
-    Reply readAuditEvent(Call call) throws HttpError, InterruptedException {
+    Reply readAuditEvent(Call call) throws InterruptedException {
         Bytes content = fetchContent(call);
         try {
             Fhir.parseAuditEvent(content);
@@ -60,25 +59,22 @@ public final class ReadEndpoints {
         return createContentReply(Fhir.MEDIA_TYPE, content);
     }
 
-    Reply listReceipts(Call call) throws HttpError {
+    Reply listReceipts(Call call) {
         int limit = getLimit(call);
         call.reservation().add((long) limit * RECEIPT_RESERVATION_BYTES);
-        return receiptWriter.createReply(
-                HttpResponseStatus.OK,
-                Reply.NDJSON,
+        return receiptWriter.createListReply(
                 receipts.list(getShard(call), getFirstIndex(call), limit).iterator());
     }
 
-    Reply readReceipt(Call call) throws HttpError {
+    Reply readReceipt(Call call) {
         Receipt receipt = receipts.find(getShard(call), call.getPathNumber("index"));
         if (receipt == null) {
             throw new HttpError(HttpResponseStatus.NOT_FOUND, "this gateway holds no receipt for that index");
         }
-        return receiptWriter.createReply(
-                HttpResponseStatus.OK, Reply.JSON, List.of(receipt).iterator());
+        return receiptWriter.createReply(HttpResponseStatus.OK, receipt);
     }
 
-    private Bytes fetchContent(Call call) throws HttpError, InterruptedException {
+    private Bytes fetchContent(Call call) throws InterruptedException {
         List<LogEntry> entries = fetchEntries(call, call.getPathNumber("index"), 1);
         if (entries.isEmpty()) {
             throw new HttpError(HttpResponseStatus.NOT_FOUND, "the log ends before that index");
@@ -93,7 +89,7 @@ public final class ReadEndpoints {
         };
     }
 
-    private List<LogEntry> fetchEntries(Call call, long firstIndex, int limit) throws HttpError, InterruptedException {
+    private List<LogEntry> fetchEntries(Call call, long firstIndex, int limit) throws InterruptedException {
         int shard = getShard(call);
         call.reservation().add(READ_RESERVATION_BYTES);
         List<LogEntry> entries = new ArrayList<>();
@@ -114,7 +110,7 @@ public final class ReadEndpoints {
         }
     }
 
-    private int getShard(Call call) throws HttpError {
+    private int getShard(Call call) {
         long shard = call.getPathNumber("shard");
         if (shard >= client.getShardCount()) {
             throw new HttpError(

@@ -1,10 +1,9 @@
 package org.balvane.auditlog.gateway.http;
 
 import io.netty.handler.codec.http.HttpResponseStatus;
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.io.UncheckedIOException;
-import java.nio.charset.StandardCharsets;
 import java.util.Iterator;
 import java.util.function.Supplier;
 import org.balvane.auditlog.client.ObjectPool;
@@ -21,27 +20,27 @@ public final class ReceiptWriter {
         this.configurations = configurations;
     }
 
-    String format(Receipt receipt) {
-        return formatLine(receipt).toString(StandardCharsets.UTF_8).strip();
-    }
-
-    Reply createReply(HttpResponseStatus status, String contentType, Iterator<Receipt> receipts) {
-        return Reply.create(status, contentType, output -> {
-            while (receipts.hasNext()) {
-                formatLine(receipts.next()).writeTo(output);
-            }
-        });
-    }
-
-    private ByteArrayOutputStream formatLine(Receipt receipt) {
-        return formatters.apply(json -> {
-            ByteArrayOutputStream line = new ByteArrayOutputStream(6 * 1024);
+    void writeLine(Receipt receipt, OutputStream output) {
+        formatters.apply(json -> {
             try {
-                json.write(receipt, configurations.get(), line);
+                json.write(receipt, configurations.get(), output);
             } catch (IOException e) {
                 throw new UncheckedIOException(e);
             }
-            return line;
+            return json;
+        });
+    }
+
+    Reply createReply(HttpResponseStatus status, Receipt receipt) {
+        return Reply.create(status, Reply.JSON, output -> writeLine(receipt, output));
+    }
+
+    Reply createListReply(Iterator<Receipt> receipts) {
+        return Reply.createStreamed(Reply.NDJSON, output -> {
+            ReceiptJson json = new ReceiptJson();
+            while (receipts.hasNext()) {
+                json.write(receipts.next(), configurations.get(), output);
+            }
         });
     }
 }

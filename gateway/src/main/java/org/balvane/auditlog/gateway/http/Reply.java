@@ -9,8 +9,12 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.charset.StandardCharsets;
 
-/** A response whose {@code body} is produced while it is sent. */
-record Reply(HttpResponseStatus status, HttpHeaders headers, Body body) {
+/**
+ * A response whose {@code body} is produced while it is sent.
+ *
+ * @param isStreamed whether the body may be long or block, and so needs a virtual thread instead of the event loop
+ */
+record Reply(HttpResponseStatus status, HttpHeaders headers, Body body, boolean isStreamed) {
     static final String JSON = "application/json";
     static final String NDJSON = "application/x-ndjson";
 
@@ -25,7 +29,16 @@ record Reply(HttpResponseStatus status, HttpHeaders headers, Body body) {
                         .set(HttpHeaderNames.CONTENT_TYPE, contentType)
                         .set(HttpHeaderNames.CACHE_CONTROL, HttpHeaderValues.NO_STORE)
                         .set("x-content-type-options", "nosniff"),
-                body);
+                body,
+                false);
+    }
+
+    static Reply createStreamed(String contentType, Body body) {
+        return new Reply(
+                HttpResponseStatus.OK,
+                create(HttpResponseStatus.OK, contentType, body).headers(),
+                body,
+                true);
     }
 
     static Reply createText(HttpResponseStatus status, String contentType, String text) {

@@ -25,7 +25,7 @@ final class RequestBody {
         this.reservation = reservation;
     }
 
-    static void checkLength(long length) throws HttpError {
+    static void checkLength(long length) {
         if (length > MAX_BYTES) {
             throw new HttpError(
                     HttpResponseStatus.REQUEST_ENTITY_TOO_LARGE,
@@ -34,7 +34,7 @@ final class RequestBody {
         }
     }
 
-    void append(ByteBuf content) throws HttpError {
+    void append(ByteBuf content) {
         int count = content.readableBytes();
         ensureCapacity(length + count);
         content.readBytes(array, length, count);
@@ -45,7 +45,7 @@ final class RequestBody {
         return Bytes.wrap(array, 0, length);
     }
 
-    Bytes decompressGzip() throws HttpError {
+    Bytes decompressGzip() {
         RequestBody result = new RequestBody(reservation);
         try (InputStream input = new GZIPInputStream(new ByteArrayInputStream(array, 0, length))) {
             for (byte[] part = input.readNBytes(64 * 1024); part.length > 0; part = input.readNBytes(64 * 1024)) {
@@ -57,7 +57,7 @@ final class RequestBody {
         return result.toBytes();
     }
 
-    private void ensureCapacity(int needed) throws HttpError {
+    private void ensureCapacity(int needed) {
         checkLength(needed);
         if (needed > array.length) {
             int capacity = Math.clamp(2L * array.length, needed, MAX_BYTES);

@@ -1,7 +1,6 @@
 package org.balvane.auditlog.gateway.http;
 
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
@@ -15,24 +14,31 @@ import io.netty.handler.codec.http.HttpVersion;
 import java.io.IOException;
 import java.io.OutputStream;
 
-/** Sends one response from a virtual thread: whole if it is short, and otherwise in chunks at the pace of the caller. */
+/** Sends one response: whole if it is short or not streamed, and otherwise in chunks at the pace of the caller. */
 final class ResponseStream extends OutputStream {
+    private static final int INITIAL_BYTES = 8 * 1024;
     private static final int CHUNK_BYTES = 64 * 1024;
 
     private final Channel channel;
     private final Reply reply;
-    private final ByteBuf buffer = Unpooled.buffer(8 * 1024);
+    private ByteBuf buffer;
     private boolean isChunked;
 
     private ResponseStream(Channel channel, Reply reply) {
         this.channel = channel;
         this.reply = reply;
+        this.buffer = channel.alloc().ioBuffer(INITIAL_BYTES);
     }
 
-    /** Returns the result of the last write. */
+    /** Returns the result of the last write. It blocks if the reply is streamed. */
     static ChannelFuture send(Channel channel, Reply reply) throws IOException {
         ResponseStream stream = new ResponseStream(channel, reply);
-        reply.body().writeTo(stream);
+        try {
+            reply.body().writeTo(stream);
+        } catch (IOException | RuntimeException e) {
+            stream.buffer.release();
+            throw e;
+        }
         if (stream.isChunked) {
             return channel.writeAndFlush(new DefaultLastHttpContent(stream.buffer));
         }
@@ -49,7 +55,7 @@ final class ResponseStream extends OutputStream {
     @Override
     public void write(byte[] array, int offset, int length) throws IOException {
         buffer.writeBytes(array, offset, length);
-        if (buffer.readableBytes() < CHUNK_BYTES) {
+        if (!reply.isStreamed() || buffer.readableBytes() < CHUNK_BYTES) {
             return;
         }
         if (!isChunked) {
@@ -57,11 +63,10 @@ final class ResponseStream extends OutputStream {
             reply.headers().set(HttpHeaderNames.TRANSFER_ENCODING, HttpHeaderValues.CHUNKED);
             var _ = channel.write(new DefaultHttpResponse(HttpVersion.HTTP_1_1, reply.status(), reply.headers()));
         }
-        ChannelFuture written = channel.writeAndFlush(new DefaultHttpContent(buffer.retainedDuplicate()))
-                .awaitUninterruptibly();
-        if (!written.isSuccess()) {
+        ChannelFuture written = channel.writeAndFlush(new DefaultHttpContent(buffer));
+        buffer = channel.alloc().ioBuffer(CHUNK_BYTES + INITIAL_BYTES);
+        if (!written.awaitUninterruptibly().isSuccess()) {
             throw new IOException("the connection is closed", written.cause());
         }
-        buffer.clear();
     }
 }

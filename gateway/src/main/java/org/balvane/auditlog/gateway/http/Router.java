@@ -1,5 +1,6 @@
 package org.balvane.auditlog.gateway.http;
 
+import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseStatus;
@@ -8,6 +9,8 @@ import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.balvane.auditlog.gateway.GatewaySettings.Permission;
@@ -17,9 +20,17 @@ public final class Router {
     private static final String SHARD = "(?<shard>[0-9]{1,4})";
     private static final String INDEX = "(?<index>[0-9]{1,18})";
 
-    /** An endpoint runs on a virtual thread and may block. A {@link FormatException} is the caller's mistake. */
+    /** A larger body takes long enough to seal that it would delay the other connections of its event loop. */
+    private static final int MAX_INLINE_BODY_BYTES = 16 * 1024;
+
+    /** It must not block. It fails with an {@link HttpError}, or a {@link FormatException} for the caller's mistake. */
     interface Endpoint {
-        Reply serve(Call call) throws HttpError, InterruptedException;
+        CompletableFuture<Reply> serve(Call call);
+    }
+
+    /** Like {@link Endpoint}, but it runs on a virtual thread. */
+    interface BlockingEndpoint {
+        Reply serve(Call call) throws InterruptedException;
     }
 
     record Match(Endpoint endpoint, Call call) {}
@@ -36,46 +47,29 @@ public final class Router {
         Set<Permission> read = EnumSet.of(Permission.READ);
         Set<Permission> appendOrRead = EnumSet.of(Permission.APPEND, Permission.READ);
         Set<Permission> status = EnumSet.of(Permission.STATUS);
-        addRoute(HttpMethod.POST, "/v1/entries", append, appends::appendEntry);
-        addRoute(HttpMethod.POST, "/v1/batches", append, appends::appendBatch, "key_pointer");
-        addRoute(HttpMethod.POST, "/fhir/AuditEvent", append, appends::appendAuditEvent, "_format", "_pretty");
-        addRoute(
-                HttpMethod.GET,
-                "/fhir/AuditEvent/" + SHARD + "-" + INDEX,
-                read,
-                reads::readAuditEvent,
-                "_format",
-                "_pretty");
-        addRoute(
-                HttpMethod.GET,
+        addPostRoute("/v1/entries", append, appends::appendEntry);
+        addPostRoute("/v1/batches", append, appends::appendBatch, "key_pointer");
+        addPostRoute("/fhir/AuditEvent", append, appends::appendAuditEvent, "_format", "_pretty");
+        addGetRoute("/fhir/AuditEvent/" + SHARD + "-" + INDEX, read, reads::readAuditEvent, "_format", "_pretty");
+        addGetRoute(
                 "/fhir/metadata",
                 Set.of(),
                 MonitoringEndpoints.serveResource("capability.json", Fhir.MEDIA_TYPE),
                 "_format",
                 "_pretty");
-        addRoute(HttpMethod.GET, "/v1/shards/" + SHARD + "/entries", read, reads::listEntries, "from", "limit");
-        addRoute(HttpMethod.GET, "/v1/shards/" + SHARD + "/entries/" + INDEX, read, reads::readEntry);
-        addRoute(
-                HttpMethod.GET,
-                "/v1/shards/" + SHARD + "/receipts",
-                appendOrRead,
-                reads::listReceipts,
-                "from",
-                "limit");
-        addRoute(HttpMethod.GET, "/v1/shards/" + SHARD + "/receipts/" + INDEX, appendOrRead, reads::readReceipt);
-        addRoute(HttpMethod.GET, "/", status, monitoring::showStatus);
-        addRoute(HttpMethod.GET, "/metrics", status, monitoring::showMetrics);
-        addRoute(HttpMethod.GET, "/health", Set.of(), monitoring::showHealth);
-        addRoute(HttpMethod.GET, "/ready", Set.of(), monitoring::showReadiness);
-        addRoute(
-                HttpMethod.GET,
-                "/openapi.yaml",
-                Set.of(),
-                MonitoringEndpoints.serveResource("openapi.yaml", "application/yaml"));
+        addGetRoute("/v1/shards/" + SHARD + "/entries", read, reads::listEntries, "from", "limit");
+        addGetRoute("/v1/shards/" + SHARD + "/entries/" + INDEX, read, reads::readEntry);
+        addGetRoute("/v1/shards/" + SHARD + "/receipts", appendOrRead, reads::listReceipts, "from", "limit");
+        addGetRoute("/v1/shards/" + SHARD + "/receipts/" + INDEX, appendOrRead, reads::readReceipt);
+        addGetRoute("/", status, monitoring::showStatus);
+        addGetRoute("/metrics", status, monitoring::showMetrics);
+        addGetRoute("/health", Set.of(), monitoring::showHealth);
+        addGetRoute("/ready", Set.of(), monitoring::showReadiness);
+        addGetRoute("/openapi.yaml", Set.of(), MonitoringEndpoints.serveResource("openapi.yaml", "application/yaml"));
     }
 
     /** Finds the endpoint of {@code request} and authorizes its caller, before any of the body is kept. */
-    Match match(HttpRequest request, MemoryBudget.Reservation reservation) throws HttpError {
+    Match match(HttpRequest request, MemoryBudget.Reservation reservation) {
         QueryStringDecoder uri = new QueryStringDecoder(request.uri());
         for (Route route : routes) {
             Matcher path = route.path().matcher(uri.rawPath());
@@ -97,12 +91,29 @@ public final class Router {
         throw new HttpError(HttpResponseStatus.NOT_FOUND, "no such path; see /openapi.yaml");
     }
 
-    private void addRoute(
-            HttpMethod method, String path, Set<Permission> permissions, Endpoint endpoint, String... parameters) {
-        routes.add(new Route(method, Pattern.compile(path), permissions, Set.of(parameters), endpoint));
+    private void addPostRoute(String path, Set<Permission> permissions, Endpoint endpoint, String... parameters) {
+        Endpoint scheduled = call -> call.rawBody().toBytes().length() <= MAX_INLINE_BODY_BYTES
+                        && !call.headers().contains(HttpHeaderNames.CONTENT_ENCODING)
+                ? endpoint.serve(call)
+                : CompletableFuture.completedFuture(call).thenComposeAsync(endpoint::serve, Thread::startVirtualThread);
+        routes.add(new Route(HttpMethod.POST, Pattern.compile(path), permissions, Set.of(parameters), scheduled));
     }
 
-    private static void checkParameters(QueryStringDecoder uri, Set<String> known) throws HttpError {
+    private void addGetRoute(
+            String path, Set<Permission> permissions, BlockingEndpoint endpoint, String... parameters) {
+        Endpoint scheduled = call -> CompletableFuture.supplyAsync(
+                () -> {
+                    try {
+                        return endpoint.serve(call);
+                    } catch (InterruptedException e) {
+                        throw new CompletionException(e);
+                    }
+                },
+                Thread::startVirtualThread);
+        routes.add(new Route(HttpMethod.GET, Pattern.compile(path), permissions, Set.of(parameters), scheduled));
+    }
+
+    private static void checkParameters(QueryStringDecoder uri, Set<String> known) {
         try {
             for (String name : uri.parameters().keySet()) {
                 if (!known.contains(name)) {

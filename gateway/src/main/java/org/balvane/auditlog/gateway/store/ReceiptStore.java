@@ -23,11 +23,14 @@ import org.jspecify.annotations.Nullable;
 
 /** The receipt of every entry that this gateway has appended. Receipts share their checkpoints. Thread-safe. */
 public final class ReceiptStore {
-    /** The callers bound the queue: each holds a memory reservation until {@code result} completes. */
+    private static final int WRITER_COUNT = 4;
+
+    /** The callers bound the queues: each holds a memory reservation until {@code result} completes. */
     private record Item(SavedEntry saved, Consumer<Database.Batch> changes, CompletableFuture<Receipt> result) {}
 
     private final Database database;
-    private final BlockingQueue<Item> queue = new LinkedBlockingQueue<>();
+    /** A shard always uses the same queue, and each queue has a thread. */
+    private final List<BlockingQueue<Item>> queues = new ArrayList<>();
     /** By shard, the checkpoint that was stored last. */
     private final Map<Integer, CertifiedCheckpoint> lastCheckpoints = new ConcurrentHashMap<>();
 
@@ -35,17 +38,20 @@ public final class ReceiptStore {
 
     public ReceiptStore(Database database, Supervisor supervisor) {
         this.database = database;
-        supervisor.startDraining("receipts", queue, this::writeItems);
+        while (queues.size() < WRITER_COUNT) {
+            queues.add(new LinkedBlockingQueue<>());
+            supervisor.startDraining("receipts-" + queues.size(), queues.getLast(), this::writeItems);
+        }
     }
 
     public CompletableFuture<Receipt> store(SavedEntry saved) {
         return store(saved, _ -> {});
     }
 
-    /** Stores the receipt atomically with {@code changes}. Results complete in call order. */
+    /** Stores the receipt atomically with {@code changes}. The results of a shard complete in call order. */
     CompletableFuture<Receipt> store(SavedEntry saved, Consumer<Database.Batch> changes) {
         Item item = new Item(saved, changes, new CompletableFuture<>());
-        queue.add(item);
+        queues.get(saved.getShard() % WRITER_COUNT).add(item);
         return item.result();
     }
 

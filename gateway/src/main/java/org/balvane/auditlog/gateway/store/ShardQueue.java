@@ -1,9 +1,9 @@
 package org.balvane.auditlog.gateway.store;
 
 import java.time.Duration;
-import java.util.NavigableMap;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Objects;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.atomic.LongAdder;
@@ -19,6 +19,7 @@ import org.balvane.auditlog.format.Encoder;
 import org.balvane.auditlog.format.Entry;
 import org.balvane.auditlog.format.Limits;
 import org.balvane.auditlog.format.ProducerState;
+import org.balvane.auditlog.format.receipt.Receipt;
 import org.balvane.auditlog.gateway.store.Database.Table;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -52,7 +53,7 @@ final class ShardQueue {
     private CompletableFuture<Void> lastQueued = CompletableFuture.completedFuture(null);
 
     // Guarded by this.
-    private final NavigableMap<Long, CompletableFuture<Void>> waitersByNumber = new TreeMap<>();
+    private final Map<Long, CompletableFuture<Receipt>> waitersByNumber = new HashMap<>();
     private @Nullable Progress progress;
     private @Nullable Throwable failure;
     private long savedEnd;
@@ -120,11 +121,9 @@ final class ShardQueue {
         return savedEnd == durableEnd ? Duration.ZERO : Duration.ofNanos(System.nanoTime() - progressNanos);
     }
 
-    /** Completes once the receipts of entry {@code number} and all earlier ones are stored. */
-    synchronized CompletableFuture<Void> awaitSaved(long number) {
-        return number < savedEnd
-                ? CompletableFuture.completedFuture(null)
-                : waitersByNumber.computeIfAbsent(number, _ -> new CompletableFuture<>());
+    /** Returns null if the receipt of entry {@code number} is stored already. Earlier entries' receipts are stored first. */
+    synchronized @Nullable CompletableFuture<Receipt> findPendingReceipt(long number) {
+        return number < savedEnd ? null : waitersByNumber.computeIfAbsent(number, _ -> new CompletableFuture<>());
     }
 
     void deliverForever() throws InterruptedException {
@@ -241,22 +240,24 @@ final class ShardQueue {
                             new Encoder(Long.BYTES).writeI64(saved.getIndex()).toBytes());
                     after.putInto(batch);
                 })
-                .thenRun(() -> recordSaved(after, length));
+                .thenAccept(receipt -> recordSaved(after, length, receipt));
     }
 
-    private void recordSaved(Progress after, int length) {
+    private void recordSaved(Progress after, int length, Receipt receipt) {
+        CompletableFuture<Receipt> waiter;
         synchronized (this) {
             if (after.next().number() > savedEnd) {
                 progress = after;
                 savedEnd = after.next().number();
             }
             progressNanos = System.nanoTime();
-            while (!waitersByNumber.isEmpty() && waitersByNumber.firstKey() < savedEnd) {
-                waitersByNumber.pollFirstEntry().getValue().complete(null);
-            }
+            waiter = waitersByNumber.remove(after.next().number() - 1);
             resolveEntry(length);
         }
         onBytesFreed.accept(length);
+        if (waiter != null) {
+            waiter.complete(receipt);
+        }
     }
 
     private synchronized void recordFailure(int length, Throwable error) {

@@ -144,8 +144,16 @@ public final class Spool {
         Map<Integer, Long> lastNumbers = new HashMap<>();
         positions.forEach(position -> lastNumbers.put(position.shard(), position.number()));
         return CompletableFuture.allOf(lastNumbers.entrySet().stream()
-                .map(last -> shards.get(last.getKey()).awaitSaved(last.getValue()))
+                .map(last -> shards.get(last.getKey()).findPendingReceipt(last.getValue()))
+                .filter(Objects::nonNull)
                 .toArray(CompletableFuture[]::new));
+    }
+
+    public CompletableFuture<Receipt> awaitReceipt(Position position) {
+        CompletableFuture<Receipt> pending = shards.get(position.shard()).findPendingReceipt(position.number());
+        return pending != null
+                ? pending
+                : CompletableFuture.supplyAsync(() -> getReceipt(position), Thread::startVirtualThread);
     }
 
     public Receipt getReceipt(Position position) {
@@ -173,8 +181,8 @@ public final class Spool {
         database.write(batch -> pending.forEach(submission -> completions.add(submission.write(batch))));
         batchRequests.clear();
         database.sync();
-        shards.forEach(ShardQueue::publishDurable);
         completions.forEach(Runnable::run);
+        shards.forEach(ShardQueue::publishDurable);
     }
 
     private List<Position> admitOnce(Database.Batch batch, List<Entry> entries, Idempotency idempotency)

@@ -135,7 +135,7 @@ public final class GatewayLoadCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException, InterruptedException, ExecutionException {
         GatewaySettings settings = GatewaySettings.read(settingsFile);
-        EventLoopGroup loops = Sockets.createEventLoops("load", 2);
+        EventLoopGroup loops = Sockets.createEventLoops("load", 6);
         try (AuditLogClient client = AuditLogClient.open(settingsFile.resolveSibling(settings.client()))) {
             client.prepareAppends().get();
             generateLoad(client, openConnections(loops, settings.http()));

@@ -117,9 +117,7 @@ final class CeremonyIT {
         appendLines(client, "alice", 4, directory.resolve("later.jsonl"));
         try (AuditLogClient producer = AuditLogClient.open(client)) {
             SealingDirectory sealing = producer.getConfig().getSealingDirectory();
-            if (!sealing.hasTagSecret()) {
-                sealing.createKeys("ward");
-            }
+
             producer.append(sealing.createSealer(1)
                             .seal(new Entry(Bytes.fromUtf8("alice"), Bytes.fromUtf8("sealed event"))))
                     .get();
