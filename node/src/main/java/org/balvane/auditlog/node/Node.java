@@ -59,6 +59,7 @@ final class Node implements AutoCloseable {
     /** Serves until {@link #stopAndWait}. */
     void run() throws IOException, InterruptedException {
         NodeSettings settings = context.files().getSettings();
+        AppendPathWarmup.start();
         supervisor.start();
         dispatcher.getMesh().start(dispatcher);
         try (MonitoringServer _ = new MonitoringServer(
