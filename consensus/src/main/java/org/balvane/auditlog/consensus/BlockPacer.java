@@ -15,6 +15,9 @@ final class BlockPacer {
     /** Leaves room below the payload limit for records and for the bundle that crosses this size. */
     private static final long MAX_BLOCK_BYTES = Limits.MAX_PAYLOAD_BYTES * 3L / 4;
 
+    /** Beyond this the window halves: on a saturated link, a second's queue comes too near the progress timeout. */
+    private static final long CONGESTED_BLOCK_MILLIS = 400;
+
     private static final int QUEUEING_DIVISOR = 3;
 
     /** The code rate far above the peak load. */
@@ -59,7 +62,8 @@ final class BlockPacer {
         if (tip.getHeader().height() - Math.max(tree.getRootHeight(), termStartHeight) >= MAX_WINDOW_BLOCKS) {
             return 0;
         }
-        long windowBytes = Math.min(MAX_WINDOW_BYTES, MIN_WINDOW_BYTES + metrics.getSecondBytes());
+        long throughputBytes = metrics.getSecondBytes() / (metrics.getBlockMillis() > CONGESTED_BLOCK_MILLIS ? 2 : 1);
+        long windowBytes = Math.min(MAX_WINDOW_BYTES, MIN_WINDOW_BYTES + throughputBytes);
         return Math.clamp(
                 windowBytes - tree.sumPayloadBytes(block -> block.proposed),
                 0,
