@@ -12,6 +12,7 @@ import java.util.concurrent.ExecutionException;
 import org.balvane.auditlog.cli.ExitCode;
 import org.balvane.auditlog.client.AuditLogClient;
 import org.balvane.auditlog.client.ClientOptions;
+import org.balvane.auditlog.client.input.RecordFormat;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.ClientId;
 import org.balvane.auditlog.format.FormatException;
@@ -25,7 +26,7 @@ import picocli.CommandLine.Spec;
 
 @Command(
         name = "append",
-        description = "Appends each non-empty line of FILE as one entry and writes verified receipts.")
+        description = "Seals and appends each non-empty line of FILE as one entry, and writes verified receipts.")
 public final class AppendCommand implements Callable<Integer> {
     @Spec
     CommandSpec command;
@@ -47,6 +48,15 @@ public final class AppendCommand implements Callable<Integer> {
             description = "The JSON Lines file to write. If an append to it was interrupted, that append continues.")
     Path receiptsFile;
 
+    @Option(
+            names = "--format",
+            description =
+                    "What one entry is: a line (lines), a CSV record that may span lines (csv), or the whole input (whole).")
+    RecordFormat format = RecordFormat.LINES;
+
+    @Option(names = "--plaintext", description = "Do not seal: every member can read the entries and the key.")
+    boolean isPlaintext;
+
     @Parameters(paramLabel = "FILE", description = "The input; - is standard input.")
     Path inputFile;
 
@@ -62,14 +72,14 @@ public final class AppendCommand implements Callable<Integer> {
                         ClientOptions.DEFAULT.withMaxBufferedBytes(AppendJob.MAX_PENDING_BYTES))) {
             appendLines(
                     client,
-                    new LineReader(input, isStandardInput ? "standard input" : inputFile.toString()),
+                    new LineReader(input, isStandardInput ? "standard input" : inputFile.toString(), format),
                     keyBytes,
                     totalBytes);
         }
         return ExitCode.SUCCESS;
     }
 
-    /** Rejects a file with an oversized line before any of it is appended. Returns its size, or 0 for a pipe. */
+    /** Rejects a file with an oversized or malformed record before any of it is appended. Returns its size, or 0 for a pipe. */
     private long checkInputFile() throws IOException {
         if (Files.isDirectory(inputFile)) {
             throw new FormatException(inputFile + " is a directory; expected a file");
@@ -81,7 +91,7 @@ public final class AppendCommand implements Callable<Integer> {
             throw new FormatException("--receipts names the input file " + inputFile);
         }
         try (InputStream input = Files.newInputStream(inputFile)) {
-            LineReader lines = new LineReader(input, inputFile.toString());
+            LineReader lines = new LineReader(input, inputFile.toString(), format);
             while (lines.readLine() != null) {}
             return lines.getPosition();
         } catch (FormatException e) {
@@ -94,7 +104,14 @@ public final class AppendCommand implements Callable<Integer> {
         PrintWriter errors = command.commandLine().getErr();
         int shard = client.computeShard(keyBytes);
         ClientId clientId = client.getClientId();
-        EntrySource input = new EntrySource(lines, keyBytes);
+        EntrySource input = new EntrySource(
+                lines,
+                keyBytes,
+                isPlaintext ? null : client.getConfig().getSealingDirectory().createSealer(client.getShardCount()));
+        if (inputFile.toString().endsWith(".csv")
+                && !command.commandLine().getParseResult().hasMatchedOption("--format")) {
+            errors.println("each line is one entry; '--format csv' keeps records that span lines together");
+        }
         try (ReceiptFile receipts =
                 new ReceiptFile(receiptsFile, client.getConfigurations().getOrigin(shard), client::getConfigurations)) {
             ReceiptFile.Continuation continuation = receipts.recover(input, clientId, errors);

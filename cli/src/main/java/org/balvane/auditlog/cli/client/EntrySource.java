@@ -1,33 +1,56 @@
 package org.balvane.auditlog.cli.client;
 
 import java.io.IOException;
+import org.balvane.auditlog.client.seal.Sealer;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.Entry;
 import org.jspecify.annotations.Nullable;
 
-/** The entries of an {@code append}: one per non-empty line, all with one key. */
+/** The entries of an {@code append}: one per record, all with one key. Sealing them is repeatable within a session. */
 final class EntrySource {
     private final LineReader lines;
     private final Bytes key;
+    private @Nullable Sealer sealer;
+    private @Nullable Bytes record;
     private @Nullable Entry next;
+    private long ordinal;
 
-    EntrySource(LineReader lines, Bytes key) {
+    /** {@code sealer} is null for plaintext. */
+    EntrySource(LineReader lines, Bytes key, @Nullable Sealer sealer) {
         this.lines = lines;
         this.key = key;
+        this.sealer = sealer;
     }
 
     /** Returns the next entry without consuming it, or null at the end. */
     @Nullable
     Entry peek() throws IOException {
-        if (next == null) {
-            Bytes line = lines.readLine();
-            next = line == null ? null : new Entry(key, line.copy());
+        if (record == null) {
+            record = lines.readLine();
+        }
+        if (next == null && record != null) {
+            next = sealer == null ? new Entry(key, record) : sealer.seal(new Entry(key, record), ordinal);
         }
         return next;
     }
 
     void advance() {
+        record = null;
         next = null;
+        ordinal++;
+    }
+
+    /** Returns the secret with which a later process seals the same entries again; empty for plaintext. */
+    Bytes getSealingSession() {
+        return sealer == null ? Bytes.EMPTY : sealer.exportSession();
+    }
+
+    /** Seals from the next entry on in {@code session}, a result of {@link #getSealingSession}. */
+    void setSealingSession(Bytes session) {
+        if (sealer != null) {
+            sealer = sealer.resumeSession(session);
+            next = null;
+        }
     }
 
     /** Returns the line number of the entry that {@link #peek} returned. */

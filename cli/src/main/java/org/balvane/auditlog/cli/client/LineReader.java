@@ -2,127 +2,60 @@ package org.balvane.auditlog.cli.client;
 
 import java.io.IOException;
 import java.io.InputStream;
+import org.balvane.auditlog.client.input.InputRecord;
+import org.balvane.auditlog.client.input.RecordFormat;
+import org.balvane.auditlog.client.input.RecordReader;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.FormatException;
-import org.balvane.auditlog.format.Limits;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Reads the non-empty lines of a stream as bytes. A line ends at LF, at CRLF or at the end of the stream; a UTF-8 byte
- * order mark before the first is dropped. It returns a line as soon as it is complete, so the stream may be a pipe.
- */
+/** Reads the records of a named input, and fails at the first that is too large or malformed. */
 final class LineReader {
-    private static final Bytes BYTE_ORDER_MARK = Bytes.fromUtf8("\uFEFF");
-    private static final int MAX_RAW_LINE_BYTES = Limits.MAX_ENTRY_BYTES + BYTE_ORDER_MARK.length() + 1;
-
-    private final InputStream input;
+    private final RecordReader records;
     private final String name;
-    private final byte[] buffer = new byte[2 * MAX_RAW_LINE_BYTES];
-    private int start;
-    private int scanned;
-    private int end;
-    private boolean atEnd;
-    private boolean terminated;
-    private long lineNumber;
-    private long emptyLineCount;
-    private long position;
+    private @Nullable InputRecord last;
 
+    /** {@code name} names the input in error messages. */
     LineReader(InputStream input, String name) {
-        this.input = input;
+        this(input, name, RecordFormat.LINES);
+    }
+
+    LineReader(InputStream input, String name, RecordFormat format) {
+        this.records = new RecordReader(input, format);
         this.name = name;
     }
 
-    /**
-     * Returns the next line, which is valid until the next call, or null at the end.
-     *
-     * @throws FormatException if the line exceeds {@link Limits#MAX_ENTRY_BYTES}
-     */
+    /** Returns the next non-empty record, or null at the end. A {@link FormatException} names the line and the cause. */
     @Nullable
     Bytes readLine() throws IOException {
-        for (Bytes line = readRawLine(); line != null; line = readRawLine()) {
-            int markLength = BYTE_ORDER_MARK.length();
-            if (lineNumber == 1
-                    && line.length() >= markLength
-                    && line.slice(0, markLength).equals(BYTE_ORDER_MARK)) {
-                line = line.slice(markLength, line.length() - markLength);
+        try {
+            InputRecord record = records.readNext();
+            if (record == null) {
+                return null;
             }
-            if (terminated && line.length() > 0 && buffer[line.offset() + line.length() - 1] == '\r') {
-                line = line.slice(0, line.length() - 1);
-            }
-            if (line.length() > Limits.MAX_ENTRY_BYTES) {
-                throw createLengthError(lineNumber);
-            }
-            if (line.length() > 0) {
-                return line;
-            }
-            emptyLineCount++;
+            last = record;
+            return record.requireData();
+        } catch (FormatException e) {
+            throw new FormatException(name + ": " + e.getMessage(), e);
         }
-        return null;
     }
 
-    /** Returns the number, from 1, of the line that was read last. */
+    /** Returns the line, from 1, on which the record that was read last starts. */
     long getLineNumber() {
-        return lineNumber;
+        return last == null ? 0 : last.line();
     }
 
     long getEmptyLineCount() {
-        return emptyLineCount;
+        return records.getEmptyLineCount();
     }
 
-    /** Returns the stream offset after the line that was read last. */
+    /** Returns the stream offset after the record that was read last. */
     long getPosition() {
-        return position;
+        return records.getOffset();
     }
 
-    /** Returns whether the line that was read last ended in a newline. */
+    /** Returns whether the record that was read last ended in a newline. */
     boolean isTerminated() {
-        return terminated;
-    }
-
-    private @Nullable Bytes readRawLine() throws IOException {
-        while (true) {
-            scanned = findNewline(scanned);
-            if (scanned < end || (atEnd && start < end)) {
-                Bytes line = Bytes.wrap(buffer, start, scanned - start);
-                terminated = scanned < end;
-                scanned += terminated ? 1 : 0;
-                position += scanned - start;
-                start = scanned;
-                lineNumber++;
-                return line;
-            }
-            if (atEnd) {
-                return null;
-            }
-            fillBuffer();
-        }
-    }
-
-    private int findNewline(int from) {
-        int index = from;
-        while (index < end && buffer[index] != '\n') {
-            index++;
-        }
-        return index;
-    }
-
-    private void fillBuffer() throws IOException {
-        if (end - start > MAX_RAW_LINE_BYTES) {
-            throw createLengthError(lineNumber + 1);
-        }
-        if (end == buffer.length) {
-            System.arraycopy(buffer, start, buffer, 0, end - start);
-            end -= start;
-            scanned = end;
-            start = 0;
-        }
-        int count = input.read(buffer, end, buffer.length - end);
-        atEnd = count < 0;
-        end += Math.max(count, 0);
-    }
-
-    private FormatException createLengthError(long number) {
-        return new FormatException(name + ": line " + number + " is longer than the limit of " + Limits.MAX_ENTRY_BYTES
-                + " bytes (256 KiB)");
+        return last != null && last.offset() + last.length() < getPosition();
     }
 }

@@ -25,6 +25,7 @@ import org.balvane.auditlog.format.Origin;
 import org.balvane.auditlog.format.ProducerId;
 import org.balvane.auditlog.format.ProducerState;
 import org.balvane.auditlog.format.VerificationException;
+import org.balvane.auditlog.format.json.AtomicFiles;
 import org.balvane.auditlog.format.json.Json;
 import org.balvane.auditlog.format.receipt.Receipt;
 import org.balvane.auditlog.format.receipt.ReceiptJson;
@@ -32,7 +33,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The receipts of one {@code append}, in input order. Until the append is complete, a marker file beside them records
- * how the entries are numbered, so that running the command again continues it without duplicates.
+ * how the entries are numbered and sealed, so that running the command again continues it without duplicates.
  */
 final class ReceiptFile implements Closeable {
     private static final int BUFFER_BYTES = 256 * 1024;
@@ -47,7 +48,8 @@ final class ReceiptFile implements Closeable {
             ProducerId producer,
             long receiptCount,
             long nextSequence,
-            String lastLeafHash) {
+            String lastLeafHash,
+            String sealingSession) {
         Marker {
             Json.checkVersion(version);
         }
@@ -68,6 +70,7 @@ final class ReceiptFile implements Closeable {
     private FileChannel channel;
     private OutputStream output;
     private long receiptCount;
+    private Bytes sealingSession = Bytes.EMPTY;
 
     ReceiptFile(Path file, Origin origin, Supplier<ConfigurationChain> configurations) throws IOException {
         this.file = file;
@@ -98,15 +101,23 @@ final class ReceiptFile implements Closeable {
         if (!regular) {
             return null;
         }
+        sealingSession = input.getSealingSession();
         if (Files.exists(markerFile)) {
             Marker marker = Json.read(markerFile, Marker.class);
             if (marker.origin().equals(origin.toString())
                     && marker.producer().getClientId().equals(client)) {
+                Bytes earlierSession = Bytes.fromBase64(marker.sealingSession());
+                if (earlierSession.equals(Bytes.EMPTY) != sealingSession.equals(Bytes.EMPTY)) {
+                    throw createMismatch("only one of the two has --plaintext");
+                }
+                input.setSealingSession(earlierSession);
                 Continuation continuation = skipReceiptedEntries(marker, input);
                 if (continuation != null) {
+                    sealingSession = earlierSession;
                     errors.println("continuing the interrupted append after " + receiptCount + " receipts in " + file);
                     return continuation;
                 }
+                input.setSealingSession(sealingSession);
             }
             Files.delete(markerFile);
         }
@@ -121,15 +132,17 @@ final class ReceiptFile implements Closeable {
     void markNumbering(ProducerId producer, ProducerState state) throws IOException {
         if (regular) {
             sync();
-            Json.write(
+            // The sealing session opens the entries of this append.
+            AtomicFiles.writePrivate(
                     markerFile,
-                    new Marker(
+                    Json.format(new Marker(
                             Domain.FORMAT_VERSION,
                             origin.toString(),
                             producer,
                             receiptCount,
                             state.nextSequence(),
-                            state.lastLeafHash().toBytes().toBase64()));
+                            state.lastLeafHash().toBytes().toBase64(),
+                            sealingSession.toBase64())));
         }
     }
 

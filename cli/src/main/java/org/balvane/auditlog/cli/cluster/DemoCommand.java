@@ -12,6 +12,11 @@ import java.util.stream.Stream;
 import org.balvane.auditlog.cli.CommandException;
 import org.balvane.auditlog.cli.ExitCode;
 import org.balvane.auditlog.cli.Main;
+import org.balvane.auditlog.client.AuditLogClient;
+import org.balvane.auditlog.client.LogReader;
+import org.balvane.auditlog.client.ReadOptions;
+import org.balvane.auditlog.format.Bytes;
+import org.balvane.auditlog.format.VerificationException;
 import org.balvane.auditlog.node.monitoring.Health;
 import picocli.CommandLine.Command;
 
@@ -52,6 +57,19 @@ public final class DemoCommand implements Callable<Integer> {
         printStep("Read the log; the client verifies every entry against a signed checkpoint");
         runCommand(ExitCode.SUCCESS, "read", "--client", clientFile, "--shard", 0, "--receipts", secondReceipts);
 
+        Bytes storedEntry = readStoredEntry(clientFile);
+
+        printStep("Read as another member; the entries are sealed, so it verifies them but cannot open them");
+        runCommand(
+                ExitCode.SUCCESS,
+                "read",
+                "--client",
+                cluster.getDirectory().getMember(leader).getClientFile(),
+                "--shard",
+                0,
+                "--from",
+                2 * BATCH_ENTRY_COUNT - 1);
+
         printStep("Stop the cluster, then verify the receipts and one node's disk offline");
         runCommand(ExitCode.SUCCESS, "cluster", "down", "--directory", directory);
         runCommand(ExitCode.SUCCESS, "verify", "receipts", "--genesis", genesisFile, firstReceipts);
@@ -67,7 +85,7 @@ public final class DemoCommand implements Callable<Integer> {
                 dataDirectory);
 
         printStep("Change one bit of entry " + ALTERED_ENTRY_INDEX + " on that disk; verification must fail");
-        alterEntry(dataDirectory, formatEntry(ALTERED_ENTRY_INDEX));
+        alterEntry(dataDirectory, storedEntry);
         runCommand(ExitCode.VERIFICATION_FAILED, "verify", "log", "--genesis", genesisFile, dataDirectory);
 
         printStep("Done: no entry was lost with the leader, and the tampering was detected");
@@ -99,20 +117,30 @@ public final class DemoCommand implements Callable<Integer> {
         return "nurse-" + index + " read the chart";
     }
 
-    private static void alterEntry(Path dataDirectory, String entry) throws IOException {
+    private static Bytes readStoredEntry(Path clientFile) throws IOException, InterruptedException {
+        try (AuditLogClient client = AuditLogClient.open(clientFile);
+                LogReader reader = client.read(0, ReadOptions.from(ALTERED_ENTRY_INDEX))) {
+            return reader.readNext().getFirst().getData();
+        } catch (VerificationException e) {
+            throw new CommandException(ExitCode.VERIFICATION_FAILED, String.valueOf(e.getMessage()));
+        }
+    }
+
+    private static void alterEntry(Path dataDirectory, Bytes storedEntry) throws IOException {
+        String entry = new String(storedEntry.toByteArray(), StandardCharsets.ISO_8859_1);
         try (Stream<Path> paths = Files.walk(dataDirectory)) {
             for (Path file :
                     paths.filter(path -> path.toString().endsWith(".segment")).toList()) {
                 byte[] content = Files.readAllBytes(file);
                 int offset = new String(content, StandardCharsets.ISO_8859_1).indexOf(entry);
                 if (offset >= 0) {
-                    content[offset] ^= 1;
+                    content[offset + entry.length() - 1] ^= 1;
                     Files.write(file, content);
                     return;
                 }
             }
         }
-        throw new IOException("no segment in " + dataDirectory + " contains '" + entry + "'");
+        throw new IOException("no segment in " + dataDirectory + " contains entry " + ALTERED_ENTRY_INDEX);
     }
 
     private static void printStep(String description) {

@@ -1,0 +1,144 @@
+package org.balvane.auditlog.testkit.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.balvane.auditlog.testkit.gateway.GatewayProcess.JSON;
+import static org.balvane.auditlog.testkit.gateway.GatewayProcess.SAMPLES;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Random;
+import org.balvane.auditlog.cli.cluster.LaunchHooks;
+import org.balvane.auditlog.cli.cluster.LocalCluster;
+import org.balvane.auditlog.format.Limits;
+import org.balvane.auditlog.testkit.Auditlog;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/** Sealing through the command line. Each test has its own routing key. */
+class SealedCommandsIT {
+    @TempDir
+    static Path root;
+
+    private static LocalCluster cluster;
+
+    @BeforeAll
+    static void startCluster() throws Exception {
+        cluster = LocalCluster.startNew(root.resolve("cluster"), 4, 1, LaunchHooks.NONE);
+    }
+
+    @AfterAll
+    static void stopCluster() throws IOException {
+        cluster.close();
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "pgaudit/pg15.csvlog.csv, csv, 22",
+        "pgaudit/pg15.jsonlog.jsonl, lines, 22",
+        "fhir/audit-event-example-pixQuery.json, whole, 1"
+    })
+    void returnsASampleUnchanged(String name, String format, int recordCount) throws Exception {
+        append(format, SAMPLES.resolve(name), "--format=" + format);
+
+        List<String> entries = lookUp(0, format).stream()
+                .map(entry -> GatewayProcess.decodeField(entry, "entry"))
+                .toList();
+
+        assertThat(entries).hasSize(recordCount);
+        assertThat(String.join("\n", entries) + (format.equals("whole") ? "" : "\n"))
+                .isEqualTo(Files.readString(SAMPLES.resolve(name)));
+    }
+
+    @Test
+    void sealsTheLargestIncompressibleEntry() throws Exception {
+        byte[] largest = new byte[Limits.MAX_ENTRY_BYTES];
+        new Random(1).nextBytes(largest);
+
+        append("largest", Files.write(root.resolve("largest"), largest), "--format=whole");
+
+        assertThat(lookUp(0, "largest").getFirst().get("entry").binaryValue()).isEqualTo(largest);
+    }
+
+    @Test
+    void showsAnotherMemberOnlyPlaintextAndWhatIsSealedForIt() throws Exception {
+        Path input = Files.writeString(root.resolve("shared.txt"), "shared");
+        long firstIndex = append("shared", input, "--format=lines");
+        append("shared", input, "--plaintext");
+        Path recipient = Path.of(Auditlog.runSuccessfully(
+                        "sealing", "create", "--directory", getSealingDirectory(2), "--name", "auditor")
+                .strip());
+        Files.copy(recipient, getSealingDirectory(0).resolve("auditor.recipient"));
+        append("shared", input, "--format=lines");
+
+        assertThat(Auditlog.runSuccessfully("read", "--client", getClient(2), "--shard", 0, "--from", firstIndex)
+                        .lines()
+                        .map(JSON::readTree))
+                .extracting(entry -> entry.get("seal").asString() + " "
+                        + GatewayProcess.decodeField(entry, "entry").contains("shared"))
+                .containsExactly("closed false", "none true", "opened true");
+    }
+
+    @Test
+    void provesOneEntryToAThirdPartyAndNoOther() throws Exception {
+        long index =
+                append("disclosed", Files.writeString(root.resolve("two.txt"), "first\nsecond\n"), "--format=lines");
+        Path genesis = cluster.getDirectory().getGenesisFile();
+        ObjectNode first = disclose(index);
+        ObjectNode second = disclose(index + 1);
+        Path file = root.resolve("disclosure.json");
+
+        assertThat(Auditlog.runSuccessfully(
+                        "verify", "content", "--genesis", genesis, Files.writeString(file, first.toPrettyString())))
+                .isEqualTo("first");
+        for (String field : List.of("entry_key", "stored_entry", "receipt")) {
+            Files.writeString(
+                    file, second.deepCopy().set(field, first.get(field)).toString());
+            assertThat(Auditlog.run("verify", "content", "--genesis", genesis, file)
+                            .expectExitCode(1)
+                            .output())
+                    .isEmpty();
+        }
+        assertThat(Auditlog.run("prove", "content", "--client", getClient(1), "--shard", 0, "--index", index)
+                        .expectExitCode(1)
+                        .errors())
+                .contains("not sealed for");
+    }
+
+    private static ObjectNode disclose(long index) throws Exception {
+        return (ObjectNode) JSON.readTree(
+                Auditlog.runSuccessfully("prove", "content", "--client", getClient(0), "--shard", 0, "--index", index));
+    }
+
+    /** Returns the index of the first entry. */
+    private static long append(String key, Path input, String option) throws Exception {
+        Path receipts = Files.createTempFile(root, "receipts", ".jsonl");
+        Auditlog.runSuccessfully(
+                "append", "--client", getClient(0), "--key", key, "--receipts", receipts, option, input);
+        return JSON.readTree(Files.readAllLines(receipts).getFirst())
+                .get("index")
+                .asLong();
+    }
+
+    private static List<JsonNode> lookUp(int member, String key) throws Exception {
+        return Auditlog.runSuccessfully("lookup", "--client", getClient(member), "--key", key)
+                .lines()
+                .map(JSON::readTree)
+                .toList();
+    }
+
+    private static Path getClient(int member) {
+        return cluster.getDirectory().getMember(member).getClientFile();
+    }
+
+    private static Path getSealingDirectory(int member) {
+        return cluster.getDirectory().getMember(member).getSealingDirectory().path();
+    }
+}
