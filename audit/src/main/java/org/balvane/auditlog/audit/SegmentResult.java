@@ -1,7 +1,9 @@
 package org.balvane.auditlog.audit;
 
 import java.util.List;
+import java.util.Set;
 import org.balvane.auditlog.format.BlockHeader;
+import org.balvane.auditlog.format.Checkpoint;
 import org.balvane.auditlog.format.Hash;
 import org.balvane.auditlog.ledger.LedgerState;
 
@@ -17,11 +19,13 @@ sealed interface SegmentResult {
      *
      * @param start the header before the first block
      * @param checkpointDigests one {@link CheckpointTable#computeDigest} per height, from {@code start} to {@code end}
+     * @param uncommitted the checkpoints that would certify the intact blocks after {@code end}
      */
     record Valid(
             BlockHeader start,
             LedgerState end,
             List<Hash> checkpointDigests,
+            Set<Checkpoint> uncommitted,
             List<AnchorRow> anchors,
             ShardHistory history)
             implements SegmentResult {}

@@ -5,14 +5,17 @@ import java.io.UncheckedIOException;
 import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import org.balvane.auditlog.format.Anchor;
 import org.balvane.auditlog.format.Block;
 import org.balvane.auditlog.format.BlockHeader;
 import org.balvane.auditlog.format.Bundle;
 import org.balvane.auditlog.format.CertifiedHeader;
+import org.balvane.auditlog.format.Checkpoint;
 import org.balvane.auditlog.format.Committee;
 import org.balvane.auditlog.format.ConfigurationChain;
 import org.balvane.auditlog.format.ControlRecord;
@@ -122,7 +125,22 @@ final class SegmentVerifier {
         if (previous != null) {
             verifyChainEnds(previous, state);
         }
-        return new SegmentResult.Valid(start, state, checkpointDigests, anchors, history);
+        return new SegmentResult.Valid(
+                start, state, checkpointDigests, findUncommitted(reader, state), anchors, history);
+    }
+
+    /** A node stores a block before it learns of the block's checkpoint, so a killed node may lack only the latter. */
+    private static Set<Checkpoint> findUncommitted(SegmentReader reader, LedgerState end) throws IOException {
+        Set<Hash> linkedHashes = new HashSet<>(Set.of(end.getId().hash()));
+        Set<Checkpoint> checkpoints = new HashSet<>();
+        reader.readUncommittedBlocks(block -> {
+            if (linkedHashes.contains(block.header().parentHash()) && block.isPayloadIntact()) {
+                Checkpoint checkpoint = block.header().toCheckpoint();
+                linkedHashes.add(checkpoint.headerHash());
+                checkpoints.add(checkpoint);
+            }
+        });
+        return checkpoints;
     }
 
     private LedgerState applyBlock(StoredBlock stored, LedgerState parent) throws VerificationException {

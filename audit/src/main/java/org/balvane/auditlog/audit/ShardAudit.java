@@ -4,6 +4,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -29,6 +30,7 @@ final class ShardAudit implements Closeable {
     private final Coverage coverage = new Coverage();
     private final ShardHistory history = new ShardHistory();
     private final List<Finding> invalidSegments = new ArrayList<>();
+    private final Set<Checkpoint> uncommitted = new HashSet<>();
     private LedgerState newest;
     private long segmentCount;
     private @Nullable Fork firstFork;
@@ -65,6 +67,7 @@ final class ShardAudit implements Closeable {
         }
         coverage.add(segment.start(), segment.end().getHeader());
         history.merge(segment.history());
+        uncommitted.addAll(segment.uncommitted());
         if (segment.end().getHeader().height() > newest.getHeader().height()) {
             newest = segment.end();
         }
@@ -96,6 +99,7 @@ final class ShardAudit implements Closeable {
                     && checkpoint.treeRoot().equals(tail.summary().treeRoot());
         } else {
             if (required
+                    && !uncommitted.contains(checkpoint)
                     && (longestExtension == null
                             || checkpoint.treeSize()
                                     > longestExtension.getCheckpoint().treeSize())) {

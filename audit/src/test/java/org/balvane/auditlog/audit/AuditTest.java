@@ -178,6 +178,22 @@ class AuditTest {
     }
 
     @Test
+    void blocksThatLackOnlyTheirCheckpointRecordAreNoCutTail() throws Exception {
+        appendBlocks(chain, 10);
+        Path log = TestLogs.writeLog(directory.resolve("log"), chain, 8);
+        AuditOptions options = new AuditOptions(List.of(writeReceipts(chain)), false, Instant.MAX, false, false);
+
+        for (long height = 9; height <= chain.getHeight(); height++) {
+            assertSingleFinding(runAudit(options, log), Kind.CUT_TAIL, 0, 70);
+            try (LogStore store = TestLogs.reopenStore(log, chain.getOrigin(), LogStore.MIN_SEGMENT_BYTES)) {
+                store.writeBlock(chain.getBlock(height), () -> {});
+            }
+        }
+
+        assertThat(runAudit(options, log).findings()).isEmpty();
+    }
+
+    @Test
     void anAnchorRevealsACutTailUnlessItIsAfterTheAuditedPeriod() throws Exception {
         appendBlocks(chain, 10);
         otherShard.appendRecords(List.of(createAnchor(chain, chain.getHeight())));

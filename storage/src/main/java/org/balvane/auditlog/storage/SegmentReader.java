@@ -3,6 +3,7 @@ package org.balvane.auditlog.storage;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
+import java.util.function.Consumer;
 import org.balvane.auditlog.format.Block;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.CertifiedHeader;
@@ -111,6 +112,15 @@ public final class SegmentReader implements Closeable {
         treeSize = block.header().treeSize();
         hash = location.hash();
         return stored;
+    }
+
+    /** Passes on the blocks above the last checkpoint, parents first. They may lie on several forks. */
+    public void readUncommittedBlocks(Consumer<Block> consumer) throws IOException {
+        for (SegmentScan.BlockLocation block : scan.getBlocks()) {
+            if (block.height() > height) {
+                consumer.accept(scan.readBlock(block));
+            }
+        }
     }
 
     @Override
