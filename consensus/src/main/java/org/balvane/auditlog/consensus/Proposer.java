@@ -117,7 +117,9 @@ final class Proposer {
         if (byteLimit == 0 && requestedHandover == Handover.NONE) {
             return;
         }
-        List<BundlePool.Run> runs = pool.select(parent, byteLimit);
+        // Entries take the log time of their block, and there is none until the first scoring window closes.
+        boolean hasLogTime = parent.getHeader().summary().window() > 0;
+        List<BundlePool.Run> runs = hasLogTime ? pool.select(parent, byteLimit) : List.of();
         if (!runs.isEmpty()
                 || requestedHandover != Handover.NONE
                 || context.getTimeMillis() - cutMillis >= BlockPacer.IDLE_INTERVAL_MILLIS) {

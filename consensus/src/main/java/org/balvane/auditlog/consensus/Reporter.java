@@ -75,7 +75,9 @@ final class Reporter {
         if (window > newestWindow || isNewEpoch) {
             newestWindow = window;
             // A report follows the opening of its window by a fixed time, so liars cannot speed the windows up.
-            unreported.add(new OpenWindow(window, context.getTimeMillis() + LedgerState.WINDOW_MILLIS));
+            // The first window is the exception: the log has no time, and takes no entries, until it closes.
+            long delayMillis = window == 0 ? 0 : LedgerState.WINDOW_MILLIS;
+            unreported.add(new OpenWindow(window, context.getTimeMillis() + delayMillis));
             unreported.removeIf(open -> open.window() < window - 2);
         }
         if (pendingReport != null && !tree.getRoot().isAdmissible(pendingReport)) {

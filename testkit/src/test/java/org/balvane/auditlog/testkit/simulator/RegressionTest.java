@@ -1,6 +1,7 @@
 package org.balvane.auditlog.testkit.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 
 import java.util.List;
 import java.util.Set;
@@ -187,6 +188,17 @@ class RegressionTest {
         assertThat(scenario.waitUntil(() ->
                         scenario.shard.getNode(follower).getCheckpointedHeader().height() > lostHeight))
                 .isLessThan(3000);
+    }
+
+    @Test
+    void firstEntriesHaveALogTime() {
+        Simulation simulation = new Simulation(Scenario.createSettings(7));
+        SimulatedShard shard = simulation.getShards().getFirst();
+
+        assertThat(simulation.runUntil(() -> shard.getNewestHeader().treeSize() > 0, 1500))
+                .isTrue();
+        assertThat(shard.getNewestHeader().summary().timeMillis())
+                .isCloseTo(shard.getNode(0).getWallClockMillis(), within(1000L));
     }
 
     private static Evidence createEvidence(Scenario scenario, int member) {
