@@ -31,3 +31,10 @@ be checked on real processes, on a kernel without netem, by code that does not s
 - **Liars ended a healthy leader's term** in `slanderers`, by reporting that their own disks were rolled back. The claim cannot be
   disproved, since a liar can really wipe its disk. It remains a limit: one handover, without a strike, per liar and day. Keeping the same leader in
   the new term would close it, but a slow leader could then reset its own verdict, unless the ledger ties the flag to a logged claim.
+- **`slanderers` first failed for a node that had started late** and was rightly excluded before any lie. It now waits until all are eligible.
+- **Short of CPU, the shard did not recover from a backlog.** In `next-candidates`, at a load average of 110, goodput fell from 800 to about 100
+  entries a second when 14 nodes rejoined, stayed there for 70 s, and honest leaders were deposed for censorship. One suspect was the client, which
+  left its node after 2 to 4 s without the oldest receipt and resent its whole backlog. It now stays while receipts arrive. With that change the schedule passed once, at a similar load;
+  the cause was not isolated, so one pass does not show that it is gone.
+- **Fourteen liars that commit a term start and then stall cost 71 s** on the same starved machine: 5.1 s each, because slow votes kept the stretch
+  at its cap of 3 s. Not tried: no stretch while no block is in flight. A liar could then send one block that cannot be prepared.

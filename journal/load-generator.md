@@ -13,4 +13,6 @@ use little CPU itself, because it shares the machine with the nodes.
 | Throughput counts arrivals inside the period | Receipts of the period's entries | Under overload the backlog that drains afterwards would count as capacity |
 | One thread, waking at most once a millisecond | A timer per entry | 1,000 wake-ups a second at any rate. It adds up to 1 ms to each latency, which is counted |
 
-MEASURED
+**Cost.** At 20,000 offered entries a second to four local nodes (`--warmup 20 --duration 10`, one run, load average 110 on 32 cores),
+the generator used 0.023 CPU-seconds per 1,000 entries, including the client library's hashing, signing, TLS and receipt checks. The nodes
+used 0.106. The result file had 44 KB. With 45 members the bundles are smaller, so the cost per entry is higher; that was not measured.
