@@ -78,7 +78,9 @@ final class PathMonitor {
         while (!unacknowledged.isEmpty() && unacknowledged.element().number() <= feedback.newestBatch()) {
             newest = unacknowledged.remove();
             unacknowledgedBytes -= newest.length();
-            if (!feedback.contains(newest.number())) {
+            boolean isLost = !feedback.contains(newest.number());
+            lossEstimator.recordBatch(isLost);
+            if (isLost) {
                 counters.add(Counters.Counter.LOST_BATCHES, newest.probeLength() == 0 ? 1 : 0);
                 newest.reliableMessages().forEach(retransmitter);
             } else if (newest.probeLength() > datagramLength) {
