@@ -7,6 +7,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
+import java.util.stream.IntStream;
 import org.balvane.auditlog.cli.ExitCode;
 import org.balvane.auditlog.cli.bench.history.HistoryWriter;
 import org.balvane.auditlog.cli.bench.result.RunResult;
@@ -61,6 +62,13 @@ public final class BenchCommand implements Callable<Integer> {
     private @Nullable String memberList;
 
     @Option(
+            names = "--shards",
+            paramLabel = "S",
+            split = ",",
+            description = "Send only the entries of these shards, for a member whose nodes run on several machines.")
+    private @Nullable List<Integer> shardList;
+
+    @Option(
             names = "--start-at",
             paramLabel = "UNIX_SECONDS",
             description = "Start the load at this time, for generators on several machines.")
@@ -87,6 +95,7 @@ public final class BenchCommand implements Callable<Integer> {
         int memberCount = chain.getNewest().getMemberCount();
         MemberSet all = MemberSet.ofAll(memberCount);
         MemberSet senders = memberList == null ? all : parseMembers(memberList, memberCount);
+        List<Integer> shards = selectShards(chain.getNewest().shardCount());
         LoadOptions.Load load = loadOptions.createLoad(memberCount, senders);
         ClientOptions options = ClientOptions.DEFAULT
                 .withMaxBufferedBytes(BUFFER_BYTES)
@@ -111,7 +120,7 @@ public final class BenchCommand implements Callable<Integer> {
                 ClientPool clients = new ClientPool(directory, senders, options, threads)) {
             clients.prepareAppends();
             RunResult result = new Measurement(
-                            cluster, clients, observer, senders, startTime, load.warmup(), load.duration())
+                            cluster, clients, observer, senders, shards, startTime, load.warmup(), load.duration())
                     .run(load.workload(), history);
             if (resultFile != null) {
                 Json.write(resultFile, result);
@@ -119,6 +128,15 @@ public final class BenchCommand implements Callable<Integer> {
             printer.printReport(List.of(result), senders.equals(all) ? observer : null);
         }
         return ExitCode.SUCCESS;
+    }
+
+    private List<Integer> selectShards(int shardCount) {
+        return shardList == null
+                ? IntStream.range(0, shardCount).boxed().toList()
+                : shardList.stream()
+                        .map(shard -> FormatException.checkRange("--shards", shard, 0, shardCount - 1))
+                        .distinct()
+                        .toList();
     }
 
     private static MemberSet parseMembers(String list, int memberCount) {

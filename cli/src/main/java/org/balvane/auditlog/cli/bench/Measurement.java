@@ -36,6 +36,7 @@ record Measurement(
         ClientPool clients,
         AuditLogClient observer,
         MemberSet senders,
+        List<Integer> shards,
         @Nullable Instant startTime,
         Duration warmup,
         Duration duration) {
@@ -64,7 +65,7 @@ record Measurement(
             Future<UsageMeter> first = timer.schedule(() -> new UsageMeter(cluster), firstNanos, TimeUnit.NANOSECONDS);
             Future<UsageMeter> last = timer.schedule(
                     () -> new UsageMeter(cluster), firstNanos + duration.toNanos(), TimeUnit.NANOSECONDS);
-            generator.run(workload, nowNanos + delay.toNanos(), warmup);
+            generator.run(workload.selectShards(shards, configuration.shardCount()), nowNanos + delay.toNanos(), warmup);
             UsageMeter end = last.get();
             List<Long> endTerms = fetchTerms();
             return new RunResult(
@@ -73,6 +74,7 @@ record Measurement(
                     start.plus(warmup).toEpochMilli(),
                     duration.toNanos() / 1000,
                     IntStream.of(senders.toArray()).boxed().toList(),
+                    shards,
                     tallies.encode(),
                     IntStream.range(0, endTerms.size())
                             .mapToObj(shard -> Math.max(0, endTerms.get(shard) - startTerms.get(shard)))
@@ -87,10 +89,11 @@ record Measurement(
         }
     }
 
+    /** Returns the term of each shard, or 0 for one that is not in {@code shards}. */
     private List<Long> fetchTerms() {
-        List<CompletableFuture<ShardStatus>> statuses = IntStream.range(0, observer.getShardCount())
-                .mapToObj(observer::fetchStatus)
+        List<CompletableFuture<Long>> terms = IntStream.range(0, observer.getShardCount())
+                .mapToObj(shard -> shards.contains(shard) ? observer.fetchStatus(shard).thenApply(ShardStatus::term) : CompletableFuture.completedFuture(0L))
                 .toList();
-        return statuses.stream().map(status -> status.join().term()).toList();
+        return terms.stream().map(CompletableFuture::join).toList();
     }
 }

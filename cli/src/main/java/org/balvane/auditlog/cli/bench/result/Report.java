@@ -108,7 +108,7 @@ public record Report(
 
     private static void checkSameRun(List<RunResult> results) {
         RunResult first = results.getFirst();
-        Set<Integer> senders = new HashSet<>();
+        Set<List<Integer>> senders = new HashSet<>();
         for (RunResult result : results) {
             if (!result.genesisHash().equals(first.genesisHash())
                     || result.startMillis() != first.startMillis()
@@ -116,8 +116,8 @@ public record Report(
                 throw new FormatException("the results differ in cluster, --start-at, --warmup or --duration");
             }
             for (int member : result.senders()) {
-                if (!senders.add(member)) {
-                    throw new FormatException("member " + member + " is in two results");
+                for (int shard : result.shards()) { if (!senders.add(List.of(member, shard))) {
+                    throw new FormatException("member " + member + " is in two results for shard " + shard); }
                 }
             }
         }

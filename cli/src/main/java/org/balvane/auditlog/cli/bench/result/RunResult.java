@@ -9,6 +9,7 @@ import org.balvane.auditlog.format.json.Json;
  *
  * @param startMillis the start of the measured period, in milliseconds since 1970
  * @param senders the members that this generator sent for
+ * @param shards the shards that it sent to
  * @param termChanges per shard
  * @param maxSendLagMs the longest delay from a planned send time to the call of the client library
  * @param errors the number of entries without a receipt, by reason, including the warm-up and the flood
@@ -19,6 +20,7 @@ public record RunResult(
         long startMillis,
         long durationUs,
         List<Integer> senders,
+        List<Integer> shards,
         Tallies.Encoded tallies,
         List<Long> termChanges,
         List<NodeUsage> nodes,

@@ -1,5 +1,7 @@
 package org.balvane.auditlog.cli.bench.workload;
 
+import java.util.List;
+import org.balvane.auditlog.format.Entry;
 import org.jspecify.annotations.Nullable;
 
 /** A stream of entries in order of their planned send times. */
@@ -7,6 +9,20 @@ public interface Workload {
     /** Returns the next entry, or null at the end. */
     @Nullable
     PlannedEntry takeNext();
+
+    /** Returns the entries whose keys route to one of {@code shards}. */
+    default Workload selectShards(List<Integer> shards, int shardCount) {
+        if (shards.size() == shardCount) {
+            return this;
+        }
+        return () -> {
+            PlannedEntry next;
+            do {
+                next = takeNext();
+            } while (next != null && !shards.contains(Entry.computeShard(next.entry().key(), shardCount)));
+            return next;
+        };
+    }
 
     /** Returns the entries of both workloads in order of time. */
     static Workload merge(Workload first, Workload second) {

@@ -86,13 +86,29 @@ final class ReportTest {
                 .hasMessageContaining("two results");
     }
 
+    @Test
+    void mergesOneMembersResultsForDifferentShards() {
+        Tallies other = new Tallies(2, 4, DURATION);
+        tallies.recordReceipt(0, 0, false, 10, 0, MILLISECOND);
+        other.recordReceipt(1, 0, false, 10, 0, MILLISECOND);
+
+        JsonNode report = toJson(createResult(tallies, 0, List.of(0)), createResult(other, 0, List.of(1)));
+
+        assertThat(report.at("/members/0/receipt_count").asInt()).isEqualTo(2);
+    }
+
     private static RunResult createResult(Tallies source, int member) {
+        return createResult(source, member, List.of(0, 1));
+    }
+
+    private static RunResult createResult(Tallies source, int member, List<Integer> shards) {
         RunResult result = new RunResult(
                 1,
                 "00",
                 0,
                 DURATION.toNanos() / 1000,
                 List.of(member),
+                shards,
                 source.encode(),
                 List.of(1L, 0L),
                 List.of(new NodeUsage(member, 0, 1.5, 1 << 20, 20_000)),

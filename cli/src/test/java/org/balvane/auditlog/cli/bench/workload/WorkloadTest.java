@@ -15,6 +15,7 @@ import java.util.Objects;
 import java.util.stream.Stream;
 import java.util.zip.DeflaterOutputStream;
 import org.balvane.auditlog.format.Bytes;
+import org.balvane.auditlog.format.Entry;
 import org.balvane.auditlog.format.FormatException;
 import org.balvane.auditlog.format.MemberSet;
 import org.junit.jupiter.api.Test;
@@ -47,6 +48,14 @@ final class WorkloadTest {
                         .count())
                 .isBetween(800L, 1200L);
         assertThat(entries.getLast().offsetNanos()).isEqualTo(1_999_980_000L);
+    }
+
+    @Test
+    void selectsTheEntriesOfSomeShards() {
+        List<PlannedEntry> entries = takeAll(
+                new GeneratedWorkload(4000, Duration.ofSeconds(1), ALL, ALL, null, false).selectShards(List.of(1, 3), 4));
+
+        assertThat(entries).hasSizeBetween(1600, 2400).extracting(planned -> Entry.computeShard(planned.entry().key(), 4)).containsOnly(1, 3);
     }
 
     @Test
