@@ -130,7 +130,9 @@ public final class DatagramTransport {
 
     private void flushSessions() {
         isFlushScheduled = false;
-        for (DatagramSession session : sessions) {
+        // If every node started at member 0, all their bursts would reach one receiver at a time.
+        for (int offset = 1; offset < sessions.length; offset++) {
+            DatagramSession session = sessions[(ownMember + offset) % sessions.length];
             if (session != null) {
                 session.flushMessages();
             }

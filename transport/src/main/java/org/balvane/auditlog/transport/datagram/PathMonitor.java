@@ -17,7 +17,7 @@ final class PathMonitor {
     private static final int PROBE_TICKS = 500 / Endpoint.TICK_MILLIS;
     private static final int MAX_PROBE_TICKS = 4000 / Endpoint.TICK_MILLIS;
     private static final int MIN_HOLD_TICKS = 1000 / Endpoint.TICK_MILLIS;
-    private static final int MAX_HOLD_TICKS = 64_000 / Endpoint.TICK_MILLIS;
+    private static final int MAX_HOLD_TICKS = 8000 / Endpoint.TICK_MILLIS;
     private static final int MAX_UNACKNOWLEDGED_COUNT = 2048;
     private static final int MAX_PROBE_COUNT = 16;
 
