@@ -18,9 +18,19 @@ final class BlockPacer {
     /** Beyond this the window halves: on a saturated link, a second's queue comes too near the progress timeout. */
     private static final long CONGESTED_BLOCK_MILLIS = 400;
 
+    /**
+     * A shard whose fastest block takes this long spans a wide area. There a burst or a deep queue overflows buffers,
+     * and the TCP fallback is too slow to recover (journal/overload-control.md).
+     */
+    private static final long WIDE_AREA_BLOCK_MILLIS = 60;
+
+    /** Makes a chunk about 56 KiB, which is one packet for segmentation offload. */
+    private static final long WIDE_AREA_BLOCK_BYTES_PER_MEMBER = 36 * 1024;
+
+    private static final long MAX_WINDOW_MILLIS = 1000;
     private static final int QUEUEING_DIVISOR = 3;
 
-    /** The code rate far above the peak load. */
+    /** The code rate far above the peak load. In a wide area it would wait for distant and lost chunks. */
     private static final int MAX_DATA_CHUNK_PERCENT = 87;
 
     /** A fifth above the peak load. Beyond it, processor time and bandwidth matter more than latency. */
@@ -49,32 +59,37 @@ final class BlockPacer {
                 configuredMillis > 0 ? configuredMillis : context.getCommittee().getMemberCount() * 5 / 9;
         long loadMillis =
                 (long) (minimumMillis * Math.pow(metrics.getBytesPerSecond() / LOW_LATENCY_BYTES_PER_SECOND, 4));
-        long fullBlockMillis = 1000 * MAX_BLOCK_BYTES * 3 / 4 / Math.max(1, metrics.getBytesPerSecond());
+        long fullBlockMillis = 1000 * getMaxBlockBytes() * 3 / 4 / Math.max(1, metrics.getBytesPerSecond());
         long efficientMillis = Math.max(loadMillis, metrics.getQueueingMillis() / QUEUEING_DIVISOR);
         return Math.max(minimumMillis, Math.min(efficientMillis, Math.min(fullBlockMillis, IDLE_INTERVAL_MILLIS)));
     }
 
     /**
      * Returns the bundle bytes that the block after {@code tip} may carry, or 0 if the window is full. The window holds
-     * a second of the present throughput, so overload queues at the home nodes and not in the network.
+     * a second of the present throughput, or in a wide area two of the fastest block times, so overload queues at the
+     * home nodes and not in the network.
      */
     long getByteLimit(LedgerState tip, long termStartHeight) {
         if (tip.getHeader().height() - Math.max(tree.getRootHeight(), termStartHeight) >= MAX_WINDOW_BLOCKS) {
             return 0;
         }
-        long throughputBytes = metrics.getSecondBytes() / (metrics.getBlockMillis() > CONGESTED_BLOCK_MILLIS ? 2 : 1);
-        long windowBytes = Math.min(MAX_WINDOW_BYTES, MIN_WINDOW_BYTES + throughputBytes);
+        long windowMillis = Math.min(
+                metrics.getBlockMillis() > CONGESTED_BLOCK_MILLIS ? MAX_WINDOW_MILLIS / 2 : MAX_WINDOW_MILLIS,
+                isWideArea() ? 2 * metrics.getFastestBlockMillis() : MAX_WINDOW_MILLIS);
+        long windowBytes =
+                Math.min(MAX_WINDOW_BYTES, MIN_WINDOW_BYTES + metrics.getSecondBytes() * windowMillis / 1000);
         return Math.clamp(
                 windowBytes - tree.sumPayloadBytes(block -> block.proposed),
                 0,
-                Math.min(windowBytes * 2 / 5, MAX_BLOCK_BYTES));
+                Math.min(windowBytes * 2 / 5, getMaxBlockBytes()));
     }
 
     /** Returns the number of chunks that rebuild a payload, as a function of its length; 0 means uncoded. */
     IntUnaryOperator getCodeRule() {
         Tuning tuning = context.config.tuning();
         int followerCount = context.others.size();
-        double excessLoad = Math.clamp(metrics.getBytesPerSecond() / LOW_LATENCY_BYTES_PER_SECOND - 1, 0, 0.5);
+        double excessLoad =
+                isWideArea() ? 0 : Math.clamp(metrics.getBytesPerSecond() / LOW_LATENCY_BYTES_PER_SECOND - 1, 0, 0.5);
         int percent = Math.max(
                 tuning.dataChunkPercent(),
                 Math.min(MAX_DATA_CHUNK_PERCENT, tuning.dataChunkPercent() + (int) (50 * excessLoad)));
@@ -85,5 +100,15 @@ final class BlockPacer {
         return length -> tuning.sendWholeBlocks() || (long) length * followerCount <= MAX_UNCODED_FAN_OUT_BYTES
                 ? 0
                 : dataChunkCount;
+    }
+
+    private boolean isWideArea() {
+        return metrics.getFastestBlockMillis() >= WIDE_AREA_BLOCK_MILLIS;
+    }
+
+    private long getMaxBlockBytes() {
+        return isWideArea()
+                ? WIDE_AREA_BLOCK_BYTES_PER_MEMBER * context.getCommittee().getMemberCount()
+                : MAX_BLOCK_BYTES;
     }
 }

@@ -22,7 +22,10 @@ final class Forwarder {
     private static final long OWN_MEMBER_BYTES = 24 * 1024 * 1024;
     private static final long OTHER_MEMBER_BYTES = 4 * 1024 * 1024;
     private static final long ALL_OTHER_MEMBERS_BYTES = 16 * 1024 * 1024;
-    private static final long MIN_WINDOW_BYTES = 1024 * 1024;
+
+    /** Shared by all home nodes, which send their whole windows at once when a term starts. */
+    private static final long INITIAL_WINDOWS_BYTES = 6 * 1024 * 1024;
+
     private static final long MAX_WINDOW_BYTES = 16 * 1024 * 1024;
     private static final long RESEND_MILLIS = 250;
     private static final long RESEND_BYTES = 128 * 1024;
@@ -106,7 +109,7 @@ final class Forwarder {
                 getWindow(queued.bundle.getProducer()).unsent.add(queued);
             }
         }
-        long windowBytes = Math.min(MAX_WINDOW_BYTES, MIN_WINDOW_BYTES + completedBytes.get(context.getTimeMillis()));
+        long windowBytes = Math.min(MAX_WINDOW_BYTES, INITIAL_WINDOWS_BYTES / weightByMember.length + completedBytes.get(context.getTimeMillis()));
         for (Window window : windows) {
             while (election != null && !window.unsent.isEmpty() && window.outstandingBytes < windowBytes) {
                 send(window.unsent.iterator().next());

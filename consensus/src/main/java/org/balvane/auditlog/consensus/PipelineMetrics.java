@@ -16,7 +16,7 @@ final class PipelineMetrics {
     private double voteMillis;
     private double blockMillis;
     private double commitMillis;
-    private long fastestBlockMillis = USUAL_VOTE_MILLIS;
+    private long fastestBlockMillis = MAX_SAMPLE_MILLIS;
 
     PipelineMetrics(Context context) {
         this.context = context;
@@ -25,9 +25,12 @@ final class PipelineMetrics {
     void recordCheckpoint(PendingBlock block, long payloadBytes) {
         secondBytes.add(context.getTimeMillis(), payloadBytes);
         twoSecondBytes.add(context.getTimeMillis(), payloadBytes);
+        // A follower that was paused sees a block and its votes at once, so only the leader's own blocks count.
+        if (block.proposed && block.getHeader().leader() == context.self) {
+            fastestBlockMillis = Math.clamp(context.getTimeMillis() - block.firstSeenMillis, 0, fastestBlockMillis);
+        }
         if (block.proposed && block.preparedMillis != Peers.NEVER && block.quorumPreparedMillis != Peers.NEVER) {
             blockMillis = update(blockMillis, block.certifiedMillis - block.firstSeenMillis);
-            fastestBlockMillis = Math.clamp(block.certifiedMillis - block.firstSeenMillis, 0, fastestBlockMillis);
             voteMillis = update(voteMillis, block.certifiedMillis - block.preparedMillis);
             commitMillis = update(commitMillis, block.certifiedMillis - block.quorumPreparedMillis);
         }
@@ -50,6 +53,11 @@ final class PipelineMetrics {
     /** Returns the time from this node's prepare vote to the certified checkpoint. */
     long getVoteMillis() {
         return (long) voteMillis;
+    }
+
+    /** Returns the shortest time that a block of this node has taken, which approaches the propagation delay. */
+    long getFastestBlockMillis() {
+        return fastestBlockMillis;
     }
 
     /** Returns how much longer blocks take than the network alone explains. */
