@@ -5,12 +5,15 @@ import java.util.Deque;
 import org.balvane.auditlog.client.SignedSequence.SignedBundle;
 
 /**
- * The bundles that the current node holds. The window grows with receipts and shrinks when the node is overloaded, so
- * that a large append does not resend most of what it sends.
+ * The bundles that the current node holds. The window grows with receipts and shrinks when they are late or the node
+ * is overloaded, so that a large append does not resend most of what it sends.
  */
 final class SendWindow {
     private static final long INITIAL_LIMIT_BYTES = 4 << 20;
     private static final long MIN_LIMIT_BYTES = 256 << 10;
+
+    /** Below the stall timeout, so that a backlog waits in the client and is not taken for a failed node. */
+    private static final long TARGET_DELAY_MILLIS = 1400;
 
     private final Deque<SignedBundle> sent = new ArrayDeque<>();
     private long sentBytes;
@@ -30,10 +33,12 @@ final class SendWindow {
         sentBytes += signed.bundle.getEncodedLength();
     }
 
-    void removeSaved(SignedBundle signed) {
+    void removeSaved(SignedBundle signed, long nowMillis) {
         if (signed.equals(sent.peekFirst())) {
             int length = sent.removeFirst().bundle.getEncodedLength();
-            if (2 * sentBytes > limitBytes) {
+            if (nowMillis - signed.signedMillis > TARGET_DELAY_MILLIS) {
+                limitBytes = Math.max(MIN_LIMIT_BYTES, limitBytes - length / 2);
+            } else if (2 * sentBytes > limitBytes) {
                 limitBytes += length / 4;
             }
             sentBytes -= length;
