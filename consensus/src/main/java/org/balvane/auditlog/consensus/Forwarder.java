@@ -109,7 +109,9 @@ final class Forwarder {
                 getWindow(queued.bundle.getProducer()).unsent.add(queued);
             }
         }
-        long windowBytes = Math.min(MAX_WINDOW_BYTES, INITIAL_WINDOWS_BYTES / weightByMember.length + completedBytes.get(context.getTimeMillis()));
+        long windowBytes = Math.min(
+                MAX_WINDOW_BYTES,
+                INITIAL_WINDOWS_BYTES / weightByMember.length + completedBytes.get(context.getTimeMillis()));
         for (Window window : windows) {
             while (election != null && !window.unsent.isEmpty() && window.outstandingBytes < windowBytes) {
                 send(window.unsent.iterator().next());

@@ -65,7 +65,8 @@ record Measurement(
             Future<UsageMeter> first = timer.schedule(() -> new UsageMeter(cluster), firstNanos, TimeUnit.NANOSECONDS);
             Future<UsageMeter> last = timer.schedule(
                     () -> new UsageMeter(cluster), firstNanos + duration.toNanos(), TimeUnit.NANOSECONDS);
-            generator.run(workload.selectShards(shards, configuration.shardCount()), nowNanos + delay.toNanos(), warmup);
+            generator.run(
+                    workload.selectShards(shards, configuration.shardCount()), nowNanos + delay.toNanos(), warmup);
             UsageMeter end = last.get();
             List<Long> endTerms = fetchTerms();
             return new RunResult(
@@ -92,7 +93,9 @@ record Measurement(
     /** Returns the term of each shard, or 0 for one that is not in {@code shards}. */
     private List<Long> fetchTerms() {
         List<CompletableFuture<Long>> terms = IntStream.range(0, observer.getShardCount())
-                .mapToObj(shard -> shards.contains(shard) ? observer.fetchStatus(shard).thenApply(ShardStatus::term) : CompletableFuture.completedFuture(0L))
+                .mapToObj(shard -> shards.contains(shard)
+                        ? observer.fetchStatus(shard).thenApply(ShardStatus::term)
+                        : CompletableFuture.completedFuture(0L))
                 .toList();
         return terms.stream().map(CompletableFuture::join).toList();
     }

@@ -37,7 +37,7 @@ final class FaultRunner {
             runner.run();
         }
         boolean isClean = HistoryCheck.checkPromises(
-                testbed.chain, List.of(testbed.getHistoryFile()), testbed.directory, Duration.ZERO, output);
+                testbed.chain, null, List.of(testbed.getHistoryFile()), testbed.directory, Duration.ZERO, output);
         return isClean && !runner.hasFailed;
     }
 

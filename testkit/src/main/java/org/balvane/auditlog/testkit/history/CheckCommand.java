@@ -35,6 +35,9 @@ public final class CheckCommand implements Callable<Integer> {
             description = "How far the clocks of two recording machines may differ.")
     private int clockErrorMillis;
 
+    @Option(names = "--shard", paramLabel = "S", description = "One shard (default: all).")
+    private @Nullable Integer shard;
+
     @Parameters(paramLabel = "HISTORY", arity = "1..*")
     private List<Path> historyFiles;
 
@@ -42,6 +45,7 @@ public final class CheckCommand implements Callable<Integer> {
     public Integer call() throws IOException {
         boolean isClean = HistoryCheck.checkPromises(
                 GenesisFile.read(genesisFile),
+                shard,
                 historyFiles,
                 path == null ? null : new ClusterDirectory(path),
                 Duration.ofMillis(clockErrorMillis),

@@ -5,8 +5,10 @@ import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.balvane.auditlog.cli.cluster.ClusterDirectory;
 import org.balvane.auditlog.format.ConfigurationChain;
+import org.balvane.auditlog.format.FormatException;
 import org.jspecify.annotations.Nullable;
 
 /** Runs every checker on every shard, holding one shard in memory at a time. */
@@ -16,17 +18,23 @@ public final class HistoryCheck {
     /**
      * Prints the timeline and the verdicts, and returns whether no promise is violated.
      *
+     * @param onlyShard the shard to check; null for all
      * @param directory holds the final logs of stopped nodes; null to check the histories alone
      */
     public static boolean checkPromises(
             ConfigurationChain chain,
+            @Nullable Integer onlyShard,
             List<Path> historyFiles,
             @Nullable ClusterDirectory directory,
             Duration clockError,
             PrintWriter output)
             throws IOException {
         boolean isClean = true;
-        for (int shard = 0; shard < chain.getNewest().shardCount(); shard++) {
+        int shardCount = chain.getNewest().shardCount();
+        int[] shards = onlyShard == null
+                ? IntStream.range(0, shardCount).toArray()
+                : new int[] {FormatException.checkRange("--shard", onlyShard, 0, shardCount - 1)};
+        for (int shard : shards) {
             ShardRecord record = ShardRecord.read(chain, shard, historyFiles, directory, clockError.toNanos() / 1000);
             History history = record.history();
             output.printf(

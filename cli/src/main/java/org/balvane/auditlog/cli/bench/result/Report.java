@@ -116,8 +116,10 @@ public record Report(
                 throw new FormatException("the results differ in cluster, --start-at, --warmup or --duration");
             }
             for (int member : result.senders()) {
-                for (int shard : result.shards()) { if (!senders.add(List.of(member, shard))) {
-                    throw new FormatException("member " + member + " is in two results for shard " + shard); }
+                for (int shard : result.shards()) {
+                    if (!senders.add(List.of(member, shard))) {
+                        throw new FormatException("member " + member + " is in two results for shard " + shard);
+                    }
                 }
             }
         }

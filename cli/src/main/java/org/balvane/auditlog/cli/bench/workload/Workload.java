@@ -19,7 +19,8 @@ public interface Workload {
             PlannedEntry next;
             do {
                 next = takeNext();
-            } while (next != null && !shards.contains(Entry.computeShard(next.entry().key(), shardCount)));
+            } while (next != null
+                    && !shards.contains(Entry.computeShard(next.entry().key(), shardCount)));
             return next;
         };
     }

@@ -52,10 +52,13 @@ final class WorkloadTest {
 
     @Test
     void selectsTheEntriesOfSomeShards() {
-        List<PlannedEntry> entries = takeAll(
-                new GeneratedWorkload(4000, Duration.ofSeconds(1), ALL, ALL, null, false).selectShards(List.of(1, 3), 4));
+        List<PlannedEntry> entries = takeAll(new GeneratedWorkload(4000, Duration.ofSeconds(1), ALL, ALL, null, false)
+                .selectShards(List.of(1, 3), 4));
 
-        assertThat(entries).hasSizeBetween(1600, 2400).extracting(planned -> Entry.computeShard(planned.entry().key(), 4)).containsOnly(1, 3);
+        assertThat(entries)
+                .hasSizeBetween(1600, 2400)
+                .extracting(planned -> Entry.computeShard(planned.entry().key(), 4))
+                .containsOnly(1, 3);
     }
 
     @Test
