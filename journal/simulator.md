@@ -1,0 +1,64 @@
+# A deterministic simulator, and what it found
+
+## Problem
+
+The consensus code was new, and its worst bugs need several rare events in one order. Real processes give a few such orders a minute and none twice.
+
+## Decisions
+
+- **Checkers on votes, not only on logs.** A fork needs a broken rule and then bad luck. With a planted quorum of 3 of 6, the agreement checker needed 31 seeds;
+  the rule checker saw a falling lock in the first. It also flags any warning about an honest member, which found bug 4.
+- **Bugs are planted in class files**, with the JDK's class-file API and a private class loader. The release has no switch. The cost is that renaming one of 13 methods breaks a test.
+- **Liars wrap the real replica.** An equivocator needs no second ledger: it re-signs the same payloads under headers that differ in a field that the leader may choose.
+  Its accomplices echo each honest node's own votes back to it, which is the strongest help for both forks.
+- **A random subset of faults per seed.** At first liars seldom led: ignored evidence took 1,763 seeds to notice. Honest leaders now hand over until a liar leads.
+- **A timing wheel, shared message objects and checksum signatures.** A seed has about 8,500 events and costs about 40 ms of CPU on a shared EPYC machine at load 80.
+  The profile is flat: SHA-256 8%, the memory checker 4% (it now runs only from 10 s on), nothing else above 2%, and about 80% inside the production code.
+  Replacing that code would have defeated the purpose, so a million seeds need about 11 core-hours.
+
+## Bugs
+
+`RegressionTest` has a case for each of bugs 1 to 8, and `StabilityScenarioTest` covers bug 9. None lost or reordered an entry.
+
+| | Found by | Bug | Fix |
+|---|---|---|---|
+| 1 | P6, 1 seed in 10,000 | Evidence in a pending ancestor did not stop votes, so a banned member got one term-start block checkpointed | No prepare vote for a block whose own summary bans its leader |
+| 2 | P8, 3 in 115,000 | A former leader with abandoned blocks above its peers' snapshot ignored that snapshot for ever. With history pruned and a bare quorum, the shard stopped | Only blocks that the snapshot does not supersede count |
+| 3 | P8, 1 in 90,000 | Timeouts doubled up to 16 s. After a long bad period, a term that could elect nobody outlasted P8 | At most three doublings |
+| 4 | Honest bans, 1 in 115,000 | A vote on the child of an abandoned block looked like a lost write after a restart | Compare with all stored blocks |
+| 5 | P8, 1 in 12,000 | A snapshot was requested only after `f + 1` peers lacked the history, but only one peer was ahead | Also when every peer that is ahead lacks it |
+| 6 | A scenario | A bare quorum at 2% loss was slow | [vote-requests.md](vote-requests.md) |
+| 7 | Reading the code | One liar could stretch the timeouts of 13 accomplices | [stalling-liars.md](stalling-liars.md) |
+| 8 | Stable leader, 1 in 49,000 | After a peer refused a block, the fetcher waited out a timeout that had grown to 2 s, and often asked that peer again | Ask another peer at once |
+| 9 | The overload scenario | A window of one second's throughput on saturated 250 Mbit/s links deposed the leader in 1 of 6 seeds, at 12 to 19 MB/s | Halve it while blocks take over 400 ms: 0 of 12, 16 to 20 MB/s |
+
+For bug 9, always halving the window gave 0 of 6 and 19 to 21 MB/s, but would undo a change made for processor-bound shards. Halving the home nodes' window gave
+0 of 6 and 16 to 20, fetching large blocks later 0 of 6 and 16 to 19, and a lower code rate 1 of 6 and 12 to 16.
+
+A scenario also showed that a false claim of a rolled-back disk made a healthy leader hand over.
+
+## False alarms
+
+Most early failures were the checkers' own, and each was narrowed only to what the protocol promises.
+
+- A disk that became fast again still finished its queued slow writes, while the checker counted it as healthy.
+- A repeated term vote carries the lock of its first sending, which looked like a falling lock.
+- A healthy leader can lose its term to suspicions from an earlier real stall, which a liar or a late message completes: a complete set is valid for ever.
+  The checker now exempts a term in which the unhealthy members plus the earlier suspecters make a quorum, and a leader that has restarted.
+- A one-shot relay of evidence between shards lost it. The simulator now runs the production relay, which repeats.
+
+## Campaigns
+
+Each row has its own seeds. The faults and checkers grew between rows.
+
+| Commit | Seeds | With 45 members | Failures |
+|---|---|---|---|
+| `6d9126d`, before its rebase | 84,981 | 32 | 5 false alarms |
+| `0d79416` | 115,533 | 54 | Bug 2 three times, bug 4, 1 false alarm |
+| `5e3202f` | 89,647 | 54 | Bug 3 |
+| `8611f49` | 49,243 | 290 | Bugs 5 and 8 |
+| `8df7244` | 67,607 | 410 | None |
+| `b3b8322` | 55,684 | 305 | None |
+
+That is 462,695 seeds, short of the million aimed for. The third to fifth campaigns were stopped, and their counts are from the last progress line, which includes
+up to 10 running seeds. Only the last commit has every fix, and earlier bugs took about 100,000 seeds to appear, so rarer ones may remain.
