@@ -38,3 +38,6 @@ be checked on real processes, on a kernel without netem, by code that does not s
   the cause was not isolated, so one pass does not show that it is gone.
 - **Fourteen liars that commit a term start and then stall cost 71 s** on the same starved machine: 5.1 s each, because slow votes kept the stretch
   at its cap of 3 s. Not tried: no stretch while no block is in flight. A liar could then send one block that cannot be prepared.
+  Liars that never announce their election cost 26 s (load average 85 to 105, switch 78 ms late at p99).
+- **P8's checker is satisfied by any member's append.** Under starvation the busiest member, behind its backlog, waited longer: 13.4 s where the shard
+  paused for 9.2 s, and 18.5 s where it paused for 3.9 s. `await-append` prints that member's wait.
