@@ -46,6 +46,9 @@ Two runs had 200 connections request 20 pages each and read none, beside 1,000 a
 | Node RSS, 147 MB log | 207 MB | 242, 262 MB (with forced collections) |
 | Heap after a full collection, 147 MB log | 22 MB | 85, 36 MB |
 
-Live memory is bounded, and `ClientServiceIT` passes with a 192 MB heap. Resident memory does grow. The likely cause is
-garbage: each small page reads and parses a whole block, which a bulk append makes several megabytes long. Reading part
-of a block would need checksums below the block level in the segment format.
+Live memory is bounded, and `ClientServiceIT` passes with a 192 MB heap. Resident memory did grow. The likely cause is
+garbage: each small page read a whole block into a new array, and a bulk append makes blocks several megabytes long. Reading part
+of a block would need checksums below the block level in the segment format, so a block that is longer than the rest of its page now
+goes into one reused buffer instead. A one-entry page of a 3 MB block allocates under 0.3 MB (`PageBuilderTest`). The 1 GB run was
+not repeated. The `stalled-readers` schedule does not show the problem: before the change, four members at 5,000 and 8,000 entries a
+second grew by 73 and 75 MB.

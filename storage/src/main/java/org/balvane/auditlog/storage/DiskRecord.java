@@ -6,6 +6,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.FileSystemException;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.IntFunction;
 import java.util.zip.CRC32C;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.Decoder;
@@ -71,11 +72,19 @@ record DiskRecord(Type type, List<Bytes> bodyParts) {
         }
 
         <T> T decodeBody(FileChannel channel, Type expectedType, Function<Decoder, T> reader) throws IOException {
+            return decodeBody(channel, expectedType, byte[]::new, reader);
+        }
+
+        <T> T decodeBody(
+                FileChannel channel, Type expectedType, IntFunction<byte[]> allocate, Function<Decoder, T> reader)
+                throws IOException {
             if (type != expectedType) {
                 throw new FormatException(
                         "the record at offset " + offset + " has type " + type + "; expected " + expectedType);
             }
-            return Decoder.decode(readBody(channel), reader);
+            return Decoder.decode(
+                    checkBody(Disk.read(channel, offset + FRAME_BYTES, bodyLength, allocate.apply(bodyLength))),
+                    reader);
         }
     }
 

@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.function.IntFunction;
 import java.util.function.Predicate;
 import org.balvane.auditlog.format.Block;
 import org.balvane.auditlog.format.BlockHeader;
@@ -58,6 +59,11 @@ public final class LogHistory implements SubtreeSource {
     }
 
     public Block readBlock(long height) {
+        return readBlock(height, byte[]::new);
+    }
+
+    /** Unless the block is in memory, its entries are slices of an array of at least the length given to {@code allocate}. */
+    public Block readBlock(long height, IntFunction<byte[]> allocate) {
         Block recent = recentBlocks.find(height);
         if (recent != null) {
             return recent;
@@ -68,17 +74,21 @@ public final class LogHistory implements SubtreeSource {
                     segment,
                     offset,
                     channel -> DiskRecord.Frame.read(channel, offset)
-                            .decodeBody(channel, DiskRecord.Type.BLOCK, BlockRecord::decode));
+                            .decodeBody(channel, DiskRecord.Type.BLOCK, allocate, BlockRecord::decode));
             index.checkHeader(height, block.header());
             return block;
         });
     }
 
-    public Block readBlockOfLeaf(long leafIndex) {
-        return readBlock(segments.queryCeiling(findSegmentOfLeaf(leafIndex), (segment, index) -> {
+    public long findHeightOfLeaf(long leafIndex) {
+        return segments.queryCeiling(findSegmentOfLeaf(leafIndex), (segment, index) -> {
             checkLeafPresent(segment.range(), leafIndex);
             return index.findHeightOfLeaf(leafIndex);
-        }));
+        });
+    }
+
+    public Block readBlockOfLeaf(long leafIndex) {
+        return readBlock(findHeightOfLeaf(leafIndex));
     }
 
     /** Reads the headers from {@code firstHeight} to a stored checkpoint of the same epoch, the first one after 256 blocks or 4 MiB, or the last one of the segment. */

@@ -43,25 +43,31 @@ final class PageBuilder {
                 MerkleProofs.buildInclusionProof(history, index, treeSize));
     }
 
+    /** The page is valid until {@code buffer} is used again. */
     static Response.Page buildPage(
-            LogHistory history, CertifiedHeader checkpoint, long knownTreeSize, long firstIndex, int maxBytes) {
+            LogHistory history,
+            BlockBuffer buffer,
+            CertifiedHeader checkpoint,
+            long knownTreeSize,
+            long firstIndex,
+            int maxBytes) {
         long treeSize = checkpoint.header().treeSize();
         return new Response.Page(
                 buildHead(history, checkpoint, knownTreeSize),
-                firstIndex < treeSize ? buildExcerpt(history, treeSize, firstIndex, maxBytes) : null);
+                firstIndex < treeSize ? buildExcerpt(history, buffer, treeSize, firstIndex, maxBytes) : null);
     }
 
-    private static LogExcerpt buildExcerpt(LogHistory history, long treeSize, long firstIndex, int maxBytes) {
-        Block firstBlock = history.readBlockOfLeaf(firstIndex);
-        long firstHeight = firstBlock.header().height();
+    private static LogExcerpt buildExcerpt(
+            LogHistory history, BlockBuffer buffer, long treeSize, long firstIndex, int maxBytes) {
+        long firstHeight = history.findHeightOfLeaf(firstIndex);
         CertifiedRange headers = history.readHeaders(firstHeight);
-        RunCollector collector = new RunCollector(history, firstIndex, maxBytes);
+        RunCollector collector = new RunCollector(history, buffer, firstIndex, maxBytes);
         for (BlockHeader header : headers.getHeaders()) {
-            if (collector.isFull() || header.treeSize() > treeSize) {
+            if (collector.isFull() || collector.usesBuffer || header.treeSize() > treeSize) {
                 break;
             }
             if (header.treeSize() > collector.nextIndex) {
-                collector.addBlock(header.height() == firstHeight ? firstBlock : history.readBlock(header.height()));
+                collector.addBlock(history.readBlock(header.height(), collector::allocate));
             }
         }
         List<BlockHeader> ancestors = new ArrayList<>(headers.ancestors());
@@ -79,17 +85,26 @@ final class PageBuilder {
 
         final List<LogExcerpt.Run> runs = new ArrayList<>();
         long nextIndex;
+        boolean usesBuffer;
         private final SubtreeSource tree;
+        private final BlockBuffer buffer;
         private long remainingBytes;
 
-        RunCollector(SubtreeSource tree, long firstIndex, int maxBytes) {
+        RunCollector(SubtreeSource tree, BlockBuffer buffer, long firstIndex, int maxBytes) {
             this.tree = tree;
+            this.buffer = buffer;
             nextIndex = firstIndex;
             remainingBytes = Math.max(1, maxBytes);
         }
 
         boolean isFull() {
             return remainingBytes <= 0;
+        }
+
+        /** A block that is longer than the rest of the page goes into the buffer, and is the page's last. */
+        byte[] allocate(int length) {
+            usesBuffer = length > remainingBytes;
+            return usesBuffer ? buffer.reserve(length) : new byte[length];
         }
 
         void addBlock(Block block) {

@@ -50,6 +50,7 @@ final class PageServer {
     private final WorkQueue builds;
     private final Map<ClientSession, Reader> readers = new HashMap<>();
     private final Set<ClientSession> sendingSessions = new LinkedHashSet<>();
+    private BlockBuffer buffer = new BlockBuffer();
     private long heldBytes;
     private boolean retryScheduled;
 
@@ -70,6 +71,9 @@ final class PageServer {
         if (reader != null) {
             sendingSessions.remove(session);
             heldBytes -= reader.heldBytes;
+        }
+        if (readers.isEmpty()) {
+            buffer = new BlockBuffer();
         }
     }
 
@@ -117,12 +121,14 @@ final class PageServer {
         reader.building = true;
         holdBytes(reader, maxBytes);
         Request.Read read = request.read();
+        BlockBuffer currentBuffer = buffer;
         builds.submit(
                 session,
                 () -> session.encode(
                         request.requestId(),
                         PageBuilder.buildPage(
                                 history,
+                                currentBuffer,
                                 request.checkpoint(),
                                 read.freshness().knownTreeSize(),
                                 read.firstIndex(),
