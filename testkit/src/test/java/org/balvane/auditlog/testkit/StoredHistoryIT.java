@@ -21,9 +21,11 @@ import org.balvane.auditlog.cli.cluster.LaunchHooks;
 import org.balvane.auditlog.cli.cluster.LocalCluster;
 import org.balvane.auditlog.cli.cluster.NodeId;
 import org.balvane.auditlog.client.AuditLogClient;
+import org.balvane.auditlog.client.ProducerStream;
 import org.balvane.auditlog.client.SavedEntry;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.Entry;
+import org.balvane.auditlog.format.ProducerState;
 import org.balvane.auditlog.format.receipt.Receipt;
 import org.balvane.auditlog.storage.Archive;
 import org.balvane.auditlog.storage.DataDirectory;
@@ -37,10 +39,11 @@ import org.junit.jupiter.api.io.TempDir;
 /** Repair, backfill, archiving and pruning in a cluster of four processes with small segments. */
 final class StoredHistoryIT {
     private static final int ENTRY_COUNT = 1500;
+    private static final int SEED = 1;
     private static final NodeId SUBJECT = new NodeId(3, 0);
 
     private final List<Receipt> receipts = new ArrayList<>();
-    private final Random random = new Random(1);
+    private final Random random = new Random(SEED);
     private LocalCluster cluster;
     private AuditLogClient client;
     private Path genesis;
@@ -127,6 +130,7 @@ final class StoredHistoryIT {
                         .checkpoint()
                         .treeSize())
                 .isEqualTo(ENTRY_COUNT);
+        assertResubmissionFindsPrunedEntry();
 
         wipe(SUBJECT);
         startNodes(List.of(SUBJECT));
@@ -136,6 +140,7 @@ final class StoredHistoryIT {
                 "the new node holds what is not pruned",
                 () -> listSegments(SUBJECT).stream()
                         .anyMatch(file -> file.range().firstIndex() <= 1000));
+        assertThat(readEntries(SUBJECT, 0).expectExitCode(3).errors()).contains("does not hold index 0");
         assertThat(listSegments(home).getFirst().range().firstIndex()).isPositive();
 
         cluster.stop(cluster.getNodes());
@@ -180,6 +185,21 @@ final class StoredHistoryIT {
 
             server.close();
             runOnS3("archive", settings, data).expectExitCode(3);
+        }
+    }
+
+    /** Submits the first entry again under its sequence number, as a producer does that lost its receipt. */
+    private void assertResubmissionFindsPrunedEntry() throws Exception {
+        client.close();
+        client = AuditLogClient.open(cluster.getDirectory().getMember(0).getClientFile());
+        byte[] data = new byte[1000];
+        new Random(SEED).nextBytes(data);
+        try (ProducerStream stream = client.lockStream(receipts.getFirst().leaf().producer().stream())) {
+            SavedEntry saved = stream.openProducer(0, ProducerState.INITIAL)
+                    .append(0, new Entry(Bytes.EMPTY, Bytes.wrap(data)))
+                    .get(1, TimeUnit.MINUTES);
+            assertThat(saved.getReceipt().index()).isZero();
+            assertThat(saved.getReceipt().certified().checkpoint().treeSize()).isEqualTo(ENTRY_COUNT);
         }
     }
 

@@ -3,6 +3,7 @@ package org.balvane.auditlog.testkit.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.balvane.auditlog.consensus.message.Commit;
+import org.balvane.auditlog.consensus.message.Proposal;
 import org.balvane.auditlog.format.Block;
 import org.balvane.auditlog.format.BlockId;
 import org.balvane.auditlog.format.Handover;
@@ -61,6 +62,23 @@ class RestartTrapTest {
         int follower = scenario.getFollower();
 
         scenario.shard.wipeDisk(follower);
+        scenario.shard.start(follower);
+
+        scenario.waitUntil(() -> scenario.shard.getNewestHeader().handover() == Handover.ROLLBACK);
+    }
+
+    /** Damage to blocks that were synced after the last vote state looks like a torn write, so the disk seems intact. */
+    @Test
+    void peersRevealTheLossOfAPreparedBlockThatNoLockCovers() {
+        Scenario scenario = Scenario.start(4);
+        int follower = scenario.getFollower();
+        scenario.network.setFilter((_, recipient, message) -> recipient != follower || message instanceof Proposal);
+        scenario.runFor(20);
+        DiskImage withoutTail = scenario.shard.getDisk(follower).copy();
+        scenario.runFor(600);
+        scenario.network.setFilter(null);
+
+        scenario.shard.replaceDisk(follower, withoutTail);
         scenario.shard.start(follower);
 
         scenario.waitUntil(() -> scenario.shard.getNewestHeader().handover() == Handover.ROLLBACK);
