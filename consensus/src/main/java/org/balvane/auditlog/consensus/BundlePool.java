@@ -62,7 +62,7 @@ final class BundlePool {
     /** One member's part of a selection in progress. */
     private static final class Share {
         final Deque<Run> runs = new ArrayDeque<>();
-        /** Breaks ties in favor of the longest wait, so that a large bundle eventually goes first and fits. */
+        /** Breaks ties in favor of the longest wait, so that a large bundle is first in some block and fits. */
         final int rank;
 
         int takenCount;

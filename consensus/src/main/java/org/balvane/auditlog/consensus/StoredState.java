@@ -22,10 +22,4 @@ public record StoredState(
         Bytes voteState,
         @Nullable Snapshot snapshot,
         List<Block> blocks,
-        @Nullable CertifiedHeader checkpoint) {
-    /** The state of a disk that was explicitly initialized for a new cluster. */
-    public static final StoredState GENESIS = new StoredState(true, Bytes.EMPTY, null, List.of(), null);
-
-    /** The state of an empty disk. */
-    public static final StoredState WIPED = new StoredState(false, Bytes.EMPTY, null, List.of(), null);
-}
+        @Nullable CertifiedHeader checkpoint) {}

@@ -48,10 +48,6 @@ public final class MemoryTree implements SubtreeSource {
         }
     }
 
-    public long getSize() {
-        return size;
-    }
-
     public Hash computeRoot() {
         return MerkleProofs.computeRoot(this, size);
     }

@@ -51,10 +51,6 @@ public final class SimulatedNetwork {
         extraDelayMillis = new int[endpointCount];
     }
 
-    public NetworkProfile getProfile() {
-        return profile;
-    }
-
     public void setProfile(NetworkProfile newProfile) {
         profile = newProfile;
         shard.recordChange("network becomes " + newProfile);

@@ -72,10 +72,6 @@ public final class SimulatedProducer {
         return id;
     }
 
-    public @Nullable Acknowledgement getNewestAcknowledgement() {
-        return newestAcknowledgement;
-    }
-
     /** Returns whether a bundle created at or after {@code timeMillis} has a receipt. */
     public boolean hasReceiptSince(long timeMillis) {
         return newestAcknowledgement != null && newestAcknowledgement.createdMillis() >= timeMillis;
