@@ -41,6 +41,9 @@ public record Configuration(
                 throw new FormatException("auditor " + auditor.name() + " repeats a name");
             }
         }
+        Encoder message = Domain.CONFIGURATION.createEncoder();
+        writeFields(message, epoch, previousHash, shardCount, members, auditors, revokedClients);
+        FormatException.checkRange("configuration length", message.getLength(), 0, Limits.MAX_CONFIGURATION_BYTES);
         members = List.copyOf(members);
         auditors = List.copyOf(auditors);
         revokedClients = List.copyOf(revokedClients);
@@ -89,6 +92,17 @@ public record Configuration(
 
     @Override
     public void writeTo(Encoder encoder) {
+        writeFields(encoder, epoch, previousHash, shardCount, members, auditors, revokedClients);
+    }
+
+    private static void writeFields(
+            Encoder encoder,
+            int epoch,
+            Hash previousHash,
+            int shardCount,
+            List<Member> members,
+            List<Auditor> auditors,
+            List<ClientId> revokedClients) {
         encoder.writeU32(epoch)
                 .write(previousHash)
                 .writeU16(shardCount)

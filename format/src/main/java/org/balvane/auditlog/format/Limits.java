@@ -5,6 +5,9 @@ public final class Limits {
     public static final int MIN_MEMBER_COUNT = 4;
     public static final int MAX_MEMBER_COUNT = 100;
     public static final int MAX_SHARD_COUNT = 1024;
+    /** Of a configuration's signed message. The signature library throws on any longer message. */
+    public static final int MAX_CONFIGURATION_BYTES = 1024 * 1024;
+
     public static final int MAX_ENTRY_BYTES = 256 * 1024;
     /** Leaves room for the envelope around {@link #MAX_ENTRY_BYTES} of incompressible content. */
     public static final int MAX_SEALED_ENTRY_BYTES = MAX_ENTRY_BYTES + 2048;
