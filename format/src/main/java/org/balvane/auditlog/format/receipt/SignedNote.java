@@ -23,6 +23,7 @@ import org.balvane.auditlog.format.VerificationException;
 public final class SignedNote {
     private static final String SIGNATURE_PREFIX = "\u2014 ";
     private static final int MAX_SIGNATURE_COUNT = 256;
+    private static final Pattern KEY_NAME = Pattern.compile("[^\\p{IsWhite_Space}\\x00-\\x1f+]+");
     private static final Pattern TEXT =
             Pattern.compile("auditlog/([0-9a-f]{64})/([0-9]{1,4})\n([0-9]{1,18})\n(\\S{44})\n" + "block/v"
                     + Domain.FORMAT_VERSION + " ([0-9]{1,9}) ([0-9]{1,18}) (\\S{44})\n");
@@ -70,7 +71,9 @@ public final class SignedNote {
         Map<Integer, Signature> signatures = new HashMap<>();
         for (String line : lines) {
             String[] fields = line.split(" ", -1);
-            if (!line.startsWith(SIGNATURE_PREFIX) || fields.length != 3 || fields[1].isEmpty()) {
+            if (!line.startsWith(SIGNATURE_PREFIX)
+                    || fields.length != 3
+                    || !KEY_NAME.matcher(fields[1]).matches()) {
                 throw new FormatException("invalid signature line: expected an em dash, a key name and base64");
             }
             Bytes value = Bytes.fromBase64(fields[2]);

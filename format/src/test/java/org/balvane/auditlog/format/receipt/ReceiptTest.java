@@ -64,6 +64,18 @@ class ReceiptTest {
     }
 
     @Test
+    void rejectsKeyNamesThatSignedNotesForbid() throws Exception {
+        String line = formatLine(createReceipt(7, 1, 31));
+
+        for (String name : List.of("a+b", "a\\tb", "a\\u001bb", "a\u00a0b")) {
+            assertThatThrownBy(() -> verifyLine(appendSignatureLine(line, "\u2014 " + name + " AAAAAAAAAAAA\\n")))
+                    .as(name)
+                    .isInstanceOf(FormatException.class)
+                    .hasMessageContaining("invalid signature line");
+        }
+    }
+
+    @Test
     void rejectsInvalidReceipts() throws Exception {
         createInvalidLines()
                 .forEach((expectedMessage, line) -> assertThatThrownBy(() -> verifyLine(line))
