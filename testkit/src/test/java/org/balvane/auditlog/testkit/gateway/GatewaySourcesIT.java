@@ -10,6 +10,8 @@ import io.netty.handler.ssl.SslProvider;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.math.BigInteger;
+import java.net.InetAddress;
+import java.net.Socket;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -18,6 +20,7 @@ import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLSocket;
 import org.balvane.auditlog.cli.cluster.LaunchHooks;
@@ -174,6 +177,31 @@ class GatewaySourcesIT {
         }
     }
 
+    /** Closing a socket with unread bytes, such as a TLS session ticket, resets it and discards its unsent data. */
+    @Test
+    void losesNothingFromASyslogSenderThatNeverReads() throws Exception {
+        List<String> messages = IntStream.range(0, 5000)
+                .mapToObj(number -> "<13>" + number + "x".repeat(1000))
+                .toList();
+        try (GatewayProcess gateway = new GatewayProcess(cluster, 2, "files = []").start()) {
+            Path credentials = logs.resolve("writer.pem");
+            CertificateAuthority.read(gateway.getFile("authority.pem"))
+                    .issueClient(1)
+                    .write(credentials);
+            // Unlike SSLSocket.close and like OpenSSL's clients, this sender closes without reading first.
+            try (Socket socket = new Socket(
+                    InetAddress.ofLiteral("127.0.0.1"),
+                    gateway.readSettings().syslog().port())) {
+                OutputStream output = startTls(gateway, credentials, socket).getOutputStream();
+                for (String message : messages) {
+                    output.write(frame(message));
+                }
+                assertThat(socket.getInputStream().available()).isZero();
+            }
+            gateway.expectEntries("CN=client-1,O=gateway", messages);
+        }
+    }
+
     private GatewayProcess startFollowing(int member, String format, String... settings) throws Exception {
         String source = "files = [" + GatewayProcess.formatFileSource(logs, "a.log*", format) + "]\n";
         return new GatewayProcess(cluster, member, source + String.join("\n", settings)).start();
@@ -188,14 +216,22 @@ class GatewaySourcesIT {
     }
 
     private static SSLSocket connectSyslog(GatewayProcess gateway, Path credentials) throws IOException {
+        return startTls(
+                gateway,
+                credentials,
+                new Socket(
+                        InetAddress.ofLiteral("127.0.0.1"),
+                        gateway.readSettings().syslog().port()));
+    }
+
+    private static SSLSocket startTls(GatewayProcess gateway, Path credentials, Socket connection) throws IOException {
         JdkSslContext context = (JdkSslContext) SslContextBuilder.forClient()
                 .sslProvider(SslProvider.JDK)
                 .keyManager(credentials.toFile(), credentials.toFile())
                 .trustManager(gateway.getFile("authority.crt").toFile())
                 .build();
-        SSLSocket socket = (SSLSocket) context.context()
-                .getSocketFactory()
-                .createSocket("127.0.0.1", gateway.readSettings().syslog().port());
+        SSLSocket socket = (SSLSocket)
+                context.context().getSocketFactory().createSocket(connection, "127.0.0.1", connection.getPort(), true);
         socket.startHandshake();
         return socket;
     }
