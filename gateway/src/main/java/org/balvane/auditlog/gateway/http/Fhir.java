@@ -15,7 +15,7 @@ import tools.jackson.databind.node.ObjectNode;
 
 /** The little of FHIR R4 that the gateway needs. IHE BALP forbids rejecting an event for missing a profile. */
 final class Fhir {
-    static final String MEDIA_TYPE = "application/fhir+json";
+    static final String MEDIA_TYPE = "application/fhir+json;charset=utf-8";
 
     private static final String RECEIPT_EXTENSION = "urn:balvane:auditlog:receipt";
     /** A relative or absolute reference, with or without a version. */

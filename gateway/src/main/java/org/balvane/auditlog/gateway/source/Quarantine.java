@@ -2,7 +2,6 @@ package org.balvane.auditlog.gateway.source;
 
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.OutputStream;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.DirectoryStream;
@@ -15,11 +14,16 @@ import java.util.stream.Stream;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.Domain;
 import org.balvane.auditlog.format.Hash;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Keeps records that are too large for an entry, unsealed, under their SHA-256. Thread-safe. */
 public final class Quarantine {
     /** The entry that stands for an oversize record. It commits to the record's bytes. */
     record Notice(int version, String auditlogNotice, String location, long length, String sha256, boolean kept) {}
+
+    private static final Logger LOG = LoggerFactory.getLogger(Quarantine.class);
+    private static final int BUFFER_BYTES = 64 * 1024;
 
     private final Path directory;
     private final long maxBytes;
@@ -43,25 +47,36 @@ public final class Quarantine {
         DigestInputStream input = new DigestInputStream(record, Hash.createDigest());
         Path temporaryFile = Files.createTempFile(directory, "record", ".tmp");
         try (FileChannel output = FileChannel.open(temporaryFile, StandardOpenOption.WRITE)) {
-            long keptLength = output.transferFrom(Channels.newChannel(input), 0, Math.max(0, freeBytes));
-            long excessLength = input.transferTo(OutputStream.nullOutputStream());
+            // FileChannel.transferFrom would report an error after the first bytes as the end of the record.
+            byte[] buffer = new byte[BUFFER_BYTES];
+            long length = 0;
+            boolean isKept = true;
+            for (int count = input.read(buffer); count >= 0; count = input.read(buffer)) {
+                length += count;
+                isKept = isKept && length <= freeBytes && tryWrite(output, buffer, count);
+            }
             String sha256 = Bytes.wrap(input.getMessageDigest().digest()).toHex();
-            if (excessLength == 0) {
+            if (isKept) {
                 output.force(true);
                 Files.move(temporaryFile, getFile(sha256), StandardCopyOption.ATOMIC_MOVE);
                 try (FileChannel parent = FileChannel.open(directory)) {
                     parent.force(true);
                 }
             }
-            return new Notice(
-                    Domain.FORMAT_VERSION,
-                    "record_too_large",
-                    location,
-                    keptLength + excessLength,
-                    sha256,
-                    excessLength == 0);
+            return new Notice(Domain.FORMAT_VERSION, "record_too_large", location, length, sha256, isKept);
         } finally {
             Files.deleteIfExists(temporaryFile);
+        }
+    }
+
+    /** Returns false if the write fails, as on a full disk: the notice can still be appended. */
+    private boolean tryWrite(FileChannel output, byte[] buffer, int length) {
+        try {
+            Channels.newOutputStream(output).write(buffer, 0, length);
+            return true;
+        } catch (IOException e) {
+            LOG.error("Cannot write to {}: {}", directory, e.getMessage());
+            return false;
         }
     }
 

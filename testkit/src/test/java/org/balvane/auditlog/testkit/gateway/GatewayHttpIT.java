@@ -82,6 +82,7 @@ class GatewayHttpIT {
             HttpResponse<String> response = gateway.post("/fhir/AuditEvent", Files.readAllBytes(sample));
 
             assertThat(response.statusCode()).as(response.body()).isEqualTo(201);
+            assertThat(response.headers().firstValue("Content-Type")).hasValue("application/fhir+json;charset=utf-8");
             String line = JSON.readTree(response.body())
                     .at("/extension/0/valueString")
                     .asString();
