@@ -1,11 +1,9 @@
 package org.balvane.auditlog.storage;
 
 import java.io.IOException;
-import java.nio.channels.FileChannel;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
@@ -42,11 +40,7 @@ public final class DirectoryArchive implements Archive {
         disk.createDirectories(Disk.getParent(target));
         Path temporary = target.resolveSibling(UUID.randomUUID() + ".tmp");
         try {
-            Files.copy(source, temporary);
-            try (FileChannel channel = disk.open(temporary, StandardOpenOption.WRITE)) {
-                disk.sync(channel);
-            }
-            disk.publish(temporary, target);
+            disk.copy(source, temporary, target);
         } finally {
             disk.delete(temporary);
         }

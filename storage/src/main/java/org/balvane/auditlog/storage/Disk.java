@@ -2,6 +2,7 @@ package org.balvane.auditlog.storage;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -121,6 +122,15 @@ class Disk {
     final void publish(Path source, Path target) throws IOException {
         rename(source, target);
         syncDirectory(getParent(target));
+    }
+
+    /** Creates or replaces {@code target} atomically and durably, through the new file {@code temporary}. */
+    final void copy(Path source, Path temporary, Path target) throws IOException {
+        try (FileChannel channel = open(temporary, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE)) {
+            Files.copy(source, Channels.newOutputStream(channel));
+            sync(channel);
+        }
+        publish(temporary, target);
     }
 
     static Path getParent(Path path) {

@@ -3,10 +3,8 @@ package org.balvane.auditlog.storage;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.FileSystemException;
-import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
@@ -218,6 +216,9 @@ final class Recovery {
     /** Records after the damage are refetched from peers, but they might be the last copy. */
     private void keepDamagedFile(Path path) throws IOException {
         disk.createDirectories(layout.getDamagedDirectory());
-        Files.copy(path, layout.getDamagedDirectory().resolve(path.getFileName()), StandardCopyOption.REPLACE_EXISTING);
+        disk.copy(
+                path,
+                catalog.createTemporaryPath(),
+                layout.getDamagedDirectory().resolve(path.getFileName()));
     }
 }

@@ -67,6 +67,13 @@ class CrashTest {
                 disk.writePowerLossImage(image);
             }
             for (Path path : List.of(directory, image)) {
+                Path segment = new DataLayout(path).getOpenSegment(0);
+                assertThat(List.of(
+                                segment,
+                                new DataLayout(path).getDamagedDirectory().resolve(segment.getFileName())))
+                        .as("the damaged segment or its copy")
+                        .anySatisfy(file ->
+                                assertThat(file).hasSameBinaryContentAs(new DataLayout(original).getOpenSegment(0)));
                 try (TestStore test = TestStore.open(path, chain)) {
                     assertThat(test.recovered.intact()).as(path.toString()).isFalse();
                 }
