@@ -28,6 +28,7 @@ import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.S3Exception;
 import software.amazon.awssdk.services.s3.model.S3Object;
+import software.amazon.awssdk.utils.Md5Utils;
 
 /** An archive in an S3-compatible store. It uses only its settings: no profile, credential chain or metadata service. */
 final class S3Archive implements Archive {
@@ -106,8 +107,13 @@ final class S3Archive implements Archive {
 
     @Override
     public void upload(int shard, SegmentRange range, Path source) throws IOException {
-        call(() ->
-                client.putObject(request -> request.bucket(bucket).key(prefix + Archive.getKey(shard, range)), source));
+        // A bucket with an Object Lock retention period refuses an upload without a checksum.
+        String checksum = Md5Utils.md5AsBase64(source.toFile());
+        call(() -> client.putObject(
+                request -> request.bucket(bucket)
+                        .key(prefix + Archive.getKey(shard, range))
+                        .contentMD5(checksum),
+                source));
     }
 
     @Override

@@ -1,0 +1,46 @@
+package org.balvane.auditlog.cli.archive;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.sun.net.httpserver.HttpServer;
+import java.io.OutputStream;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.balvane.auditlog.storage.SegmentRange;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class S3ArchiveTest {
+    @Test
+    void anUploadCarriesTheChecksumThatObjectLockRequires(@TempDir Path directory) throws Exception {
+        List<String> checksums = new CopyOnWriteArrayList<>();
+        HttpServer server = HttpServer.create(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0), 0);
+        server.createContext("/", exchange -> {
+            try (exchange) {
+                exchange.getRequestBody().transferTo(OutputStream.nullOutputStream());
+                checksums.add(String.valueOf(exchange.getRequestHeaders().getFirst("Content-MD5")));
+                exchange.sendResponseHeaders(200, -1);
+            }
+        });
+        server.start();
+        String endpoint = "http://127.0.0.1:" + server.getAddress().getPort();
+        try (S3Archive archive =
+                new S3Archive("s3://audit", new S3Archive.Settings(1, endpoint, "us-east-1", "key", "secret"))) {
+            archive.upload(
+                    0,
+                    Objects.requireNonNull(
+                            SegmentRange.parse("000000000001-000000000008-000000000000000-000000000000008.segment")),
+                    Files.writeString(directory.resolve("segment"), "abc"));
+        } finally {
+            server.stop(0);
+        }
+
+        // The MD5 of "abc" in RFC 1321, in base64.
+        assertThat(checksums).containsExactly("kAFQmDzST7DWlj99KOF/cg==");
+    }
+}
