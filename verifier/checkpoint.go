@@ -10,7 +10,7 @@ import (
 
 var (
 	checkpointPattern    = regexp.MustCompile(`^auditlog/([0-9a-f]{64})/(\d+)\n(\d+)\n(\S+)\nblock/v1 (\d+) (\d+) (\S+)\n$`)
-	signatureLinePattern = regexp.MustCompile(`^— (\S+) (\S+)$`)
+	signatureLinePattern = regexp.MustCompile(`^— ([^\pZ\x00-\x1f\x{85}+]+) (\S+)$`)
 )
 
 type origin struct {
@@ -80,6 +80,7 @@ func (chain configurationChain) verifyNote(note string) checkpoint {
 		fields := signatureLinePattern.FindStringSubmatch(line)
 		require(fields != nil, "%.200q is not a signature line", line)
 		value := decodeBase64(fields[2])
+		require(len(value) >= 5, "the signature of %.70q has %d bytes, expected at least 5", fields[1], len(value))
 		for member, memberName := range configuration.memberNames {
 			if !strings.HasPrefix(fields[1], memberName) {
 				continue

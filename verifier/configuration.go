@@ -5,7 +5,10 @@ import (
 	"regexp"
 )
 
-var namePattern = regexp.MustCompile(`^[a-z0-9][a-z0-9._-]{0,62}$`)
+var (
+	namePattern    = regexp.MustCompile(`^[a-z0-9][a-z0-9._-]{0,62}$`)
+	addressPattern = regexp.MustCompile(`^(?:[A-Za-z0-9._-]{1,253}|\[[0-9A-Fa-f:.]{2,45}\]):([1-9][0-9]{0,4})$`)
+)
 
 type clientID struct{ member, number int }
 
@@ -26,7 +29,14 @@ type signedConfiguration struct {
 // configurationChain is indexed by epoch.
 type configurationChain []*configuration
 
-func (d *decoder) readClientID() clientID { return clientID{d.readMemberNumber(), d.readU32()} }
+func (d *decoder) readClientID() clientID { return clientID{d.readU16(), d.readU32()} }
+
+func (d *decoder) readAddress() string {
+	address := d.readString()
+	fields := addressPattern.FindStringSubmatch(address)
+	require(fields != nil && parseDecimal(fields[1]) <= 65535, "address %.70q is not host:port", address)
+	return address
+}
 
 func (d *decoder) readConfiguration() *configuration {
 	start := d.remaining
@@ -50,7 +60,7 @@ func (d *decoder) readConfiguration() *configuration {
 		requireUnique(signingKey)
 		c.adminKeys, c.signingKeys = append(c.adminKeys, adminKey), append(c.signingKeys, signingKey)
 		skipAuthority()
-		addressCount := len(readList(d, anyCount, (*decoder).readString))
+		addressCount := len(readList(d, anyCount, (*decoder).readAddress))
 		require(addressCount == c.shardCount, "member %s has %d addresses, expected %d", name, addressCount, c.shardCount)
 		return name
 	})
@@ -64,6 +74,7 @@ func (d *decoder) readConfiguration() *configuration {
 		c.revokedClients[client] = true
 	}
 	c.message = buildMessage(tagConfiguration, d.getBytesSince(start))
+	require(len(c.message) <= 1<<20, "the configuration has %d bytes, expected at most 1 MiB", len(c.message))
 	c.hash = sha256.Sum256(c.message)
 	return c
 }

@@ -16,7 +16,11 @@ type producerState struct {
 	previousLeafHash hash
 }
 
-func (d *decoder) readProducerID() producerID { return producerID{d.readClientID(), d.readU16()} }
+func (d *decoder) readProducerID() producerID {
+	client := d.readClientID()
+	require(client.member < maximumMemberCount, "producer member %d is not below %d", client.member, maximumMemberCount)
+	return producerID{client, d.readU16()}
+}
 
 func (d *decoder) readProducerState() producerState { return producerState{d.readU64(), d.readHash()} }
 
@@ -29,7 +33,7 @@ func (d *decoder) readLeafAndHash() hash {
 	d.readProducerID()
 	d.readProducerState()
 	d.readHash()
-	d.readKey()
+	d.readRaw(d.readU16())
 	return hashLeaf(d.getBytesSince(start))
 }
 

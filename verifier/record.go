@@ -108,7 +108,8 @@ func (c clientCertificate) applyRecord(state *shardState, header *blockHeader) {
 	state.clientKeys[c.client] = c.key
 }
 
-func (r report) applyRecord(state *shardState, _ *blockHeader) {
+func (r report) applyRecord(state *shardState, header *blockHeader) {
+	require(r.epoch == header.epoch, "the report has epoch %d, expected %d", r.epoch, header.epoch)
 	message := buildMessage(tagReport, state.origin.encodeBinary(), r.observation)
 	state.chain.getConfiguration(r.epoch).signingKeys.verifySignature(r.observer, message, r.signature)
 }

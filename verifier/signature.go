@@ -35,8 +35,6 @@ func (d *decoder) readPublicKey() publicKey {
 
 func (d *decoder) readSignature() []byte { return d.readRaw(ed25519.SignatureSize) }
 
-func (d *decoder) readMemberNumber() int { return int(d.readUnsigned(2, maximumMemberCount-1)) }
-
 func (d *decoder) readMemberSet() (members []int) {
 	words := d.readRaw(16)
 	for member := 0; member < 128; member++ {
