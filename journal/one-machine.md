@@ -20,7 +20,7 @@ figure is one run. The host's other tenants took up to 25% of the CPU time in so
 |---|---|
 | G1 and less inlining ([jvm-options.md](jvm-options.md)) | 1,178 to 479 MiB. Still 11% (TCP) and 1.9% (datagrams) without a receipt from a cold start |
 | Block interval from queueing delay (a third of the time above the fastest block) instead of an eighth of the block time, with a window of 1 s | 1.4% and 1.5% without a receipt. The longer window later let overload depose a leader on saturated links, and was cut back |
-| `DEGRADED` counts slow time up and other time down, and leaves out the leader's own sync | One false handover in each of the two runs before, none in the five after |
+| `DEGRADED` counts slow time up and other time down, and leaves out the leader's own sync | One false handover in each of the two runs before; in the eight after, one leader change, whose cause was not recorded |
 | The client stays with a node that delivers late; `bench` buffers 64 MiB | No entry refused. These two and the previous change were measured only together |
 | Warm-up of the per-byte code at start | p99 of the first 20 s: 16.2 s to 6.9 s |
 | C2 thresholds times five, on top of that | 6.9 s to 2.4 s. TCP instead gave 2.7 s, but datagrams stay the default because they win under loss |
