@@ -34,6 +34,8 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class GatewaySourcesIT {
     private static final String SENDER = "CN=client-0,O=gateway";
@@ -178,27 +180,29 @@ class GatewaySourcesIT {
     }
 
     /** Closing a socket with unread bytes, such as a TLS session ticket, resets it and discards its unsent data. */
-    @Test
-    void losesNothingFromASyslogSenderThatNeverReads() throws Exception {
+    @ParameterizedTest
+    @CsvSource({"TLSv1.2, 2", "TLSv1.3, 3"})
+    void losesNothingFromASyslogSenderThatNeverReads(String protocol, int clientNumber) throws Exception {
         List<String> messages = IntStream.range(0, 5000)
                 .mapToObj(number -> "<13>" + number + "x".repeat(1000))
                 .toList();
         try (GatewayProcess gateway = new GatewayProcess(cluster, 2, "files = []").start()) {
             Path credentials = logs.resolve("writer.pem");
             CertificateAuthority.read(gateway.getFile("authority.pem"))
-                    .issueClient(1)
+                    .issueClient(clientNumber)
                     .write(credentials);
             // Unlike SSLSocket.close and like OpenSSL's clients, this sender closes without reading first.
             try (Socket socket = new Socket(
                     InetAddress.ofLiteral("127.0.0.1"),
                     gateway.readSettings().syslog().port())) {
-                OutputStream output = startTls(gateway, credentials, socket).getOutputStream();
+                OutputStream output =
+                        startTls(gateway, credentials, socket, protocol).getOutputStream();
                 for (String message : messages) {
                     output.write(frame(message));
                 }
                 assertThat(socket.getInputStream().available()).isZero();
             }
-            gateway.expectEntries("CN=client-1,O=gateway", messages);
+            gateway.expectEntries("CN=client-" + clientNumber + ",O=gateway", messages);
         }
     }
 
@@ -221,10 +225,12 @@ class GatewaySourcesIT {
                 credentials,
                 new Socket(
                         InetAddress.ofLiteral("127.0.0.1"),
-                        gateway.readSettings().syslog().port()));
+                        gateway.readSettings().syslog().port()),
+                "TLSv1.3");
     }
 
-    private static SSLSocket startTls(GatewayProcess gateway, Path credentials, Socket connection) throws IOException {
+    private static SSLSocket startTls(GatewayProcess gateway, Path credentials, Socket connection, String protocol)
+            throws IOException {
         JdkSslContext context = (JdkSslContext) SslContextBuilder.forClient()
                 .sslProvider(SslProvider.JDK)
                 .keyManager(credentials.toFile(), credentials.toFile())
@@ -232,6 +238,7 @@ class GatewaySourcesIT {
                 .build();
         SSLSocket socket = (SSLSocket)
                 context.context().getSocketFactory().createSocket(connection, "127.0.0.1", connection.getPort(), true);
+        socket.setEnabledProtocols(new String[] {protocol});
         socket.startHandshake();
         return socket;
     }
