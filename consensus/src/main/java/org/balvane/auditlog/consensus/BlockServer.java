@@ -88,7 +88,7 @@ final class BlockServer {
     void onRangeRequest(int sender, RangeRequest request) {
         if (request.firstHeight() < 1
                 || request.firstHeight() > tree.getRootHeight()
-                || !context.peers.tryServe(sender, RANGE_BYTES)) {
+                || !context.peers.tryServeBulk(sender, RANGE_BYTES)) {
             return;
         }
         CertifiedRange recent = findRecentRange(request.firstHeight());
@@ -108,7 +108,7 @@ final class BlockServer {
             sendPayload(sender, pending.block, request);
         } else if (request.height() >= 1
                 && request.height() <= tree.getRootHeight()
-                && context.peers.tryServe(sender, 0)
+                && context.peers.tryServeBulk(sender, 0)
                 && tryStartRead(sender)) {
             context.store.readBlock(request.height(), block -> {
                 readCounts[sender]--;
@@ -117,7 +117,7 @@ final class BlockServer {
                 } else if (block.header().computeHash().equals(request.hash())) {
                     sendPayload(sender, block, request);
                 } else {
-                    context.peers.tryServe(sender, block.encodedPayload().length());
+                    context.peers.tryServeBulk(sender, block.encodedPayload().length());
                 }
             });
         }
@@ -127,7 +127,7 @@ final class BlockServer {
         CertifiedHeader checkpoint = tree.getRootCheckpoint();
         if (checkpoint != null
                 && tree.getRootHeight() > request.knownHeight()
-                && context.peers.tryServe(sender, SNAPSHOT_BYTES)) {
+                && context.peers.tryServeBulk(sender, SNAPSHOT_BYTES)) {
             context.send(sender, new SnapshotReply(tree.getRoot().toSnapshot(checkpoint.signatures())));
         }
     }
@@ -149,14 +149,14 @@ final class BlockServer {
         Bytes payload = block.encodedPayload();
         int dataChunkCount = block.header().payload().dataChunkCount();
         if (request.chunkIndexes().isEmpty() || dataChunkCount == 0) {
-            if (context.peers.tryServe(recipient, payload.length())) {
+            if (context.peers.tryServeBulk(recipient, payload.length())) {
                 context.send(recipient, new PayloadReply(block.signedHeader(), payload));
             }
             return;
         }
         int chunkLength = ReedSolomon.getChunkLength(payload.length(), dataChunkCount);
         for (int index : request.chunkIndexes()) {
-            if (index < dataChunkCount && context.peers.tryServe(recipient, chunkLength)) {
+            if (index < dataChunkCount && context.peers.tryServeBulk(recipient, chunkLength)) {
                 byte[] padded = new byte[chunkLength];
                 int start = Math.min(index * chunkLength, payload.length());
                 payload.slice(start, Math.min(chunkLength, payload.length() - start))

@@ -44,6 +44,7 @@ final class Peers {
         private long mutedUntilMillis = NEVER;
         private long avoidedUntilMillis = NEVER;
         private long servedUntilMillis = NEVER;
+        private long bulkServedUntilMillis = NEVER;
     }
 
     private final List<Peer> peers;
@@ -128,7 +129,28 @@ final class Peers {
         if (peer.servedUntilMillis > now + SERVED_BURST_MILLIS) {
             return false;
         }
-        peer.servedUntilMillis = Math.max(peer.servedUntilMillis, now) + 1 + byteCount / SERVED_BYTES_PER_MILLISECOND;
+        peer.servedUntilMillis = Math.max(peer.servedUntilMillis, now) + computeCostMillis(byteCount);
         return true;
+    }
+
+    /**
+     * Like {@link #tryServe}, with a bucket for payloads, stored headers and snapshots. Peers that draw on theirs at the
+     * same time share one rate, so that f liars together cannot fill this node's link or disk.
+     */
+    boolean tryServeBulk(int member, long byteCount) {
+        Peer peer = peers.get(member);
+        long now = clock.getAsLong();
+        if (peer.bulkServedUntilMillis > now + SERVED_BURST_MILLIS) {
+            return false;
+        }
+        int sharingCount =
+                select(other -> other.bulkServedUntilMillis > now).with(member).size();
+        peer.bulkServedUntilMillis =
+                Math.max(peer.bulkServedUntilMillis, now) + sharingCount * computeCostMillis(byteCount);
+        return true;
+    }
+
+    private static long computeCostMillis(long byteCount) {
+        return 1 + byteCount / SERVED_BYTES_PER_MILLISECOND;
     }
 }

@@ -173,16 +173,22 @@ public final class Replica {
         if (!context.others.contains(sender) || !context.peers.recordMessage(sender)) {
             return;
         }
-        // The frequent messages mark a change themselves, and only when they cross a threshold.
+        // Requests change nothing, and the frequent messages mark a change themselves when they cross a threshold.
         switch (message) {
             case Chunk chunk -> receiver.onChunk(sender, chunk);
             case Prepare vote -> prepareVoter.onPrepare(sender, vote);
             case Commit vote -> commitVoter.onCommit(sender, vote);
             case CheckpointVote vote -> checkpointVoter.onVote(sender, vote);
             case VoteRequest _ -> retransmitter.onVoteRequest(sender);
+            case ForwardRequest request -> forwarder.onForwardRequest(sender, request);
+            case LockRequest request -> freshness.onRequest(sender, request);
+            case HeaderRequest request -> server.onHeaderRequest(sender, request);
+            case RangeRequest request -> server.onRangeRequest(sender, request);
+            case PayloadRequest request -> server.onPayloadRequest(sender, request);
+            case SnapshotRequest request -> server.onSnapshotRequest(sender, request);
             case Forward forward -> pool.add(sender, forward);
             default -> {
-                onInfrequentMessage(sender, message);
+                onStateMessage(sender, message);
                 context.markChanged();
             }
         }
@@ -269,10 +275,9 @@ public final class Replica {
         return context.isRecovered() && context.peers.getReachable().size() + 1 >= context.getQuorum();
     }
 
-    private void onInfrequentMessage(int sender, Message message) {
+    private void onStateMessage(int sender, Message message) {
         switch (message) {
             case Proposal proposal -> receiver.onPayload(sender, proposal.header(), proposal.payload());
-            case ForwardRequest request -> forwarder.onForwardRequest(sender, request);
             case Escalation escalation -> escalations.onEscalation(sender, escalation);
             case RecordOffer offer -> acceptRecord(sender, offer.record());
             case Status peerStatus -> status.onStatus(sender, peerStatus);
@@ -281,20 +286,15 @@ public final class Replica {
             case Ballot ballot -> elector.onBallot(sender, ballot);
             case RecoveryRequest request -> recovery.onRequest(sender, request);
             case RecoveryReply reply -> recovery.onReply(sender, reply);
-            case LockRequest request -> freshness.onRequest(sender, request);
             case LockReply reply -> freshness.onReply(sender, reply);
-            case HeaderRequest request -> server.onHeaderRequest(sender, request);
             case HeaderReply reply -> reply.headers().forEach(header -> receiver.acceptHeader(sender, header));
-            case RangeRequest request -> server.onRangeRequest(sender, request);
             case RangeReply reply -> catchUp.onRange(sender, reply.range());
-            case PayloadRequest request -> server.onPayloadRequest(sender, request);
             case PayloadReply reply -> receiver.onPayload(sender, reply.header(), reply.payload());
             case ChunkReply reply -> receiver.onChunkReply(sender, reply);
             case HistoryMissing missing -> {
                 catchUp.onHistoryMissing(sender, missing);
                 fetcher.onHistoryMissing(sender, missing.height());
             }
-            case SnapshotRequest request -> server.onSnapshotRequest(sender, request);
             case SnapshotReply reply -> catchUp.onSnapshot(sender, reply.snapshot());
             default ->
                 throw new IllegalStateException(

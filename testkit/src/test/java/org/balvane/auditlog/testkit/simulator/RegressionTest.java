@@ -3,8 +3,10 @@ package org.balvane.auditlog.testkit.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
+import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.balvane.auditlog.consensus.message.Ballot;
 import org.balvane.auditlog.consensus.message.CheckpointVote;
@@ -15,6 +17,8 @@ import org.balvane.auditlog.consensus.message.PayloadReply;
 import org.balvane.auditlog.consensus.message.Proposal;
 import org.balvane.auditlog.consensus.message.RangeReply;
 import org.balvane.auditlog.consensus.message.RecordOffer;
+import org.balvane.auditlog.consensus.message.SnapshotReply;
+import org.balvane.auditlog.consensus.message.SnapshotRequest;
 import org.balvane.auditlog.consensus.message.Status;
 import org.balvane.auditlog.consensus.message.Suspicion;
 import org.balvane.auditlog.format.BlockHeader;
@@ -199,6 +203,26 @@ class RegressionTest {
                 .isTrue();
         assertThat(shard.getNewestHeader().summary().timeMillis())
                 .isCloseTo(shard.getNode(0).getWallClockMillis(), within(1000L));
+    }
+
+    @Test
+    void liarsShareOneRateForBulkReplies() {
+        assertThat(countSnapshotReplies(4)).isLessThan(2 * countSnapshotReplies(1));
+    }
+
+    private static int countSnapshotReplies(int requesterCount) {
+        Scenario scenario = Scenario.startWithLiars(13, 2);
+        SimulatedNode server = scenario.shard.getNode(scenario.getFollower());
+        AtomicInteger replyCount = new AtomicInteger();
+        scenario.network.setFilter((_, _, message) -> {
+            replyCount.addAndGet(message instanceof SnapshotReply ? 1 : 0);
+            return true;
+        });
+        for (int liar : Arrays.copyOf(scenario.settings.liars.toArray(), requesterCount)) {
+            scenario.simulation.getLoop().repeat(10, () -> server.receive(liar, new SnapshotRequest(0)));
+        }
+        scenario.assertStableFor(5000);
+        return replyCount.get();
     }
 
     private static Evidence createEvidence(Scenario scenario, int member) {
