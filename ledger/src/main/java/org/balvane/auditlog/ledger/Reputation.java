@@ -14,19 +14,19 @@ import org.balvane.auditlog.format.Leadership;
 import org.balvane.auditlog.format.Report;
 
 /** The scores, strikes and bans of one shard; docs/reputation.md states the rules. */
-record Reputation(ScoringWindows windows, List<MemberReputation> members, HandoverPolicy policy) implements Encodable {
+record Reputation(ScoringWindows windows, List<MemberReputation> members, VerdictPolicy policy) implements Encodable {
     static Reputation createInitial(int memberCount) {
         return new Reputation(
                 ScoringWindows.createInitial(memberCount),
                 Collections.nCopies(memberCount, MemberReputation.INITIAL),
-                HandoverPolicy.INITIAL);
+                VerdictPolicy.INITIAL);
     }
 
     static Reputation readFrom(Decoder decoder, int memberCount) {
         return new Reputation(
                 ScoringWindows.readFrom(decoder, memberCount),
                 decoder.readList("member", memberCount, MemberReputation::readFrom),
-                HandoverPolicy.readFrom(decoder));
+                VerdictPolicy.readFrom(decoder));
     }
 
     Gate computeGate(Configuration configuration) {

@@ -12,14 +12,14 @@ import org.balvane.auditlog.format.Encoder;
  * @param verdictWindow the window of the newest handover by verdict
  * @param spacingWindowCount the minimum distance from {@code verdictWindow} to the next one; 0 before the first
  */
-record HandoverPolicy(Score turnaround, long graceEndWindow, long verdictWindow, int spacingWindowCount)
+record VerdictPolicy(Score turnaround, long graceEndWindow, long verdictWindow, int spacingWindowCount)
         implements Encodable {
-    static final HandoverPolicy INITIAL = new HandoverPolicy(Score.INITIAL, 0, 0, 0);
+    static final VerdictPolicy INITIAL = new VerdictPolicy(Score.INITIAL, 0, 0, 0);
     static final int MIN_SPACING_WINDOW_COUNT = 30;
     static final int MAX_SPACING_WINDOW_COUNT = 480;
 
-    static HandoverPolicy readFrom(Decoder decoder) {
-        return new HandoverPolicy(Score.readFrom(decoder), decoder.readU64(), decoder.readU64(), decoder.readU16());
+    static VerdictPolicy readFrom(Decoder decoder) {
+        return new VerdictPolicy(Score.readFrom(decoder), decoder.readU64(), decoder.readU64(), decoder.readU16());
     }
 
     boolean isHandoverDue(long window, boolean leaderExcluded) {
@@ -27,13 +27,13 @@ record HandoverPolicy(Score turnaround, long graceEndWindow, long verdictWindow,
                 && (!turnaround.passing() || (leaderExcluded && window >= graceEndWindow));
     }
 
-    HandoverPolicy withTurnaround(Score newTurnaround) {
-        return new HandoverPolicy(newTurnaround, graceEndWindow, verdictWindow, spacingWindowCount);
+    VerdictPolicy withTurnaround(Score newTurnaround) {
+        return new VerdictPolicy(newTurnaround, graceEndWindow, verdictWindow, spacingWindowCount);
     }
 
     /** An ineligible leader is elected when the eligible candidates failed, so replacing it at once would not help. */
-    HandoverPolicy withNewTerm(long window, boolean leaderEligible) {
-        return new HandoverPolicy(
+    VerdictPolicy withNewTerm(long window, boolean leaderEligible) {
+        return new VerdictPolicy(
                 Score.INITIAL,
                 leaderEligible ? 0 : window + MIN_SPACING_WINDOW_COUNT,
                 verdictWindow,
@@ -41,11 +41,11 @@ record HandoverPolicy(Score turnaround, long graceEndWindow, long verdictWindow,
     }
 
     /** Doubles the spacing if this handover comes less than two spacings after the previous one, and resets it otherwise. */
-    HandoverPolicy withHandover(long window) {
+    VerdictPolicy withHandover(long window) {
         int spacing = window < verdictWindow + 2L * spacingWindowCount
                 ? Math.min(MAX_SPACING_WINDOW_COUNT, 2 * spacingWindowCount)
                 : MIN_SPACING_WINDOW_COUNT;
-        return new HandoverPolicy(turnaround, graceEndWindow, window, spacing);
+        return new VerdictPolicy(turnaround, graceEndWindow, window, spacing);
     }
 
     @Override
