@@ -15,6 +15,7 @@ import java.util.Objects;
 import java.util.stream.Stream;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.FormatException;
+import org.balvane.auditlog.format.json.AtomicFiles;
 
 /** Every operation that modifies a data directory. Tests override these to fail or tear them. */
 class Disk {
@@ -95,9 +96,7 @@ class Disk {
     }
 
     void syncDirectory(Path directory) throws IOException {
-        try (FileChannel channel = FileChannel.open(directory)) {
-            channel.force(true);
-        }
+        AtomicFiles.syncDirectory(directory);
     }
 
     void rename(Path source, Path target) throws IOException {

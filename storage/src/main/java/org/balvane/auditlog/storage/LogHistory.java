@@ -11,11 +11,9 @@ import java.util.function.IntFunction;
 import java.util.function.Predicate;
 import org.balvane.auditlog.format.Block;
 import org.balvane.auditlog.format.BlockHeader;
-import org.balvane.auditlog.format.Bundle;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.CertifiedHeader;
 import org.balvane.auditlog.format.CertifiedRange;
-import org.balvane.auditlog.format.Entry;
 import org.balvane.auditlog.format.Hash;
 import org.balvane.auditlog.format.ProducerId;
 import org.balvane.auditlog.format.Snapshot;
@@ -224,24 +222,13 @@ public final class LogHistory implements SubtreeSource {
                 if (block == null || leafIndex >= block.header().treeSize()) {
                     block = readBlockOfLeaf(leafIndex);
                 }
-                if (getEntry(block, leafIndex).key().equals(key)) {
+                if (block.getEntry(leafIndex).key().equals(key)) {
                     matches.add(leafIndex);
                 }
             }
             next = candidates.getKey();
         }
         return matches;
-    }
-
-    private static Entry getEntry(Block block, long leafIndex) {
-        long position = leafIndex - block.getFirstIndex();
-        for (Bundle bundle : block.payload().bundles()) {
-            if (position < bundle.getEntries().size()) {
-                return bundle.getEntries().get((int) position);
-            }
-            position -= bundle.getEntries().size();
-        }
-        throw new IllegalArgumentException("height " + block.header().height() + " does not hold index " + leafIndex);
     }
 
     private static SequenceProbe probeSequence(SegmentIndex index, ProducerId producer, long sequence) {

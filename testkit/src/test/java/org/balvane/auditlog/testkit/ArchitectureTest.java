@@ -45,7 +45,6 @@ final class ArchitectureTest {
                 .should()
                 .onlyDependOnClassesThat(
                         resideOutsideOfPackage(ROOT_PACKAGE + "..").or(resideInAnyPackage(allowedPackages)))
-                .allowEmptyShould(module.equals("gateway"))
                 .check(CLASSES);
     }
 

@@ -32,9 +32,7 @@ final class SuccessorSigner {
             }
             AtomicFiles.write(record, hash);
         }
-        try (FileChannel parent = FileChannel.open(directory.path())) {
-            parent.force(true);
-        }
+        AtomicFiles.syncDirectory(directory.path());
         return Objects.requireNonNull(directory.readAdminKeys().get(adminKey)).sign(successor.getSignedMessage());
     }
 }

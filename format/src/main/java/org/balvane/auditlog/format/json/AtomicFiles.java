@@ -26,6 +26,13 @@ public final class AtomicFiles {
         replace(file, text, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
     }
 
+    /** Makes the creation, renaming or deletion of the files in {@code directory} durable. */
+    public static void syncDirectory(Path directory) throws IOException {
+        try (FileChannel channel = FileChannel.open(directory)) {
+            channel.force(true);
+        }
+    }
+
     private static void replace(Path file, String text, FileAttribute<?>... attributes) throws IOException {
         Path temporaryFile = file.resolveSibling(file.getFileName() + "." + UUID.randomUUID() + ".tmp");
         try (FileChannel channel = FileChannel.open(
@@ -37,8 +44,6 @@ public final class AtomicFiles {
             channel.force(true);
         }
         Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
-        try (FileChannel directory = FileChannel.open(file.toAbsolutePath().getParent())) {
-            directory.force(true);
-        }
+        syncDirectory(file.toAbsolutePath().resolveSibling("."));
     }
 }

@@ -14,6 +14,7 @@ import java.util.stream.Stream;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.Domain;
 import org.balvane.auditlog.format.Hash;
+import org.balvane.auditlog.format.json.AtomicFiles;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -59,9 +60,7 @@ public final class Quarantine {
             if (isKept) {
                 output.force(true);
                 Files.move(temporaryFile, getFile(sha256), StandardCopyOption.ATOMIC_MOVE);
-                try (FileChannel parent = FileChannel.open(directory)) {
-                    parent.force(true);
-                }
+                AtomicFiles.syncDirectory(directory);
             }
             return new Notice(Domain.FORMAT_VERSION, "record_too_large", location, length, sha256, isKept);
         } finally {

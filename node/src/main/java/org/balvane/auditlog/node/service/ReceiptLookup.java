@@ -2,10 +2,7 @@ package org.balvane.auditlog.node.service;
 
 import java.util.ArrayList;
 import java.util.List;
-import org.balvane.auditlog.format.Block;
-import org.balvane.auditlog.format.Bundle;
 import org.balvane.auditlog.format.CertifiedCheckpoint;
-import org.balvane.auditlog.format.Leaf;
 import org.balvane.auditlog.format.ProducerId;
 import org.balvane.auditlog.format.merkle.MerkleProofs;
 import org.balvane.auditlog.format.merkle.RangeProof;
@@ -43,7 +40,7 @@ final class ReceiptLookup {
             if (matchCount == 0) {
                 answers.add(new Response.Conflict(new Receipt(
                         index,
-                        readLeaf(history, index),
+                        history.readBlockOfLeaf(index).getLeaf(index),
                         MerkleProofs.buildInclusionProof(history, index, treeSize),
                         certified)));
                 break;
@@ -74,17 +71,5 @@ final class ReceiptLookup {
             }
         }
         return low;
-    }
-
-    private static Leaf readLeaf(LogHistory history, long index) {
-        Block block = history.readBlockOfLeaf(index);
-        int offset = (int) (index - block.getFirstIndex());
-        for (Bundle bundle : block.payload().bundles()) {
-            if (offset < bundle.getEntries().size()) {
-                return bundle.getLeaf(offset);
-            }
-            offset -= bundle.getEntries().size();
-        }
-        throw new IllegalStateException("height " + block.header().height() + " does not hold index " + index);
     }
 }

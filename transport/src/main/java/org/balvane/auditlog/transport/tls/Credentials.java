@@ -6,8 +6,6 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
-import java.nio.file.StandardOpenOption;
 import java.security.GeneralSecurityException;
 import java.security.KeyFactory;
 import java.security.PrivateKey;
@@ -22,6 +20,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.FormatException;
+import org.balvane.auditlog.format.json.AtomicFiles;
 
 /** An X.509 certificate and its P-256 private key. Both are stored in one PEM file, so that a renewal is atomic. */
 public record Credentials(X509Certificate certificate, PrivateKey privateKey) {
@@ -47,11 +46,8 @@ public record Credentials(X509Certificate certificate, PrivateKey privateKey) {
 
     /** Replaces {@code file} atomically with a file that only its owner can read. */
     public void write(Path file) throws IOException {
-        String text = formatCertificate() + encodePem(KEY_LABEL, privateKey.getEncoded());
-        Path directory = Files.createDirectories(file.toAbsolutePath().resolveSibling("."));
-        Path temporaryFile = Files.createTempFile(directory, "tls", ".tmp");
-        Files.writeString(temporaryFile, text, StandardOpenOption.WRITE, StandardOpenOption.DSYNC);
-        Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
+        Files.createDirectories(file.toAbsolutePath().resolveSibling("."));
+        AtomicFiles.writePrivate(file, formatCertificate() + encodePem(KEY_LABEL, privateKey.getEncoded()));
     }
 
     /** Returns the certificate in DER. */
