@@ -234,7 +234,7 @@ final class AppendPipeline {
                         bufferBytes.release(pending.getBufferedBytes());
                         pending.future.complete(Objects.requireNonNull(pending.saved));
                     },
-                    signed -> window.removeSaved(signed, Futures.getTimeMillis()));
+                    window::removeSaved);
             if (current.getFirstUnsavedSequence() > firstUnsaved) {
                 link.recordProgress();
                 rejectingMembers = MemberSet.EMPTY;

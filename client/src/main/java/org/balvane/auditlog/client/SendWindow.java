@@ -20,7 +20,7 @@ final class SendWindow {
     private long limitBytes = INITIAL_LIMIT_BYTES;
 
     boolean hasRoom() {
-        return sentBytes < limitBytes;
+        return sentBytes < MIN_LIMIT_BYTES || (sentBytes < limitBytes && !isLate(sent.getFirst()));
     }
 
     /** Returns the sequence number after the last bundle that was sent, or 0 if none is outstanding. */
@@ -29,14 +29,15 @@ final class SendWindow {
     }
 
     void add(SignedBundle signed) {
+        signed.sentMillis = Futures.getTimeMillis();
         sent.addLast(signed);
         sentBytes += signed.bundle.getEncodedLength();
     }
 
-    void removeSaved(SignedBundle signed, long nowMillis) {
+    void removeSaved(SignedBundle signed) {
         if (signed.equals(sent.peekFirst())) {
             int length = sent.removeFirst().bundle.getEncodedLength();
-            if (nowMillis - signed.signedMillis > TARGET_DELAY_MILLIS) {
+            if (isLate(signed)) {
                 limitBytes = Math.max(MIN_LIMIT_BYTES, limitBytes - length / 2);
             } else if (2 * sentBytes > limitBytes) {
                 limitBytes += length / 4;
@@ -66,5 +67,9 @@ final class SendWindow {
     void clear() {
         sent.clear();
         sentBytes = 0;
+    }
+
+    private static boolean isLate(SignedBundle signed) {
+        return Futures.getTimeMillis() - signed.sentMillis > TARGET_DELAY_MILLIS;
     }
 }

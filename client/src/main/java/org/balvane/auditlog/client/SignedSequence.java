@@ -35,6 +35,9 @@ final class SignedSequence {
         final long signedMillis = Futures.getTimeMillis();
         long requestId;
 
+        /** When the latest transmission began. */
+        long sentMillis;
+
         private SignedBundle(Bundle bundle, List<PendingEntry> entries) {
             this.bundle = bundle;
             this.entries = entries;

@@ -31,7 +31,7 @@ final class Forwarder {
     private static final long RESEND_BYTES = 128 * 1024;
     private static final long EXPIRY_MILLIS = 30_000;
 
-    /** The oldest bundles that the log could take next, and how long they have waited. */
+    /** The oldest bundles that the log could take next, and how long ago the first was first sent to a leader. */
     record Backlog(ClientCertificate certificate, List<Bundle> run, long waitedMillis) {}
 
     /** The bundles that wait to be sent, and the size of those that were sent and are not checkpointed. */
@@ -126,7 +126,15 @@ final class Forwarder {
         long timeoutMillis = RESEND_MILLIS + 2 * metrics.getBlockMillis();
         queues.forEach((producer, queue) -> {
             queue.removeOlderThan(now - EXPIRY_MILLIS);
-            resend(queue, tip.getProducerState(producer).nextSequence(), Long.MAX_VALUE, now - timeoutMillis);
+            long nextSequence = tip.getProducerState(producer).nextSequence();
+            if (nextSequence > queue.proposedSequence) {
+                queue.proposedMillis = now;
+            }
+            queue.proposedSequence = nextSequence;
+            // While blocks carry the producer's earlier bundles, the later ones are queued at the leader and not lost.
+            if (now - queue.proposedMillis >= timeoutMillis) {
+                resend(queue, nextSequence, Long.MAX_VALUE, now - timeoutMillis);
+            }
         });
         queues.values().removeIf(ProducerQueue::isEmpty);
     }
@@ -170,7 +178,7 @@ final class Forwarder {
                 QueuedBundle first = queue.getAfter(run.getFirst().getEndSequence() - 1)
                         .iterator()
                         .next();
-                long waitedMillis = context.getTimeMillis() - first.queuedMillis;
+                long waitedMillis = context.getTimeMillis() - first.firstSentMillis;
                 if (first.sentMillis != Peers.NEVER && (oldest == null || waitedMillis > oldest.waitedMillis())) {
                     oldest = new Backlog(Objects.requireNonNull(queue.certificate), run, waitedMillis);
                 }
@@ -249,6 +257,7 @@ final class Forwarder {
             window.outstandingBytes += queued.bundle.getEncodedLength();
         }
         queued.sentMillis = context.getTimeMillis();
+        queued.firstSentMillis = Math.min(queued.firstSentMillis, queued.sentMillis);
         sendToLeader(
                 Objects.requireNonNull(Objects.requireNonNull(queues.get(queued.bundle.getProducer())).certificate),
                 queued.bundle);

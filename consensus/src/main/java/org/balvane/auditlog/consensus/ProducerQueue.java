@@ -18,6 +18,11 @@ final class ProducerQueue {
     @Nullable
     ClientCertificate certificate;
 
+    /** At a home node: the producer's next sequence number in the newest block, and when it last rose. */
+    long proposedSequence = Long.MAX_VALUE;
+
+    long proposedMillis = Peers.NEVER;
+
     private final NavigableMap<Long, QueuedBundle> bundlesByEnd = new TreeMap<>();
     private final Consumer<QueuedBundle> onRemove;
 

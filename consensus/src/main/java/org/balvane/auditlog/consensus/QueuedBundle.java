@@ -10,6 +10,8 @@ final class QueuedBundle {
     /** When a home node last sent it to the current leader. */
     long sentMillis = Peers.NEVER;
 
+    long firstSentMillis = Long.MAX_VALUE;
+
     QueuedBundle(Bundle bundle, long queuedMillis) {
         this.bundle = bundle;
         this.queuedMillis = queuedMillis;
