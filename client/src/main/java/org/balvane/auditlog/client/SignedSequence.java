@@ -26,7 +26,12 @@ import org.jspecify.annotations.Nullable;
 /** A producer's signed entries that lack a receipt, and the verification of what nodes say about them. */
 final class SignedSequence {
     private static final int MAX_BUNDLE_ENTRY_COUNT = 4096;
-    private static final int MAX_BUNDLE_ENTRY_BYTES = Limits.MAX_SUBMITTED_BUNDLE_BYTES - 256;
+
+    /**
+     * Only a single entry may exceed this. A large bundle leaves the datagram path, and under overload makes each
+     * member's turn so rare that its home node suspects censorship (journal/overload-control.md).
+     */
+    private static final int MAX_BUNDLE_ENTRY_BYTES = 64 * 1024;
 
     /** A bundle and the state of its transmission. */
     static final class SignedBundle {
@@ -84,7 +89,7 @@ final class SignedSequence {
         int length = 0;
         while (!unsigned.isEmpty() && entries.size() < MAX_BUNDLE_ENTRY_COUNT) {
             length += unsigned.getFirst().entry.getEncodedLength();
-            if (length > MAX_BUNDLE_ENTRY_BYTES) {
+            if (length > MAX_BUNDLE_ENTRY_BYTES && !entries.isEmpty()) {
                 break;
             }
             pending.add(unsigned.removeFirst());
