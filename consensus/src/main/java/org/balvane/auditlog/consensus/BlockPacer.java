@@ -30,8 +30,11 @@ final class BlockPacer {
     private static final long MAX_WINDOW_MILLIS = 1000;
     private static final int QUEUEING_DIVISOR = 3;
 
-    /** The code rate far above the peak load. In a wide area it would wait for distant and lost chunks. */
+    /** The code rate far above the peak load. */
     private static final int MAX_DATA_CHUNK_PERCENT = 87;
+
+    /** The same in a wide area, where a higher rate would wait for the farthest site and for lost chunks. */
+    private static final int WIDE_AREA_DATA_CHUNK_PERCENT = 73;
 
     /** A fifth above the peak load. Beyond it, processor time and bandwidth matter more than latency. */
     private static final double LOW_LATENCY_BYTES_PER_SECOND = 16e6;
@@ -89,10 +92,11 @@ final class BlockPacer {
         Tuning tuning = context.config.tuning();
         int followerCount = context.others.size();
         double excessLoad =
-                isWideArea() ? 0 : Math.clamp(metrics.getBytesPerSecond() / LOW_LATENCY_BYTES_PER_SECOND - 1, 0, 0.5);
+                Math.clamp(metrics.getBytesPerSecond() / LOW_LATENCY_BYTES_PER_SECOND - 1, 0, 0.5);
+        int maxPercent = isWideArea() ? WIDE_AREA_DATA_CHUNK_PERCENT : MAX_DATA_CHUNK_PERCENT;
         int percent = Math.max(
                 tuning.dataChunkPercent(),
-                Math.min(MAX_DATA_CHUNK_PERCENT, tuning.dataChunkPercent() + (int) (50 * excessLoad)));
+                Math.min(maxPercent, tuning.dataChunkPercent() + (int) (50 * excessLoad)));
         int liveCount = context.peers.getHeard(2 * IDLE_INTERVAL_MILLIS).size();
         int dataChunkCount = Math.max(
                 context.getCommittee().getFaultLimit() + 1,
