@@ -13,7 +13,6 @@ import org.balvane.auditlog.format.CertifiedCheckpoint;
 import org.balvane.auditlog.format.Encoder;
 import org.balvane.auditlog.format.Entry;
 import org.balvane.auditlog.format.Hash;
-import org.balvane.auditlog.format.Limits;
 import org.balvane.auditlog.format.Origin;
 import org.balvane.auditlog.format.ProducerId;
 import org.balvane.auditlog.format.ProducerState;

@@ -91,12 +91,10 @@ final class BlockPacer {
     IntUnaryOperator getCodeRule() {
         Tuning tuning = context.config.tuning();
         int followerCount = context.others.size();
-        double excessLoad =
-                Math.clamp(metrics.getBytesPerSecond() / LOW_LATENCY_BYTES_PER_SECOND - 1, 0, 0.5);
+        double excessLoad = Math.clamp(metrics.getBytesPerSecond() / LOW_LATENCY_BYTES_PER_SECOND - 1, 0, 0.5);
         int maxPercent = isWideArea() ? WIDE_AREA_DATA_CHUNK_PERCENT : MAX_DATA_CHUNK_PERCENT;
         int percent = Math.max(
-                tuning.dataChunkPercent(),
-                Math.min(maxPercent, tuning.dataChunkPercent() + (int) (50 * excessLoad)));
+                tuning.dataChunkPercent(), Math.min(maxPercent, tuning.dataChunkPercent() + (int) (50 * excessLoad)));
         int liveCount = context.peers.getHeard(2 * IDLE_INTERVAL_MILLIS).size();
         int dataChunkCount = Math.max(
                 context.getCommittee().getFaultLimit() + 1,

@@ -1,0 +1,43 @@
+# Coded chunks against whole blocks
+
+## Problem
+
+A leader that sends each block to 44 followers needs 44 times the log's rate: 4.5 Gbit/s at 12,500 entries/s. On a 1 Gbit/s link the limit
+is about 2,750/s. The default sends each follower one Reed-Solomon chunk, which the follower relays. `send_whole_blocks` keeps the other
+design for comparison.
+
+## Results
+
+45 virtual machines, `wan`, each link capped at 1 Gbit/s; single runs of 10 to 12 s ([docs/performance.md](../docs/performance.md)).
+
+| Design | Offered | Receipts a second | p50 / p99, ms | Most bytes sent per entry byte | Leader changes |
+|---|---|---|---|---|---|
+| Whole blocks | 1,000 | 994 | 151 / 179 | 64 | 0 |
+| Whole blocks | 2,500 | 1,540 | 3,437 / no receipt | | 1: the leader handed over |
+| Whole blocks | 12,500 | 46 | No receipt | | 19 |
+| Chunks | 12,500 | 12,500 | 204 / 287 | 2.23 | 0 |
+| Chunks | 20,000 | 20,042 | 263 / 325 | 1.99 | 0 |
+
+One of 45 generators missed the start of the first run. Whole blocks saturate earlier than 2,750/s for two reasons: parity and headers make
+44 copies 64, and the test network's tunnel carries about 500 Mbit/s at MTU 1500, less than the cap. The leader sent 500 Mbit/s
+at 1,000/s already.
+
+Whole blocks save a hop, which is why blocks whose copies together stay under 128 KiB still go whole.
+
+## The code rate
+
+| `k` of 44 | Bytes per entry byte at 12,500/s | Time to collect `k` chunks, p50 |
+|---|---|---|
+| 22 | 2.73 | 27 ms |
+| 28 | 2.26 | 30 ms |
+
+`k` follows the live peers: with 14 nodes down it is 19 of 30, the bytes stayed at 2.29, and chunks took 28 ms. The latency in that
+state, 266 / 404 ms, comes from the votes: each of three rounds waits for the farthest survivor, and takes 50 ms instead of 29.
+
+Liars that stay connected and withhold their chunks count as live. `k` is then 28 of 30 honest chunks, so a few losses force a pull.
+Lowering `k` when dissemination is slow was not built, because congestion has the same symptom and a lower `k` makes it worse.
+
+## Large packets
+
+At MTU 9000 a 14 KB chunk is two fragments, and its one parity fragment adds half: 3.04 bytes per entry byte instead of 2.22. The test
+network drops 2% of packets whatever their size. Sending such chunks without parity was not tried.

@@ -1,0 +1,64 @@
+# Overload in a wide area
+
+## Problem
+
+The simulator and loopback clusters showed backpressure without elections. On 45 machines with `wan` (MTU 1500, where the test
+network carries about 25,000 entries/s) the shard collapsed instead, and stayed slow after the load had gone. Each row below is one run of
+10 to 15 s; [docs/performance.md](../docs/performance.md) describes the machines.
+
+| Offered | Receipts a second | p50 / p99, ms | Leader changes |
+|---|---|---|---|
+| 18,000 | 17,552 from 44 generators | 244 / 739 | 0 |
+| 25,000 | 25,083 | 339 / 6,115 | 0 |
+| 35,000 | 2,823 | None | 4 |
+| 70,000 | 1,231 | None | 7 |
+| Then 12,500, and one member floods | 12,368 | 566 / 2,964 | 0 |
+
+At 35,000 each node sent 9 bytes per entry byte. There was no single cause, but five loops in which delay creates traffic.
+
+## Step 1: the leader's window and blocks
+
+The leader kept 3 MiB plus half a second of throughput in flight, and a block could be a third of that. The simulator queues such a backlog
+without loss; a real network drops it. The circuit breakers then moved the chunks to TCP, for up to 64 s, where 2% loss allows even less.
+
+- In a wide area the window is now 3 MiB plus two of the fastest block times, and a block is at most 36 KiB per member. One machine needs
+  the opposite, large and rare blocks, to save processor time, and its TCP has no loss. The leader tells the two apart by its fastest
+  block. Only its own blocks count, because a follower that was paused sees a block and its votes at once.
+- A breaker stays open for 8 s at most.
+- All nodes sent their bursts to member 0 first. Each now starts with its successor.
+- Home nodes share 6 MiB of initial window instead of 1 MiB each, which had put up to 45 MiB on the leader's link when a term began.
+
+These four were measured only together:
+
+| | Before | After |
+|---|---|---|
+| 25,000/s, p99 | 6,115 ms | 1,997 ms |
+| Breaker trips per node at 25,000/s | 11 | 2 |
+| A flooding member: worst p99 of the others | 3,693 ms, on a cluster that had collapsed before | 368 ms |
+| Leader crash: longest gap in receipts | 2,474 ms | 1,730 ms |
+| Leader changes above capacity | 4 at 35,000/s | 0 at 50,000/s, but blocks were half empty (about 15,000/s, estimated from the bytes sent) |
+
+The cost: when liars stretch the block time to several times the fastest, the small window limits the rate, and a backlog drains slowly.
+
+## Step 2: the client's window (failed alone)
+
+The guess was that clients caused the half-empty blocks: a 4 MiB window at a fair share of 0.5 MB/s waits 8 s, so every client
+took its node for stalled and resent everything elsewhere. The window now shrinks while receipts take over 1.4 s. That alone gave 7,622/s and
+four leader changes for censorship at 50,000/s. It stayed in, as it is needed once the rest is fixed.
+
+## Step 3: resending and escalating what merely waits
+
+A home node resent a bundle that no block had carried after about 0.8 s, but kept a second's worth queued at the leader, so under overload
+nearly everything went twice. It also counted the time in its own window as censorship, and one escalation costs 44 copies to the peers
+and up to 44 more to the leader. Now nothing is resent while blocks carry the producer's earlier bundles, the escalation timer starts at
+the first transmission, and a client sends nothing new while its oldest bundle is late.
+
+Three shards on 45 machines at MTU 9000 delivered 72,413/s of 75,000 offered, and 69,740/s of 150,000. Throughput held, but there
+were five leader changes, and 15 MB/s of TCP traffic per machine.
+
+## Step 4: the size of a bundle
+
+A client with a backlog signed bundles of 512 KiB. They are too large for the datagram path, they make an escalation 22 MB, and with three of
+them to a block each member's turn comes about once a second, which is the escalation delay. Bundles are now at most 64 KiB. The leader
+concatenates a producer's bundles, so followers check no more signatures than before.
+
