@@ -29,8 +29,8 @@ be checked on real processes, on a kernel without netem, by code that does not s
 - **`lagging-node` was wrong for four members.** Stopping the leader made the node with 4 s syncs part of the quorum; nothing was saved for
   30 s and four terms passed. It needs seven members.
 - **Liars ended a healthy leader's term** in `slanderers`, by reporting that their own disks were rolled back. The claim cannot be
-  disproved, since a liar can really wipe its disk. It remains a limit: one handover, without a strike, per liar and day. Keeping the same leader in
-  the new term would close it, but a slow leader could then reset its own verdict, unless the ledger ties the flag to a logged claim.
+  disproved, since a liar can really wipe its disk. The new term now keeps the leader; see
+  [reputation-scores.md](reputation-scores.md#a-rollback-renews-the-term).
 - **`slanderers` first failed for a node that had started late** and was rightly excluded before any lie. It now waits until all are eligible.
 - **Short of CPU, the shard did not recover from a backlog.** In `next-candidates`, at a load average of 110, goodput fell from 800 to about 100
   entries a second when 14 nodes rejoined, stayed there for 70 s, and honest leaders were deposed for censorship. One suspect was the client, which

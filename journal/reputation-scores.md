@@ -50,6 +50,28 @@ timing alone (the next handover is due within two spacings), because reports car
 A wrong guess: exempting the all-banned case from the ban rule was not enough. A test showed that the spaced rule still
 forced handovers, since the leader was also ineligible. Neither rule applies now when nobody is eligible.
 
+## A rollback renews the term
+
+A node with a restored or empty disk counts as faulty until a new term is checkpointed, so its report made the leader hand over. Nobody can
+check that claim. On real nodes and in the simulator, one liar's report moved the leadership, so 14 liars could do it 14 times a day and
+stop at an accomplice. The safety argument needs a new term, not a new leader, so the ring now starts at the same leader after a `ROLLBACK` flag.
+
+That gives a lying leader a way to restart its followers' timers and stay. The options were compared by reasoning; only the last was built:
+
+| Option | Result |
+|---|---|
+| Ignore the claim | A wiped node would count as faulty for as long as a healthy leader stays |
+| The flag needs an unused claim in the log, one per member and day | A lying leader's 13 accomplices supply claims, so it gets 14 restarts in a row. It needs state per member, and a spacing as well |
+| The flag needs a term that is 15 windows old; the turnaround score and grace period carry over | One number in the state. Windows close only on honest reports in the log, and 30 s outlasts every timer, so an offence gets one restart |
+
+A lying leader can now renew without any claim, every 30 s. That costs 230 ms of simulated wide-area time at n=45, less than the 1.2 s
+for which it may stall anyway. The daily limit per member remains the honest leader's policy. Per-window counts of slow ratings do not carry over,
+since ratings name their term; keeping them would need a range of terms, to save one or two windows once.
+
+Keeping the leader had two side effects. An operator's or a shutdown's request that arrived during a `ROLLBACK` handover used to be satisfied by it, and now
+has to survive into the next term. And `bench` counted terms as leader changes. `RollbackScenarioTest` has 14 false claims, and leaders that
+censor or delay while they flag `ROLLBACK` whenever they can.
+
 ## Smaller decisions
 
 - **Turnaround is a score, not a run of three slow windows.** A leader could break a run by omitting one window's reports.

@@ -35,7 +35,7 @@ The consensus code was new, and its worst bugs need several rare events in one o
 For bug 9, always halving the window gave 0 of 6 and 19 to 21 MB/s, but would undo a change made for processor-bound shards. Halving the home nodes' window gave
 0 of 6 and 16 to 20, fetching large blocks later 0 of 6 and 16 to 19, and a lower code rate 1 of 6 and 12 to 16.
 
-A scenario also showed that a false claim of a rolled-back disk made a healthy leader hand over.
+A scenario also showed that a false claim of a rolled-back disk made a healthy leader hand over; [reputation-scores.md](reputation-scores.md#a-rollback-renews-the-term) has the fix.
 
 ## False alarms
 

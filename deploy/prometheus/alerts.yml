@@ -29,7 +29,7 @@ groups:
         annotations: {summary: "Nodes are missing, and the shard tolerates few more failures", runbook: a-shard-has-stopped}
       - alert: AuditlogLeadersChangeOften
         expr: >-
-          sum without (cause) (increase(auditlog_term_changes_total[15m])) > 6
+          sum without (cause) (increase(auditlog_term_changes_total{cause!="rollback"}[15m])) > 6
         for: 5m
         labels: {severity: warning}
         annotations: {summary: "The shard keeps changing its leader", runbook: a-low-score}

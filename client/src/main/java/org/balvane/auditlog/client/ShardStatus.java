@@ -1,7 +1,9 @@
 package org.balvane.auditlog.client;
 
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import org.balvane.auditlog.transport.api.NodeStatus;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +29,18 @@ public record ShardStatus(
         int toleratedFailures,
         List<Node> nodes,
         List<NodeStatus.TermEnd> endedTerms) {
+
+    /** Returns how many terms from {@code startTerm} on have ended, except those whose leader also leads the next term. */
+    public long countLeaderChangesSince(long startTerm) {
+        Map<Long, Integer> leadersByTerm = new HashMap<>();
+        endedTerms.forEach(end -> leadersByTerm.put(end.term(), end.leader()));
+        leadersByTerm.put(term, leader == null ? -1 : leader);
+        long renewalCount = endedTerms.stream()
+                .filter(end -> end.term() >= startTerm && end.term() < term && end.leader() >= 0)
+                .filter(end -> end.leader() == leadersByTerm.getOrDefault(end.term() + 1, -1))
+                .count();
+        return Math.max(0, term - startTerm - renewalCount);
+    }
 
     public enum State {
         LEADER,

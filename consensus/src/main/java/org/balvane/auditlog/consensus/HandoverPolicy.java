@@ -4,12 +4,13 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.balvane.auditlog.format.Block;
+import org.balvane.auditlog.format.BlockHeader;
 import org.balvane.auditlog.format.ControlRecord;
 import org.balvane.auditlog.format.Handover;
 import org.balvane.auditlog.format.MemberSet;
 import org.balvane.auditlog.format.Report;
 
-/** Makes the leader end its term when its own disk or link is slow, or when a node has come back from an old disk. */
+/** Makes the leader hand over when its own disk or link is slow, and renew its term when a node has an old disk. */
 final class HandoverPolicy {
     private static final long SLOW_WRITE_MILLIS = 250;
     private static final long SLOW_DISSEMINATION_MILLIS = 400;
@@ -24,8 +25,6 @@ final class HandoverPolicy {
     /** A liar can claim a rollback, so each member's claim ends at most one term a day. */
     private static final long ROLLBACK_SPACING_MILLIS = 24 * 3_600_000;
 
-    private static final long ROLLBACK_MIN_TERM_MILLIS = 30_000;
-
     private final Context context;
     private final BlockTree tree;
     private final VoteJournal votes;
@@ -34,7 +33,8 @@ final class HandoverPolicy {
     private final Proposer proposer;
     private final Map<Integer, Long> rollbackHandoverMillis = new HashMap<>();
     private MemberSet rolledBack = MemberSet.EMPTY;
-    private long termStartMillis;
+    private BlockHeader previousHeader;
+    private long tenureStartMillis;
     private long spacingMillis;
     private long degradedMillis;
 
@@ -51,6 +51,7 @@ final class HandoverPolicy {
         this.health = health;
         this.metrics = metrics;
         this.proposer = proposer;
+        this.previousHeader = tree.getRoot().getHeader();
     }
 
     void onCheckpoint(List<Block> blocks) {
@@ -60,15 +61,18 @@ final class HandoverPolicy {
             if (handover == Handover.ROLLBACK) {
                 rolledBack.forEach(member -> rollbackHandoverMillis.put(member, now));
             } else if (handover == Handover.DEGRADED || handover == Handover.VERDICT) {
-                spacingMillis = now - termStartMillis > 2 * MAX_SPACING_MILLIS
+                spacingMillis = now - tenureStartMillis > 2 * MAX_SPACING_MILLIS
                         ? MIN_SPACING_MILLIS
                         : Math.clamp(2 * spacingMillis, MIN_SPACING_MILLIS, MAX_SPACING_MILLIS);
             }
             if (block.header().isTermStart()) {
-                termStartMillis = now;
-                degradedMillis = 0;
                 rolledBack = MemberSet.EMPTY;
+                if (!previousHeader.isTermRenewedBy(block.header().leader())) {
+                    tenureStartMillis = now;
+                    degradedMillis = 0;
+                }
             }
+            previousHeader = block.header();
             for (ControlRecord record : block.payload().records()) {
                 if (record instanceof Report report
                         && report.observation().rolledBack()
@@ -88,10 +92,10 @@ final class HandoverPolicy {
         }
         long stepMillis = isDiskSlow() || isLinkSlow() ? HealthClock.TICK_MILLIS : -HealthClock.TICK_MILLIS / 2;
         degradedMillis = Math.clamp(degradedMillis + stepMillis, 0, DEGRADED_FOR_MILLIS);
-        if (degradedMillis == DEGRADED_FOR_MILLIS && now - termStartMillis >= spacingMillis) {
+        if (degradedMillis == DEGRADED_FOR_MILLIS && now - tenureStartMillis >= spacingMillis) {
             proposer.requestHandover(Handover.DEGRADED);
         }
-        if (!rolledBack.isEmpty() && now - termStartMillis >= ROLLBACK_MIN_TERM_MILLIS) {
+        if (!rolledBack.isEmpty() && tree.getRoot().canRenewTerm()) {
             proposer.requestHandover(Handover.ROLLBACK);
         }
     }

@@ -58,17 +58,20 @@ final class Proposer {
     }
 
     boolean requestHandover(Handover cause) {
-        if (isLeader() && requestedHandover == Handover.NONE) {
+        if (isLeader() && !isResigning()) {
             requestedHandover = cause;
             context.markChanged();
         }
         return isLeader();
     }
 
-    void onTermChange() {
+    /** A request to resign outlives a term that ended with {@code handover} ROLLBACK, because this node leads the next. */
+    void onTermChange(Handover handover) {
         tip = null;
         assembling = false;
-        requestedHandover = Handover.NONE;
+        if (handover != Handover.ROLLBACK || !isResigning()) {
+            requestedHandover = Handover.NONE;
+        }
         pool.clear();
     }
 
@@ -88,6 +91,10 @@ final class Proposer {
         } else if (tip.getHeader().handover() == Handover.NONE && !tip.isEpochClosed()) {
             extendTerm(tip);
         }
+    }
+
+    private boolean isResigning() {
+        return requestedHandover != Handover.NONE && requestedHandover != Handover.ROLLBACK;
     }
 
     private void startTerm(Election election) {

@@ -346,11 +346,12 @@ public final class Replica {
 
     private void onTermChange() {
         metrics.onTermChange();
-        timeoutScale.onTermChange(terms.getHistory().getLast().handover());
+        Handover handover = terms.getHistory().getLast().handover();
+        timeoutScale.onTermChange(handover);
         prepareVoter.onTermChange();
         commitVoter.onTermChange();
         elector.onTermChange();
-        proposer.onTermChange();
+        proposer.onTermChange(handover);
         inclusion.onTermChange();
         reporter.onTermChange();
     }

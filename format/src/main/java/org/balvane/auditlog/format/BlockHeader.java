@@ -41,6 +41,11 @@ public record BlockHeader(
         return height == leadership.startHeight();
     }
 
+    /** Returns whether a term that {@code nextLeader} starts on this block continues this leader's tenure. */
+    public boolean isTermRenewedBy(int nextLeader) {
+        return handover == Handover.ROLLBACK && nextLeader == leader();
+    }
+
     /** Returns the bytes that the leader signs and that {@link #computeHash} covers. */
     public Bytes getSignedMessage() {
         return Domain.HEADER.createEncoder().write(this).toBytes();

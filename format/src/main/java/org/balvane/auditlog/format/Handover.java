@@ -9,7 +9,10 @@ public enum Handover {
     DEGRADED,
     /** The scores in the log require it. */
     VERDICT,
-    /** A node reported a restored or empty disk, and counts as faulty until a new term begins. */
+    /**
+     * A node reported a restored or empty disk, and counts as faulty until a new term begins. The leader is the first
+     * candidate for that term.
+     */
     ROLLBACK,
     /** The block activates a configuration and is the last of its epoch. */
     CONFIGURATION

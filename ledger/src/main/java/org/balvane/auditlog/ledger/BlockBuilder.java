@@ -60,7 +60,7 @@ public final class BlockBuilder {
 
     /**
      * Returns the block so far. Its flag is {@code requested}, unless the rules force VERDICT, CONFIGURATION, or, for a
-     * block of a closed epoch, NONE.
+     * block of a closed epoch or a ROLLBACK too early in the term, NONE.
      *
      * @throws IllegalArgumentException if {@code requested} is VERDICT or CONFIGURATION
      * @throws IllegalStateException if a term-start block has no election

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.balvane.auditlog.format.BlockHeader;
 import org.balvane.auditlog.format.Encoder;
+import org.balvane.auditlog.format.Handover;
 import org.balvane.auditlog.format.Hash;
 import org.balvane.auditlog.format.MemberSet;
 import org.balvane.auditlog.format.Origin;
@@ -28,7 +29,8 @@ public final class LeaderRing {
 
     /**
      * Returns the candidate for {@code term}. The terms after {@code newestCheckpointed} go first to each eligible
-     * member once, starting after its leader, and then cycle over all unbanned members.
+     * member once, starting after its leader, and then cycle over all unbanned members. After {@link Handover#ROLLBACK}
+     * they start at its leader, so that an unverifiable claim cannot move the leadership.
      */
     public int getCandidate(BlockHeader newestCheckpointed, long term) {
         if (term <= newestCheckpointed.term()) {
@@ -42,7 +44,9 @@ public final class LeaderRing {
             MemberSet unbanned = all.subtract(newestCheckpointed.summary().banned());
             candidates = unbanned.isEmpty() ? all : unbanned;
         }
-        int startIndex = newestCheckpointed.height() == 0 ? 0 : members.indexOf(newestCheckpointed.leader()) + 1;
+        int leaderOffset = newestCheckpointed.handover() == Handover.ROLLBACK ? 0 : 1;
+        int startIndex =
+                newestCheckpointed.height() == 0 ? 0 : members.indexOf(newestCheckpointed.leader()) + leaderOffset;
         return IntStream.range(startIndex, startIndex + members.size())
                 .map(index -> members.get(index % members.size()))
                 .filter(candidates::contains)

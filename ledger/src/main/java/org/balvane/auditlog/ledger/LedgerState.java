@@ -151,6 +151,11 @@ public final class LedgerState {
         }
     }
 
+    /** Returns whether this state's term is old enough to end with the handover flag ROLLBACK. */
+    public boolean canRenewTerm() {
+        return contents.reputation().canRenewTerm();
+    }
+
     public Standing getStanding(int member) {
         LedgerSummary summary = header.summary();
         return new Gate(summary.eligible(), summary.banned())

@@ -59,7 +59,15 @@ record Reputation(ScoringWindows windows, List<MemberReputation> members, Verdic
                 : this;
         boolean leaderEligible = struck.computeGate(configuration).eligible().contains(leader);
         return new Reputation(
-                windows.withoutLeaderCounts(), struck.members, policy.withNewTerm(window, leaderEligible));
+                windows.withoutLeaderCounts(),
+                struck.members,
+                parent.isTermRenewedBy(leader)
+                        ? policy.withRenewedTerm(window)
+                        : policy.withNewTerm(window, leaderEligible));
+    }
+
+    boolean canRenewTerm() {
+        return policy.canRenewTerm(windows.openWindow());
     }
 
     Reputation withVerdictHandover() {

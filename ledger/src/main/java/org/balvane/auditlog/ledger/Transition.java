@@ -124,7 +124,9 @@ final class Transition {
 
     /** Returns the valid flag for a leader that asks for {@code requested}. */
     Handover chooseHandover(Result result, Handover requested) {
-        return carrier || result.requiredHandover() != Handover.NONE || isReserved(requested)
+        boolean isEarlyRenewal = requested == Handover.ROLLBACK
+                && !result.contents().reputation().canRenewTerm();
+        return carrier || result.requiredHandover() != Handover.NONE || isReserved(requested) || isEarlyRenewal
                 ? result.requiredHandover()
                 : requested;
     }

@@ -15,6 +15,7 @@ import org.balvane.auditlog.format.Report;
 import org.balvane.auditlog.format.TestCluster;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 class HandoverTest {
@@ -43,12 +44,66 @@ class HandoverTest {
     }
 
     @ParameterizedTest
-    @EnumSource(names = {"SHUTDOWN", "OPERATOR", "DEGRADED", "ROLLBACK"})
+    @EnumSource(names = {"SHUTDOWN", "OPERATOR", "DEGRADED"})
     void voluntaryHandoverGivesNoStrike(Handover cause) {
         assertThat(chain.append(List.of(), List.of(), cause).header().handover())
                 .isEqualTo(cause);
         chain.startTerm(1);
         assertThat(chain.getState().getStanding(0).strikes()).isZero();
+    }
+
+    @Test
+    void rollbackStartsANewTermWithTheSameLeaderAndNoStrike() {
+        reports.appendWindows(15, MemberSet.EMPTY);
+        assertThat(requestRollback()).isEqualTo(Handover.ROLLBACK);
+
+        Leadership next = chain.appendRecords(List.of()).header().leadership();
+
+        assertThat(next.term()).isEqualTo(2);
+        assertThat(next.leader()).isZero();
+        assertThat(chain.getState().getStanding(0).strikes()).isZero();
+    }
+
+    @Test
+    void rollbackFlagIsInvalidInTheFirstFifteenWindowsOfEachTerm() {
+        for (int term = 1; term <= 3; term++) {
+            reports.appendWindows(14, MemberSet.EMPTY);
+            Leadership leadership = chain.getState().getHeader().leadership();
+            Block block = chain.buildBlock(leadership, List.of(), List.of(), Handover.ROLLBACK);
+            assertThat(block.header().handover()).isEqualTo(Handover.NONE);
+            Block forged = chain.signBlock(
+                    leadership, new Draft(block.payload(), block.header().summary(), Handover.ROLLBACK));
+            assertThatThrownBy(() -> chain.appendBlock(forged)).hasMessageContaining("expected NONE");
+
+            reports.appendWindows(1, MemberSet.EMPTY);
+            assertThat(requestRollback()).isEqualTo(Handover.ROLLBACK);
+            chain.startTerm(0);
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, 1", "1, 3"})
+    void onlyTheSameLeaderKeepsTheTurnaroundScoreAfterARollback(int nextLeader, int expectedWindowCount) {
+        reports.appendWindows(15, MemberSet.EMPTY);
+        chain.appendRecords(signSlowWindow());
+        chain.appendRecords(signSlowWindow());
+        assertThat(requestRollback()).isEqualTo(Handover.ROLLBACK);
+
+        chain.startTerm(nextLeader);
+
+        assertThat(countWindowsUntilHandover(this::signSlowWindow)).isEqualTo(expectedWindowCount);
+    }
+
+    @Test
+    void rollbackDoesNotExtendTheGracePeriodOfAnIneligibleLeader() {
+        chain.startTerm(0);
+        reports.appendWindows(20, MemberSet.EMPTY);
+        assertThat(requestRollback()).isEqualTo(Handover.ROLLBACK);
+
+        chain.startTerm(0);
+
+        assertThat(countWindowsUntilHandover(() -> reports.signWindow(_ -> MemberSet.EMPTY)))
+                .isEqualTo(10);
     }
 
     @Test
@@ -134,6 +189,10 @@ class HandoverTest {
                 IntStream.range(0, 4).mapToObj(chain::createEvidence).toList());
         assertThat(block.header().summary().banned().size()).isEqualTo(4);
         assertThat(block.header().handover()).isEqualTo(Handover.NONE);
+    }
+
+    private Handover requestRollback() {
+        return chain.append(List.of(), List.of(), Handover.ROLLBACK).header().handover();
     }
 
     private List<Report> signSlowWindow() {

@@ -50,6 +50,19 @@ class LeaderRingTest {
     }
 
     @Test
+    void startsAtTheLeaderAfterARollbackIfItIsEligible() {
+        LeaderRing ring = new LeaderRing(ORIGIN, 7);
+        MemberSet all = MemberSet.ofAll(7);
+        List<Integer> successors = listCandidates(ring, createHeader(3, all, MemberSet.EMPTY), 6);
+
+        assertThat(listCandidates(ring, createHeader(3, all, MemberSet.EMPTY, Handover.ROLLBACK), 7))
+                .startsWith(3)
+                .containsSequence(successors);
+        assertThat(listCandidates(ring, createHeader(3, all.without(3), MemberSet.EMPTY, Handover.ROLLBACK), 6))
+                .isEqualTo(successors);
+    }
+
+    @Test
     void cyclesOverAllMembersIfAllAreBanned() {
         assertThat(listCandidates(new LeaderRing(ORIGIN, 4), createHeader(0, MemberSet.EMPTY, MemberSet.ofAll(4)), 4))
                 .containsExactlyInAnyOrder(0, 1, 2, 3);
@@ -76,6 +89,10 @@ class LeaderRingTest {
     }
 
     private static BlockHeader createHeader(int leader, MemberSet eligible, MemberSet banned) {
+        return createHeader(leader, eligible, banned, Handover.NONE);
+    }
+
+    private static BlockHeader createHeader(int leader, MemberSet eligible, MemberSet banned, Handover handover) {
         return new BlockHeader(
                 ORIGIN,
                 new Leadership(0, TERM, leader, 0, 1),
@@ -83,6 +100,6 @@ class LeaderRingTest {
                 Hash.ZERO,
                 new PayloadDescriptor(Hash.ZERO, 0, 0, Hash.ZERO),
                 new LedgerSummary(0, Hash.ZERO, Hash.ZERO, 0, 0, eligible, banned),
-                Handover.NONE);
+                handover);
     }
 }

@@ -10,6 +10,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.balvane.auditlog.cli.CommandException;
 import org.balvane.auditlog.cli.ExitCode;
@@ -47,7 +48,7 @@ record Measurement(
         LoadGenerator generator = new LoadGenerator(clients, tallies, history);
         // A node's first scrape loads classes, which must not count as the cost of the load.
         var _ = new UsageMeter(cluster);
-        List<Long> startTerms = fetchTerms();
+        List<Long> startTerms = fetchPerShard(ShardStatus::term);
 
         Instant now = Instant.now();
         long nowNanos = System.nanoTime();
@@ -68,7 +69,8 @@ record Measurement(
             generator.run(
                     workload.selectShards(shards, configuration.shardCount()), nowNanos + delay.toNanos(), warmup);
             UsageMeter end = last.get();
-            List<Long> endTerms = fetchTerms();
+            List<Long> leaderChanges =
+                    fetchPerShard(status -> status.countLeaderChangesSince(startTerms.get(status.shard())));
             return new RunResult(
                     Domain.FORMAT_VERSION,
                     observer.getConfigurations().getGenesisHash().toString(),
@@ -77,9 +79,7 @@ record Measurement(
                     IntStream.of(senders.toArray()).boxed().toList(),
                     shards,
                     tallies.encode(),
-                    IntStream.range(0, endTerms.size())
-                            .mapToObj(shard -> Math.max(0, endTerms.get(shard) - startTerms.get(shard)))
-                            .toList(),
+                    leaderChanges,
                     end.getNodeUsageSince(first.get()),
                     end.getOwnCpuSecondsSince(first.get()),
                     generator.getMaxSendLagMillis(),
@@ -90,13 +90,13 @@ record Measurement(
         }
     }
 
-    /** Returns the term of each shard, or 0 for one that is not in {@code shards}. */
-    private List<Long> fetchTerms() {
-        List<CompletableFuture<Long>> terms = IntStream.range(0, observer.getShardCount())
+    /** Returns {@code getValue} of each shard's status, or 0 for one that is not in {@code shards}. */
+    private List<Long> fetchPerShard(Function<ShardStatus, Long> getValue) {
+        List<CompletableFuture<Long>> values = IntStream.range(0, observer.getShardCount())
                 .mapToObj(shard -> shards.contains(shard)
-                        ? observer.fetchStatus(shard).thenApply(ShardStatus::term)
+                        ? observer.fetchStatus(shard).thenApply(getValue)
                         : CompletableFuture.completedFuture(0L))
                 .toList();
-        return terms.stream().map(CompletableFuture::join).toList();
+        return values.stream().map(CompletableFuture::join).toList();
     }
 }

@@ -17,6 +17,7 @@ import java.util.Map;
 import org.balvane.auditlog.consensus.ReplicaStatus;
 import org.balvane.auditlog.consensus.TermChange;
 import org.balvane.auditlog.format.Block;
+import org.balvane.auditlog.format.Handover;
 import org.balvane.auditlog.ledger.LedgerState;
 import org.balvane.auditlog.ledger.Standing;
 import org.balvane.auditlog.transport.Counters;
@@ -68,7 +69,10 @@ public final class NodeMetrics {
     }
 
     public void recordTermChange(TermChange change) {
-        termChanges.labelValues(formatLabel(change.cause())).inc();
+        boolean isRenewal = change.handover() == Handover.ROLLBACK;
+        termChanges
+                .labelValues(formatLabel(isRenewal ? change.handover() : change.cause()))
+                .inc();
     }
 
     public void recordWarning(String kind) {

@@ -119,7 +119,9 @@ public final class ReplicaAdapter implements ServedReplica {
             case INVALID_BLOCK -> "the leader signed an invalid block";
             case EQUIVOCATION -> "the leader signed conflicting headers";
             case HANDOVER ->
-                "the leader handed over (" + change.handover().name().toLowerCase(Locale.ROOT) + ")";
+                change.handover() == Handover.ROLLBACK
+                        ? "the leader renewed its term, because a node reported a restored or empty disk"
+                        : "the leader handed over (" + change.handover().name().toLowerCase(Locale.ROOT) + ")";
             case UNKNOWN -> "unknown: the node learned of a later term";
         };
     }

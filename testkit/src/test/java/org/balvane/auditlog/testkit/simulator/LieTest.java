@@ -55,18 +55,6 @@ class LieTest {
     }
 
     @Test
-    void falseRollbackClaimsCostOneHandoverAndNoStrike() {
-        Scenario scenario = Scenario.startWithLiars(7, 4);
-        int leader = scenario.shard.getLeader();
-
-        scenario.shard.setLies(Set.of(Lie.FALSE_ROLLBACK));
-        scenario.runFor(180_000);
-
-        assertThat(scenario.getTerm()).isLessThanOrEqualTo(2);
-        assertThat(scenario.getStanding(leader).strikes()).isZero();
-    }
-
-    @Test
     void twinsThatShareAKeyCannotForkTheLog() {
         Scenario scenario = Scenario.startWithLiars(7, 1);
         MemberSet side = scenario.getFollowers(2);

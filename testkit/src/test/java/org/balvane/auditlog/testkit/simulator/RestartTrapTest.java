@@ -57,7 +57,7 @@ class RestartTrapTest {
     }
 
     @Test
-    void rolledBackFollowerMakesTheLeaderHandOver() {
+    void rolledBackFollowerMakesTheLeaderRenewItsTerm() {
         Scenario scenario = Scenario.start(4);
         int follower = scenario.getFollower();
 

@@ -8,7 +8,7 @@ import java.math.BigDecimal;
  *
  * @param entriesPerSecond counts the receipts that arrived during the measured period
  * @param longestGapMs the longest time that a generator had an entry outstanding and got no receipt
- * @param leaderChangeCount the number of terms that ended
+ * @param leaderChangeCount the number of terms that ended, except those that their leader renewed
  * @param errorCount the number of entries without a receipt
  */
 public record Figures(

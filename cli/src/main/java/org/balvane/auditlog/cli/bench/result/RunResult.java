@@ -10,7 +10,7 @@ import org.balvane.auditlog.format.json.Json;
  * @param startMillis the start of the measured period, in milliseconds since 1970
  * @param senders the members that this generator sent for
  * @param shards the shards that it sent to
- * @param termChanges per shard
+ * @param termChanges per shard, without the terms that their leader renewed
  * @param maxSendLagMs the longest delay from a planned send time to the call of the client library
  * @param errors the number of entries without a receipt, by reason, including the warm-up and the flood
  */

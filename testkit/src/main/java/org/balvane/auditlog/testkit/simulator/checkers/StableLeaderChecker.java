@@ -13,7 +13,7 @@ import org.balvane.auditlog.testkit.simulator.Property;
 import org.balvane.auditlog.testkit.simulator.SimulatedNode;
 import org.balvane.auditlog.testkit.simulator.SimulatedShard;
 
-/** A leader keeps its term while it and one fixed quorum stay honest, responsive and connected by a timely network. */
+/** A leader keeps leading while it and one fixed quorum stay honest, responsive and connected by a timely network. */
 final class StableLeaderChecker extends Checker {
     /** Suspicions from an earlier fault may still end a term within this time. */
     private static final int SUSPICION_DELAY_MILLIS = 2000;
@@ -72,10 +72,12 @@ final class StableLeaderChecker extends Checker {
     }
 
     private void check(BlockHeader header) {
-
-        if (header.term() != newest.term()) {
+        if (header.term() != newest.term() && !newest.isTermRenewedBy(header.leader())) {
+            boolean isResignation = newest.handover() == Handover.ROLLBACK
+                    ? !newest.summary().eligible().contains(newest.leader())
+                    : newest.handover() != Handover.NONE;
             require(
-                    !established || newest.handover() != Handover.NONE,
+                    !established || isResignation,
                     () -> "leader " + newest.leader() + " lost term " + newest.term() + " while healthy since "
                             + healthySinceMillis + " ms");
             healthySinceMillis = shard.getTimeMillis();
