@@ -18,7 +18,7 @@ The consensus code was new, and its worst bugs need several rare events in one o
 
 ## Bugs
 
-`RegressionTest` has a case for each of bugs 1 to 8, and `StabilityScenarioTest` covers bug 9. None lost or reordered an entry.
+`RegressionTest` has a case for each of bugs 1 to 8 and 10, and `StabilityScenarioTest` covers bug 9. None lost or reordered an entry.
 
 | | Found by | Bug | Fix |
 |---|---|---|---|
@@ -31,6 +31,7 @@ The consensus code was new, and its worst bugs need several rare events in one o
 | 7 | Reading the code | One liar could stretch the timeouts of 13 accomplices | [stalling-liars.md](stalling-liars.md) |
 | 8 | Stable leader, 1 in 49,000 | After a peer refused a block, the fetcher waited out a timeout that had grown to 2 s, and often asked that peer again | Ask another peer at once |
 | 9 | The overload scenario | A window of one second's throughput on saturated 250 Mbit/s links deposed the leader in 1 of 6 seeds, at 12 to 19 MB/s | Halve it while blocks take over 400 ms: 0 of 12, 16 to 20 MB/s |
+| 10 | The tightened stable-leader checker, 1 in 12,000 | A delayed status from a leader's earlier boot looked like a restart, and deposed it. The real transport closes that boot's connection first | A return to the previous boot id is no restart |
 
 For bug 9, always halving the window gave 0 of 6 and 19 to 21 MB/s, but would undo a change made for processor-bound shards. Halving the home nodes' window gave
 0 of 6 and 16 to 20, fetching large blocks later 0 of 6 and 16 to 19, and a lower code rate 1 of 6 and 12 to 16.
@@ -46,6 +47,24 @@ Most early failures were the checkers' own, and each was narrowed only to what t
 - A healthy leader can lose its term to suspicions from an earlier real stall, which a liar or a late message completes: a complete set is valid for ever.
   The checker now exempts a term in which the unhealthy members plus the earlier suspecters make a quorum, and a leader that has restarted.
 - A one-shot relay of evidence between shards lost it. The simulator now runs the production relay, which repeats.
+
+### Review of the two narrowed checkers
+
+A model that had not written the simulator compared both with their promises.
+
+**`VOTE_RULES` is as strict as its promise.** It skips only a term vote that equals the member's previous one in every field. That vote was checked when first sent,
+and a later vote in a lower term is still caught. One unrelated gap is closed: a term vote in a lower epoch passed if its term was higher. A member whose disk was
+replaced stays exempt for the rest of the run, except for its checkpoint votes, although the protocol trusts it again after a new term.
+
+**`STABLE_LEADER` was looser than its promise.** The exemptions for a restarted leader and for earlier suspicions follow from the protocol, but three things did not:
+
+| Gap | Now |
+|---|---|
+| It added up earlier suspicions across scoring windows, but only those that name one window combine | It counts per window |
+| Every new term had 2 s without a check, so a leader could be deposed in that time on a healthy shard | Only a fault starts the 2 s. This found bug 10 in the first 12,000 seeds |
+| Any handover flag excused a new leader, which hid the false claims of a rolled-back disk | After `ROLLBACK` an eligible leader must succeed itself |
+
+It still does not judge a term before its first checkpoint, or a `VERDICT` or `DEGRADED` handover within 20 s of a fault or a new leader.
 
 ## Campaigns
 

@@ -95,8 +95,7 @@ final class LeaderMonitor {
         if (election == null) {
             return findCandidateCause(candidate);
         }
-        Long bootId = context.peers.get(candidate).bootId;
-        if (bootId != null && bootId != election.candidacy().bootId()) {
+        if (context.peers.get(candidate).hasRestartedSince(election.candidacy().bootId())) {
             return TermEndCause.LEADER_RESTARTED;
         }
         if (!head.isTermEstablished()) {

@@ -1,6 +1,7 @@
 package org.balvane.auditlog.consensus;
 
 import java.util.List;
+import java.util.Objects;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
@@ -45,6 +46,21 @@ final class Peers {
         private long avoidedUntilMillis = NEVER;
         private long servedUntilMillis = NEVER;
         private long bulkServedUntilMillis = NEVER;
+        private @Nullable Long previousBootId;
+        private boolean isBootIdRepeated;
+
+        void recordBootId(long reportedBootId) {
+            if (!Objects.equals(bootId, reportedBootId)) {
+                isBootIdRepeated = Objects.equals(previousBootId, reportedBootId);
+                previousBootId = bootId;
+                bootId = reportedBootId;
+            }
+        }
+
+        /** A return to the previous boot id is no restart: it comes from a delayed message or a clone. */
+        boolean hasRestartedSince(long expectedBootId) {
+            return bootId != null && bootId != expectedBootId && !isBootIdRepeated;
+        }
     }
 
     private final List<Peer> peers;

@@ -107,7 +107,7 @@ final class Recovery {
 
     void onRequest(int sender, RecoveryRequest request) {
         Peers.Peer peer = context.peers.get(sender);
-        peer.bootId = request.bootId();
+        peer.recordBootId(request.bootId());
         if (context.peers.tryServe(sender, 256 * 1024)) {
             context.send(
                     sender,

@@ -49,7 +49,7 @@ final class StatusExchange {
 
     void recordStatus(int sender, Status status) {
         Peers.Peer peer = context.peers.get(sender);
-        peer.bootId = status.bootId();
+        peer.recordBootId(status.bootId());
         peer.committedHeight = status.committedHeight();
     }
 

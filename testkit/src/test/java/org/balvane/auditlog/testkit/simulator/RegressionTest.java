@@ -242,6 +242,23 @@ class RegressionTest {
         return new Evidence(headers.getFirst(), headers.getLast());
     }
 
+    @Test
+    void delayedStatusOfAnEarlierBootDoesNotDeposeTheLeader() {
+        Scenario scenario = Scenario.start(4);
+        int successor = scenario.shard.getNextCandidates(1).toArray()[0];
+        Status delayed = new Status(scenario.shard.getNode(successor).getBootId(), 0, 1, true, 1, 1);
+        scenario.shard.crash(successor);
+        scenario.shard.start(successor);
+        scenario.runFor(2000);
+        scenario.handOver();
+        scenario.waitUntil(() -> scenario.shard.getNewestHeader().leader() == successor);
+
+        scenario.getFollowers(3)
+                .forEach(member -> scenario.shard.getNode(member).receive(successor, delayed));
+
+        scenario.assertStableFor(5000);
+    }
+
     /** Found on real nodes: after a period of slow votes, a shard waited 4.2 s for a leader that sent nothing at all. */
     @Test
     void slowVotesDoNotDelayTheReplacementOfASilentLeader() {

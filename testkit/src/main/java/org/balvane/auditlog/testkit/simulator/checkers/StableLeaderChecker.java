@@ -1,6 +1,8 @@
 package org.balvane.auditlog.testkit.simulator.checkers;
 
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.balvane.auditlog.consensus.message.Message;
 import org.balvane.auditlog.consensus.message.Suspicion;
 import org.balvane.auditlog.format.Block;
@@ -24,11 +26,12 @@ final class StableLeaderChecker extends Checker {
     /** The members that have been in the core ever since {@link #healthySinceMillis}. */
     private MemberSet healthyMembers = MemberSet.EMPTY;
 
-    /** The members that suspected {@link #suspectedTerm} while no leader was established. */
-    private MemberSet earlySuspecters = MemberSet.EMPTY;
+    /** The members that suspected {@link #suspectedTerm} while no leader was established, by the window that they named. */
+    private final Map<Long, MemberSet> earlySuspectersByWindow = new HashMap<>();
 
     private long suspectedTerm;
     private long healthySinceMillis;
+    private long tenureStartMillis;
     private BlockHeader newest;
 
     /** Whether {@link #newest} was checkpointed long enough after {@link #healthySinceMillis}. */
@@ -56,8 +59,11 @@ final class StableLeaderChecker extends Checker {
                 && node.isHonest()
                 && !established
                 && suspicion.complaint().term() >= suspectedTerm) {
-            earlySuspecters = (suspicion.complaint().term() == suspectedTerm ? earlySuspecters : MemberSet.EMPTY)
-                    .with(node.getMember());
+            if (suspicion.complaint().term() > suspectedTerm) {
+                earlySuspectersByWindow.clear();
+            }
+            earlySuspectersByWindow.merge(
+                    suspicion.complaint().window(), MemberSet.of(node.getMember()), MemberSet::union);
             suspectedTerm = suspicion.complaint().term();
         }
     }
@@ -80,7 +86,8 @@ final class StableLeaderChecker extends Checker {
                     !established || isResignation,
                     () -> "leader " + newest.leader() + " lost term " + newest.term() + " while healthy since "
                             + healthySinceMillis + " ms");
-            healthySinceMillis = shard.getTimeMillis();
+            tenureStartMillis = shard.getTimeMillis();
+            established = false;
         }
         newest = header;
         long healthyMillis = shard.getTimeMillis() - healthySinceMillis;
@@ -89,20 +96,19 @@ final class StableLeaderChecker extends Checker {
                 && (established || !canEndByEarlierSuspicions(header.term()));
         require(
                 !established
-                        || healthyMillis < VERDICT_DELAY_MILLIS
+                        || Math.min(healthyMillis, shard.getTimeMillis() - tenureStartMillis) < VERDICT_DELAY_MILLIS
                         || (header.handover() != Handover.VERDICT && header.handover() != Handover.DEGRADED),
                 () -> "healthy leader " + header.leader() + " hands over with cause " + header.handover());
     }
 
     /** A suspicion stays valid for ever, so the unhealthy members may complete a set that an earlier stall began. */
     private boolean canEndByEarlierSuspicions(long term) {
+        MemberSet unhealthy = MemberSet.ofAll(settings.memberCount).subtract(healthyMembers);
         return suspectedTerm > term
                 || (suspectedTerm == term
-                        && settings.memberCount
-                                        - healthyMembers
-                                                .subtract(earlySuspecters)
-                                                .size()
-                                >= settings.getQuorum());
+                        && earlySuspectersByWindow.values().stream()
+                                .anyMatch(suspecters ->
+                                        suspecters.union(unhealthy).size() >= settings.getQuorum()));
     }
 
     private boolean isLeaderHealthy() {

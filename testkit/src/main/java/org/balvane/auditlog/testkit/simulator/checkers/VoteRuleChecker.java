@@ -81,7 +81,9 @@ final class VoteRuleChecker extends Checker {
                 Candidacy previous = votes.ballot == null ? null : votes.ballot.candidacy();
                 Candidacy next = ballot.candidacy();
                 require(
-                        previous == null || next.epoch() > previous.epoch() || next.term() > previous.term(),
+                        previous == null
+                                || next.epoch() > previous.epoch()
+                                || (next.epoch() == previous.epoch() && next.term() > previous.term()),
                         () -> node + " votes for " + next + " after " + previous);
                 votes.ballot = ballot;
                 if (votes.highestCommit != null && votes.highestCommit.epoch() == next.epoch()) {
