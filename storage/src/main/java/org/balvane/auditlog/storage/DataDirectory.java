@@ -72,15 +72,14 @@ public final class DataDirectory {
         if (newest == null) {
             return true;
         }
-        boolean holdsEntries = holdsEntries(newest.getValue());
+        // An archive must hold a segment even of an empty log: an audit cannot tell an absent shard from a hidden one.
+        boolean mustSeal = newest.getKey() == 0 || holdsEntries(newest.getValue());
         long deadlineNanos = System.nanoTime() + timeout.toNanos();
         try {
-            if (holdsEntries) {
+            if (mustSeal) {
                 Files.write(layout.getSealRequestFile(), new byte[0]);
             }
-            while (!layout.listOpenSegments()
-                    .headMap(newest.getKey(), holdsEntries)
-                    .isEmpty()) {
+            while (!layout.listOpenSegments().headMap(newest.getKey(), mustSeal).isEmpty()) {
                 if (System.nanoTime() - deadlineNanos > 0) {
                     return false;
                 }
