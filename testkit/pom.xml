@@ -8,6 +8,10 @@
   </parent>
   <artifactId>auditlog-testkit</artifactId>
 
+  <properties>
+    <integration.fork.count>1</integration.fork.count>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>org.balvane.auditlog</groupId>
@@ -70,6 +74,10 @@
         </executions>
         <configuration>
           <argLine>${test.jvm.options}</argLine>
+          <forkCount>${integration.fork.count}</forkCount>
+          <environmentVariables>
+            <AUDITLOG_PORT_RANGE>1${surefire.forkNumber}000-1${surefire.forkNumber}999</AUDITLOG_PORT_RANGE>
+          </environmentVariables>
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
           <systemPropertyVariables>
             <auditlog.root>${maven.multiModuleProjectDirectory}</auditlog.root>

@@ -37,8 +37,11 @@ public final class ClusterGenerator {
     private static final int PORTS_PER_GATEWAY = 2;
 
     // Below the ephemeral ports, so that no outgoing connection takes the port of a stopped node.
-    private static final int FIRST_AUTOMATIC_PORT = 10_000;
-    private static final int END_AUTOMATIC_PORT = 16_384;
+    private static final String DEFAULT_PORT_RANGE = "10000-16383";
+
+    /** A stopped node's ports look free, so clusters that are created side by side need separate ranges. */
+    private static final String PORT_RANGE_VARIABLE = "AUDITLOG_PORT_RANGE";
+
     private static final int PORT_ATTEMPT_COUNT = 100;
 
     private static final Random RANDOM = new SecureRandom();
@@ -95,9 +98,18 @@ public final class ClusterGenerator {
     /** Returns the start of a range of loopback ports that is free now and fits all nodes of {@code hosts}. */
     public static int findFreeBasePort(HostAssignment hosts) {
         int portCount = hosts.getMemberCount() * (hosts.getShardCount() * PORTS_PER_NODE + PORTS_PER_GATEWAY);
-        int choiceCount = END_AUTOMATIC_PORT - FIRST_AUTOMATIC_PORT - portCount;
+        String range = System.getenv().getOrDefault(PORT_RANGE_VARIABLE, DEFAULT_PORT_RANGE);
+        if (!range.matches("[0-9]{1,5}-[0-9]{1,5}")) {
+            throw new FormatException(
+                    PORT_RANGE_VARIABLE + " is '" + range + "'; expected FIRST-LAST, such as " + DEFAULT_PORT_RANGE);
+        }
+        int firstPort = FormatException.checkRange(
+                "first port", Integer.parseInt(range.substring(0, range.indexOf('-'))), 1, 65535);
+        int lastPort = FormatException.checkRange(
+                "last port", Integer.parseInt(range.substring(range.indexOf('-') + 1)), firstPort, 65535);
+        int choiceCount = lastPort - firstPort + 2 - portCount;
         for (int attempt = 0; choiceCount > 0 && attempt < PORT_ATTEMPT_COUNT; attempt++) {
-            int basePort = FIRST_AUTOMATIC_PORT + RANDOM.nextInt(choiceCount);
+            int basePort = firstPort + RANDOM.nextInt(choiceCount);
             if (IntStream.range(basePort, basePort + portCount).allMatch(ClusterGenerator::isPortFree)) {
                 return basePort;
             }
