@@ -3,6 +3,7 @@ package org.balvane.auditlog.testkit.simulator.checkers;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.balvane.auditlog.consensus.message.Complaint;
 import org.balvane.auditlog.consensus.message.Message;
 import org.balvane.auditlog.consensus.message.Suspicion;
 import org.balvane.auditlog.format.Block;
@@ -23,13 +24,25 @@ final class StableLeaderChecker extends Checker {
     /** Reports from an earlier fault may still cause a handover within this time. */
     private static final int VERDICT_DELAY_MILLIS = 20_000;
 
+    /** A term of a closed epoch can have a higher number than the first terms of the next epoch. */
+    private record Term(int epoch, long number) implements Comparable<Term> {
+        static Term of(BlockHeader header) {
+            return new Term(header.epoch(), header.term());
+        }
+
+        @Override
+        public int compareTo(Term other) {
+            return epoch != other.epoch ? Integer.compare(epoch, other.epoch) : Long.compare(number, other.number);
+        }
+    }
+
     /** The members that have been in the core ever since {@link #healthySinceMillis}. */
     private MemberSet healthyMembers = MemberSet.EMPTY;
 
-    /** The members that suspected {@link #suspectedTerm} while no leader was established, by the window that they named. */
+    /** The members that suspected {@link #suspectedTerm} before its leader was established, by the window that they named. */
     private final Map<Long, MemberSet> earlySuspectersByWindow = new HashMap<>();
 
-    private long suspectedTerm;
+    private Term suspectedTerm = new Term(0, 0);
     private long healthySinceMillis;
     private long tenureStartMillis;
     private BlockHeader newest;
@@ -55,16 +68,17 @@ final class StableLeaderChecker extends Checker {
 
     @Override
     public void onSend(SimulatedNode node, Message message) {
-        if (message instanceof Suspicion suspicion
-                && node.isHonest()
-                && !established
-                && suspicion.complaint().term() >= suspectedTerm) {
-            if (suspicion.complaint().term() > suspectedTerm) {
-                earlySuspectersByWindow.clear();
-            }
-            earlySuspectersByWindow.merge(
-                    suspicion.complaint().window(), MemberSet.of(node.getMember()), MemberSet::union);
-            suspectedTerm = suspicion.complaint().term();
+        if (!(message instanceof Suspicion suspicion) || !node.isHonest()) {
+            return;
+        }
+        Complaint complaint = suspicion.complaint();
+        Term term = new Term(complaint.epoch(), complaint.term());
+        if (term.compareTo(suspectedTerm) > 0) {
+            suspectedTerm = term;
+            earlySuspectersByWindow.clear();
+        }
+        if (term.equals(suspectedTerm) && (!established || !term.equals(Term.of(newest)))) {
+            earlySuspectersByWindow.merge(complaint.window(), MemberSet.of(node.getMember()), MemberSet::union);
         }
     }
 
@@ -93,7 +107,7 @@ final class StableLeaderChecker extends Checker {
         long healthyMillis = shard.getTimeMillis() - healthySinceMillis;
         established = isLeaderHealthy()
                 && healthyMillis > SUSPICION_DELAY_MILLIS
-                && (established || !canEndByEarlierSuspicions(header.term()));
+                && (established || !canEndByEarlierSuspicions(Term.of(header)));
         require(
                 !established
                         || Math.min(healthyMillis, shard.getTimeMillis() - tenureStartMillis) < VERDICT_DELAY_MILLIS
@@ -102,10 +116,10 @@ final class StableLeaderChecker extends Checker {
     }
 
     /** A suspicion stays valid for ever, so the unhealthy members may complete a set that an earlier stall began. */
-    private boolean canEndByEarlierSuspicions(long term) {
+    private boolean canEndByEarlierSuspicions(Term term) {
         MemberSet unhealthy = MemberSet.ofAll(settings.memberCount).subtract(healthyMembers);
-        return suspectedTerm > term
-                || (suspectedTerm == term
+        return suspectedTerm.compareTo(term) > 0
+                || (suspectedTerm.equals(term)
                         && earlySuspectersByWindow.values().stream()
                                 .anyMatch(suspecters ->
                                         suspecters.union(unhealthy).size() >= settings.getQuorum()));
