@@ -29,10 +29,15 @@ that node's average, and deposing a liar takes all 31 honest suspicions. The ave
 | Before | 46.5 to 53.0 |
 | A new term caps the averages at multiples of the commit time, in which the leader has no part | 23.1 to 23.5 |
 | Also with shortened timeouts | 21.8 to 22.4 |
+| Also with the stretch halved after each stalled term from the second on (one seed, which took 23.4 before) | 18.4 |
 
 The first attempt at this attack showed almost nothing: the liars' own replicas added their suspicions and announced the completed proof.
 
+Real nodes showed the same effect without a liar's help: on a cold shard each term without an election lasted 1.65 s instead of 0.5, 25 s in all, because
+nothing committed to correct the stretch. On a machine at load 54, liars that stall after their first block held the shard for 29 s, with terms of 2.9 s falling to 1.3 s.
+Both runs came before the halving.
+
 ## What remains
 
-Liars that withhold their votes first leave a bare quorum, whose blocks take over 300 ms at 2% loss, so the timeouts are not shortened. About 22 s is the worst
+Liars that withhold their votes first leave a bare quorum, whose blocks take over 300 ms at 2% loss, so the timeouts are not shortened. About 18 s is the worst
 that these liars reached; it is not a proven bound.

@@ -19,7 +19,6 @@ final class LeaderMonitor {
     private final VoteJournal votes;
     private final CertifiedHead head;
     private final HealthClock health;
-    private final PipelineMetrics metrics;
     private final TimeoutScale scale;
     private final TermKeeper terms;
     private final Elector elector;
@@ -35,7 +34,6 @@ final class LeaderMonitor {
             VoteJournal votes,
             CertifiedHead head,
             HealthClock health,
-            PipelineMetrics metrics,
             TimeoutScale scale,
             TermKeeper terms,
             Elector elector,
@@ -48,7 +46,6 @@ final class LeaderMonitor {
         this.votes = votes;
         this.head = head;
         this.health = health;
-        this.metrics = metrics;
         this.scale = scale;
         this.terms = terms;
         this.elector = elector;
@@ -133,7 +130,7 @@ final class LeaderMonitor {
         // A slow quorum explains late checkpoints, but not a leader that sends no message at all.
         int leader = elector.getCandidate();
         boolean isLeaderSilent = leader >= 0 && leader != context.self && !context.peers.isReachable(leader);
-        long stretchMillis = isLeaderSilent ? 0 : metrics.getStretchMillis();
+        long stretchMillis = isLeaderSilent ? 0 : scale.getStretchMillis();
         return health.getMillis() - startMillis >= (timeoutMillis << doublingCount) + stretchMillis;
     }
 }

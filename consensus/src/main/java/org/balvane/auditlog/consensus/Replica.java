@@ -124,7 +124,6 @@ public final class Replica {
                 votes,
                 head,
                 health,
-                metrics,
                 timeoutScale,
                 terms,
                 elector,

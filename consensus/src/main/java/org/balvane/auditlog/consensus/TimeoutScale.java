@@ -41,11 +41,18 @@ final class TimeoutScale {
 
     long apply(long timeoutMillis) {
         long blockMillis = metrics.getBlockMillis();
-        boolean isShortened = stalledTermCount >= MIN_STALLED_TERM_COUNT
-                && stalledTermCount <= context.getCommittee().getFaultLimit()
-                && health.getMillis() - termStartMillis <= MAX_STALLED_TERM_MILLIS
-                && blockMillis > 0
-                && blockMillis <= MAX_FAST_BLOCK_MILLIS;
+        boolean isShortened = isInStalledRun() && blockMillis > 0 && blockMillis <= MAX_FAST_BLOCK_MILLIS;
         return isShortened ? timeoutMillis * SHORTENED_PERCENT / 100 : timeoutMillis;
+    }
+
+    /** While nothing commits, no sample can correct a stretch that one slow moment or one liar caused, so it fades. */
+    long getStretchMillis() {
+        return metrics.getStretchMillis() >> (isInStalledRun() ? stalledTermCount - 1 : 0);
+    }
+
+    private boolean isInStalledRun() {
+        return stalledTermCount >= MIN_STALLED_TERM_COUNT
+                && stalledTermCount <= context.getCommittee().getFaultLimit()
+                && health.getMillis() - termStartMillis <= MAX_STALLED_TERM_MILLIS;
     }
 }
