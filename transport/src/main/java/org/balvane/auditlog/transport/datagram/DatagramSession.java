@@ -124,7 +124,9 @@ public final class DatagramSession {
         int dataCount = pendingMessages.isEmpty()
                 ? 1
                 : Math.ceilDiv(batchLength, path.getDatagramLength() - FragmentHeader.LENGTH);
-        int parityCount = protection.computeParityCount(dataCount, path.getLossRate());
+        int parityCount = protection.isParityWorthwhile(dataCount, batchLength / dataCount, path.getLossRate())
+                ? protection.computeParityCount(dataCount, path.getLossRate())
+                : 0;
         sendBatch(pendingMessages, dataCount, parityCount);
         if (!pendingMessages.isEmpty()) {
             List<DatagramMessage> reliableMessages = protection == Protection.RELIABLE

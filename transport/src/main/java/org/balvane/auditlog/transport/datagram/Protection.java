@@ -13,10 +13,25 @@ public enum Protection {
     /** Above this packet loss rate, every protected batch has parity. */
     private static final double NEGLIGIBLE_LOSS_RATE = 0.005;
 
+    private static final int MAX_STANDARD_FRAGMENT_LENGTH = 1500;
+    private static final int MAX_UNPROTECTED_FRAGMENT_COUNT = 3;
+    private static final double MAX_UNPROTECTED_LOSS_PROBABILITY = 0.08;
+
     private final double maxLossProbability;
 
     Protection(double maxLossProbability) {
         this.maxLossProbability = maxLossProbability;
+    }
+
+    /**
+     * Returns false for a chunk of a few jumbo fragments. One parity fragment would add a third or more to a node's
+     * traffic, and the block's own code covers the few chunks that are lost (journal/dissemination.md).
+     */
+    boolean isParityWorthwhile(int dataCount, int fragmentLength, double lossRate) {
+        return this != LIGHT
+                || fragmentLength <= MAX_STANDARD_FRAGMENT_LENGTH
+                || dataCount > MAX_UNPROTECTED_FRAGMENT_COUNT
+                || dataCount * lossRate > MAX_UNPROTECTED_LOSS_PROBABILITY;
     }
 
     /** Returns the fewest parity fragments that meet this protection if packets are lost independently. */

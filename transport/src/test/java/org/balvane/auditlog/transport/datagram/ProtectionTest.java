@@ -24,6 +24,20 @@ class ProtectionTest {
         assertThat(computeLossProbability(dataCount, parityCount - 1, lossRate)).isGreaterThan(bound);
     }
 
+    @ParameterizedTest
+    @CsvSource({
+        "LIGHT, 2, 7000, 0.02, false",
+        "LIGHT, 2, 1400, 0.02, true",
+        "LIGHT, 4, 7000, 0.01, true",
+        "LIGHT, 2, 7000, 0.05, true",
+        "STRONG, 2, 7000, 0.02, true"
+    })
+    void omitsParityOnlyForAFewJumboFragmentsOfAChunk(
+            Protection protection, int dataCount, int fragmentLength, double lossRate, boolean expected) {
+        assertThat(protection.isParityWorthwhile(dataCount, fragmentLength, lossRate))
+                .isEqualTo(expected);
+    }
+
     @Test
     void addsNoParityOnLosslessPath() {
         assertThat(Protection.values()).allMatch(protection -> protection.computeParityCount(40, 0) == 0);
