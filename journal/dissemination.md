@@ -40,4 +40,6 @@ Lowering `k` when dissemination is slow was not built, because congestion has th
 ## Large packets
 
 At MTU 9000 a 14 KB chunk is two fragments, and its one parity fragment adds half: 3.04 bytes per entry byte instead of 2.22. The test
-network drops 2% of packets whatever their size. Sending such chunks without parity was not tried.
+network drops 2% of packets whatever their size. Chunks of up to three jumbo fragments now go without parity, and the block's own
+code covers the 4 to 6% that each hop loses. On 540 nodes that took the bytes from 3.2 to 2.24, and collecting `k` chunks took 34 / 65 ms
+against 35 / 66 before.

@@ -62,3 +62,11 @@ A client with a backlog signed bundles of 512 KiB. They are too large for the da
 them to a block each member's turn comes about once a second, which is the escalation delay. Bundles are now at most 64 KiB. The leader
 concatenates a producer's bundles, so followers check no more signatures than before.
 
+**This step was not measured at twice the capacity.** With it, and with a code rate of 73% above 16 MB/s, 12 shards delivered 292,572/s of
+300,000 for 60 s without a leader change.
+
+## Open
+
+Fourteen liars that flood, withhold and serve false data at 12,500/s left the p99 at 7 to 12 s, on a build with steps 1 and 2. Blocks took
+260 ms at the median and 800 ms at p99, so the window allowed about the offered rate and the backlog from the leader change did not drain.
+The lies were not run one by one, so the share of each is unknown.

@@ -1,0 +1,44 @@
+# From one shard to 540 nodes
+
+## Problem
+
+Twelve shards must carry 150,000 entries/s with a p99 of 500 ms, in every shard. The budget allowed about 20 minutes on 180 machines, so
+each step below ran once. [docs/performance.md](../docs/performance.md) has the figures.
+
+## The bottleneck, step by step
+
+1. **The test network's packet rate.** One node at 25,000/s and MTU 1500 kept its machine's tunnel thread 81% busy, so three nodes a machine
+   needed larger packets. 540 machines at MTU 1500 would have spent a third of the budget on starting them.
+2. **The load generator's position.** A member's nodes run on four machines, and one generator per member would have reached three of
+   them over a lossy link. `bench --shards` puts a generator beside each.
+3. **Overload control.** The rehearsal, three shards on 45 machines, met the target at 37,500/s and showed elections at four times that
+   ([overload-control.md](overload-control.md)).
+4. **Starved machines.** In the first full run nine shards had a p99 of 368 to 887 ms. In the other three, 550,000 entries timed out: the
+   third-busiest member's nodes and generator shared a machine that lost 880 core-seconds in 300 s to other tenants. The quorum did not
+   notice, since blocks took 193 / 264 ms at the leaders. Failing over to another node cannot help a client whose own machine is starved.
+5. **Parity.** A third of all bytes were parity, because a chunk was two jumbo packets and one more
+   ([dissemination.md](dissemination.md)). That kept every tunnel near 70% of its limit, with nothing to spare for a slow machine.
+
+The second run changed two things at once: no such parity, and the busiest members on the machines that had lost the least processor time.
+The p99 went to 324 ms. Their separate gains are unknown. Figures that placement hardly affects moved less:
+
+| | Run 1 | Run 2 |
+|---|---|---|
+| p50 | 257 ms | 235 ms |
+| The median member's p99 | 358 ms | 317 ms |
+| A block at the leader, p50 / p99 | 193 / 264 ms | 181 / 233 ms |
+| Breaker trips per machine | 6.1 | 0.4 |
+
+The guess before the runs was that something would appear only with 12 shards, such as the anchors between them. Nothing did: a node
+costs 2.5 CPU-seconds per 1,000 entries summed over its shard, against 2.8 with three shards and 3.0 with one, at the smaller MTU.
+
+At 300,000/s the tunnels carried 126 MB/s each, about their limit. The shards delivered 97.5% without an election, and the slowest machines fell behind.
+
+## Failures at peak
+
+Four failures were packed into 64 s, which was too tight. Fourteen members were killed 6 s after a site had returned, so the quorum needed
+nodes that were still catching up: receipts nearly stopped for 3 s, and the run had 43 terms where about 20 follow from the killed and cut-off
+leaders. Nothing was lost, and the backlog drained at 190,000 to 210,000/s.
+
+Open: a returning node takes 8 to 22 s to catch up at peak load, and its member's p99 is seconds meanwhile. Catch-up uses TCP, which 2% loss
+makes slow, on links that were already two thirds full.
