@@ -123,6 +123,7 @@ final class PrepareVoter {
         BlockId id = vote.block();
         SignatureTally.Votes subject = tally.add(voter, id.height(), id, vote.signature());
         if (subject == null) {
+            trackRepeatedLeaderVote(voter, id);
             return;
         }
         MemberSet voters = subject.getVoters();
@@ -147,6 +148,20 @@ final class PrepareVoter {
             certifiedHeight = id.height();
             tally.removeThrough(certifiedHeight);
             context.markChanged();
+        }
+    }
+
+    /** The first copy of the leader's vote announces no block if it arrives before the election. */
+    private void trackRepeatedLeaderVote(int voter, BlockId id) {
+        SignatureTally.Votes subject = tally.getSubjects(id.height()).get(id);
+        if (voter == votes.getLeader()
+                && subject != null
+                && subject.getVoters().contains(voter)
+                && id.height() <= tree.getRootHeight() + BlockTree.MAX_PROPOSAL_DEPTH) {
+            PendingBlock block = tree.track(BlockKey.of(id));
+            if (block != null) {
+                block.holders = block.holders.with(voter);
+            }
         }
     }
 

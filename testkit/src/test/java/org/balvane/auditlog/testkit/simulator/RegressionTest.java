@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
+import org.balvane.auditlog.consensus.Replica;
 import org.balvane.auditlog.consensus.message.Ballot;
 import org.balvane.auditlog.consensus.message.CheckpointVote;
 import org.balvane.auditlog.consensus.message.Commit;
@@ -21,6 +22,7 @@ import org.balvane.auditlog.consensus.message.SnapshotReply;
 import org.balvane.auditlog.consensus.message.SnapshotRequest;
 import org.balvane.auditlog.consensus.message.Status;
 import org.balvane.auditlog.consensus.message.Suspicion;
+import org.balvane.auditlog.consensus.message.TermAnnouncement;
 import org.balvane.auditlog.format.BlockHeader;
 import org.balvane.auditlog.format.BlockId;
 import org.balvane.auditlog.format.Evidence;
@@ -240,6 +242,24 @@ class RegressionTest {
                 .map(header -> SignedHeader.sign(header, key))
                 .toList();
         return new Evidence(headers.getFirst(), headers.getLast());
+    }
+
+    /** The term's last block has no child that would reveal it, so only the leader's repeated vote can. */
+    @Test
+    void lostBlockIsFetchedWhenTheLeadersVoteOvertookItsElection() {
+        Scenario scenario = Scenario.start(4);
+        int successor = scenario.shard.getNextCandidates(1).toArray()[0];
+        Replica replica = scenario.shard.getNode(successor).getReplica();
+        scenario.network.setFilter((sender, _, message) ->
+                sender != successor || !(message instanceof TermAnnouncement || message instanceof Proposal));
+        scenario.handOver();
+        scenario.waitUntil(() -> replica.getStatus().term() == 2 && replica.requestHandover(Handover.OPERATOR));
+        scenario.runFor(100);
+
+        scenario.network.setFilter(null);
+
+        scenario.waitUntil(() -> replica.getStatus().term() > 2);
+        assertThat(replica.getStatus().recentTermChanges().getLast().handover()).isEqualTo(Handover.OPERATOR);
     }
 
     @Test
