@@ -151,14 +151,21 @@ final class CatchUp {
 
     /** Returns whether an honest peer, or every peer that claims to be ahead, lacks the blocks above the root. */
     private boolean isHistoryMissing() {
-        if (missingRootHeight != tree.getRootHeight() || missingPeers.isEmpty()) {
+        MemberSet lacking = missingRootHeight == tree.getRootHeight() ? missingPeers : MemberSet.EMPTY;
+        // The fetcher does not ask a peer again, so refusals from before the root moved still count.
+        for (PendingBlock block : tree.getBlocks()) {
+            if (block.getHeight() == tree.getRootHeight() + 1 && block.block == null) {
+                lacking = lacking.union(block.lackingPeers);
+            }
+        }
+        if (lacking.isEmpty()) {
             return false;
         }
         MemberSet ahead = context.peers.select(peer -> peer.committedHeight > tree.getRootHeight());
-        return missingPeers.size() > context.getCommittee().getFaultLimit()
+        return lacking.size() > context.getCommittee().getFaultLimit()
                 || (head.getHeight() > tree.getRootHeight()
                         && ahead.intersect(context.peers.getReachable())
-                                .subtract(missingPeers)
+                                .subtract(lacking)
                                 .isEmpty());
     }
 

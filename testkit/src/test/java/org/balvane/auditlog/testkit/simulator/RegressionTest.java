@@ -3,6 +3,7 @@ package org.balvane.auditlog.testkit.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
@@ -260,6 +261,39 @@ class RegressionTest {
 
         scenario.waitUntil(() -> replica.getStatus().term() > 2);
         assertThat(replica.getStatus().recentTermChanges().getLast().handover()).isEqualTo(Handover.OPERATOR);
+    }
+
+    @Test
+    void refusalsOfAPrunedBlockStillCountAfterItsParentArrives() {
+        Settings settings = Scenario.createSettings(7);
+        settings.retainedBlockCount = 8;
+        Scenario scenario = new Scenario(settings);
+        int follower = scenario.getFollower();
+        SimulatedNode node = scenario.shard.getNode(follower);
+        long parentHeight = scenario.shard.getNewestHeader().height() + 5;
+        List<Proposal> withheld = new ArrayList<>();
+        scenario.network.setFilter((_, recipient, message) -> {
+            long height = switch (message) {
+                case Proposal proposal -> proposal.header().header().height();
+                case PayloadReply reply -> reply.header().header().height();
+                default -> 0;
+            };
+            if (recipient == follower && height == parentHeight && message instanceof Proposal proposal) {
+                withheld.add(proposal);
+            }
+            return recipient != follower
+                    || !(height == parentHeight || height == parentHeight + 1 || message instanceof SnapshotReply);
+        });
+        scenario.runFor(20_000);
+        node.receive(scenario.shard.getLeader(), withheld.getFirst());
+        scenario.waitUntil(
+                () -> node.getReplica().getCheckpointedState().getHeader().height() == parentHeight);
+        scenario.runFor(1000);
+
+        scenario.network.setFilter(null);
+
+        scenario.waitUntil(
+                () -> node.getReplica().getCheckpointedState().getHeader().height() > parentHeight);
     }
 
     @Test
