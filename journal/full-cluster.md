@@ -8,7 +8,7 @@ each step below ran once. [docs/performance.md](../docs/performance.md) has the 
 ## The bottleneck, step by step
 
 1. **The test network's packet rate.** One node at 25,000/s and MTU 1500 kept its machine's tunnel thread 81% busy, so three nodes a machine
-   needed larger packets. 540 machines at MTU 1500 would have spent a third of the budget on starting them.
+   needed larger packets. 540 machines at MTU 1500 were not tried, as they take over 6 minutes to start.
 2. **The load generator's position.** A member's nodes run on four machines, and one generator per member would have reached three of
    them over a lossy link. `bench --shards` puts a generator beside each.
 3. **Overload control.** The rehearsal, three shards on 45 machines, met the target at 37,500/s and showed elections at four times that
@@ -37,8 +37,8 @@ At 300,000/s the tunnels carried 126 MB/s each, about their limit. The shards de
 ## Failures at peak
 
 Four failures were packed into 64 s, which was too tight. Fourteen members were killed 6 s after a site had returned, so the quorum needed
-nodes that were still catching up: receipts nearly stopped for 3 s, and the run had 43 terms where about 20 follow from the killed and cut-off
-leaders. Nothing was lost, and the backlog drained at 190,000 to 210,000/s.
+nodes that were still catching up: receipts nearly stopped for 3 s, and the run had 43 terms where the killed and cut-off leaders would explain
+about 18. Nothing was lost, and the backlog drained at 190,000 to 210,000/s.
 
 Open: a returning node takes 8 to 22 s to catch up at peak load, and its member's p99 is seconds meanwhile. Catch-up uses TCP, which 2% loss
 makes slow, on links that were already two thirds full.

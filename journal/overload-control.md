@@ -67,6 +67,6 @@ concatenates a producer's bundles, so followers check no more signatures than be
 
 ## Open
 
-Fourteen liars that flood, withhold and serve false data at 12,500/s left the p99 at 7 to 12 s, on a build with steps 1 and 2. Blocks took
+Fourteen liars that flood, withhold and serve false data at 12,500/s left the p99 at 6.6 to 12 s, on a build with steps 1 and 2. Blocks took
 260 ms at the median and 800 ms at p99, so the window allowed about the offered rate and the backlog from the leader change did not drain.
 The lies were not run one by one, so the share of each is unknown.
