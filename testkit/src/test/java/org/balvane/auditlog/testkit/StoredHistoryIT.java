@@ -101,9 +101,9 @@ final class StoredHistoryIT {
         waitUntil(
                 "the oldest segment is fetched",
                 () -> listSegments(SUBJECT).stream().anyMatch(file -> file.firstHeight() == 1));
-        assertThat(cluster.getDirectory().getMember(SUBJECT.member()).getLogFile(0))
-                .content()
-                .contains("Fetched heights");
+        // The node logs a fetch after it has published the segment.
+        Path logFile = cluster.getDirectory().getMember(SUBJECT.member()).getLogFile(0);
+        waitUntil("the fetch is logged", () -> Files.readString(logFile).contains("Fetched heights"));
         assertCompleteLog(SUBJECT);
     }
 
