@@ -70,3 +70,13 @@ concatenates a producer's bundles, so followers check no more signatures than be
 Fourteen liars that flood, withhold and serve false data at 12,500/s left the p99 at 6.6 to 12 s, on a build with steps 1 and 2. Blocks took
 260 ms at the median and 800 ms at p99, so the window allowed about the offered rate and the backlog from the leader change did not drain.
 The lies were not run one by one, so the share of each is unknown.
+
+## After the smaller client bundles
+
+One shard of 45 machines at MTU 1500, 50,000/s offered for 30 s, one run. It delivered 23,700 to 33,000/s for the first 16 measured seconds with no
+censorship suspicion ending a term. Then the leader was deposed for lack of progress, its successor handed over by verdict 8 s later, and
+throughput was 1,300 to 9,800/s for the last 7 s. The cause of the first stall was not found.
+
+The slow recovery fits a guess that is not yet tested: a client leaves its node after 2 s without a receipt, each node that it has tried keeps
+its bundles for 30 s, and all of them forward those copies to every new leader. Dropping a producer's queue when its connection closes would
+remove the copies.
