@@ -97,13 +97,6 @@ final class BlockFetcher {
                 .subtract(block.lackingPeers);
         block.source = context.peers.chooseSource(
                 holders.isEmpty() && block.header != null ? MemberSet.of(block.header.leader()) : holders);
-        boolean isWholePayload = block.header != null && block.chunks == null;
-        if (block.source >= 0
-                && isWholePayload
-                && !context.peers.tryRequestBulk(block.source, block.getPayloadLength())) {
-            block.source = -1;
-            return;
-        }
         block.retryMillis = now
                 + (REQUEST_TIMEOUT_MILLIS << Math.min(block.attemptCount / 4, 3))
                 + block.getPayloadLength() / MIN_BYTES_PER_MILLISECOND;
