@@ -18,7 +18,7 @@ The consensus code was new, and its worst bugs need several rare events in one o
 
 ## Bugs
 
-`RegressionTest` has a case for each of bugs 1 to 8 and 10, and `StabilityScenarioTest` covers bug 9. None lost or reordered an entry.
+`RegressionTest` has a case for each of bugs 1 to 8 and 10 to 12, and `StabilityScenarioTest` covers bug 9. None lost or reordered an entry.
 
 | | Found by | Bug | Fix |
 |---|---|---|---|
@@ -32,6 +32,8 @@ The consensus code was new, and its worst bugs need several rare events in one o
 | 8 | Stable leader, 1 in 49,000 | After a peer refused a block, the fetcher waited out a timeout that had grown to 2 s, and often asked that peer again | Ask another peer at once |
 | 9 | The overload scenario | A window of one second's throughput on saturated 250 Mbit/s links deposed the leader in 1 of 6 seeds, at 12 to 19 MB/s | Halve it while blocks take over 400 ms: 0 of 12, 16 to 20 MB/s |
 | 10 | The tightened stable-leader checker, 1 in 12,000 | A delayed status from a leader's earlier boot looked like a restart, and deposed it. The real transport closes that boot's connection first | A return to the previous boot id is no restart |
+| 11 | The same checker, 3 in 306,000 | The leader's prepare vote overtook its election, so it announced no block, and its repeats were dropped as duplicates. With that proposal lost and no child, a healthy leader was deposed | A repeated vote of the leader announces its block too |
+| 12 | P2's final check, 1 in 306,000 | Since the fix of bug 8 a refusing peer is not asked again, but catch-up forgot the refusals when the root moved. A node stayed behind a pruned block and requested no snapshot | Refusals of the block above the root count |
 
 For bug 9, always halving the window gave 0 of 6 and 19 to 21 MB/s, but would undo a change made for processor-bound shards. Halving the home nodes' window gave
 0 of 6 and 16 to 20, fetching large blocks later 0 of 6 and 16 to 19, and a lower code rate 1 of 6 and 12 to 16.
@@ -64,6 +66,9 @@ replaced stays exempt for the rest of the run, except for its checkpoint votes, 
 | Every new term had 2 s without a check, so a leader could be deposed in that time on a healthy shard | Only a fault starts the 2 s. This found bug 10 in the first 12,000 seeds |
 | Any handover flag excused a new leader, which hid the false claims of a rolled-back disk | After `ROLLBACK` an eligible leader must succeed itself |
 
+The first tightening raised 9 false alarms in 98,317 seeds: it dropped suspicions of a term's election while the previous leader still counted as established.
+They count as early now, and terms compare by epoch first. The first regression test for bug 11 passed without the fix, since a term with no block in the log gives no strike.
+
 It still does not judge a term before its first checkpoint, or a `VERDICT` or `DEGRADED` handover within 20 s of a fault or a new leader.
 
 ## Campaigns
@@ -78,6 +83,12 @@ Each row has its own seeds. The faults and checkers grew between rows.
 | `8611f49` | 49,243 | 290 | Bugs 5 and 8 |
 | `8df7244` | 67,607 | 410 | None |
 | `b3b8322` | 55,684 | 305 | None |
+| `7e70a59` | 98,317 | 56 | Bug 11, 9 false alarms |
+| `d50b25f` | 208,105 | 86 | Bug 12, and 2 that pass with the fix of bug 11 |
+| `43cf0c8` | 175,909 | 91 | Seed 22136794, open |
 
-That is 462,695 seeds, short of the million aimed for. The third to fifth campaigns were stopped, and their counts are from the last progress line, which includes
-up to 10 running seeds. Only the last commit has every fix, and earlier bugs took about 100,000 seeds to appear, so rarer ones may remain.
+That is 945,026 seeds, short of the million aimed for. Stopped campaigns are counted from their last progress line, which includes up to 12 running
+seeds. Only the last commit has every fix, and bugs still appear about once per 100,000 seeds, so rarer ones probably remain.
+
+**Open: seed 22136794 fails P8.** Four honest members, one producer of entries up to 255 KiB. After the last heal the log grows, but by about one bundle per 500 ms
+for 9 s, each forwarded alone by the home node, so no entry created after the fault has a receipt within 10 s. The resend timer in `Forwarder` is the suspect; the cause is not isolated.
