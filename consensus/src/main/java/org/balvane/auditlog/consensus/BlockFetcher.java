@@ -13,7 +13,7 @@ final class BlockFetcher {
     private static final long MIN_BYTES_PER_MILLISECOND = 2000;
     private static final int MAX_OUTSTANDING_COUNT = 64;
 
-    /** Payloads are fetched this far above the root, and always as far as the next checkpoint. */
+    /** Payloads are fetched this far above the root, or further if the next checkpoint is. */
     static final long LOOKAHEAD_BYTES = 24 * 1024 * 1024;
 
     private final Context context;
@@ -39,7 +39,8 @@ final class BlockFetcher {
             precedingBytes += block.getPayloadLength();
             boolean isInReach = block.header == null
                     ? block.getHeight() <= tree.getRootHeight() + BlockTree.MAX_PROPOSAL_DEPTH
-                    : block.proposed || !passedCheckpoint || precedingBytes <= LOOKAHEAD_BYTES;
+                    : block.proposed
+                            || precedingBytes <= (passedCheckpoint ? LOOKAHEAD_BYTES : 2 * CatchUp.MAX_RANGE_BYTES);
             passedCheckpoint |= block.checkpointSignatures != null;
             if (block.block != null || block.busy || !isInReach || !isNeeded(block)) {
                 continue;
@@ -97,6 +98,13 @@ final class BlockFetcher {
                 .subtract(block.lackingPeers);
         block.source = context.peers.chooseSource(
                 holders.isEmpty() && block.header != null ? MemberSet.of(block.header.leader()) : holders);
+        boolean isWholePayload = block.header != null && block.chunks == null;
+        if (block.source >= 0
+                && isWholePayload
+                && !context.peers.tryRequestBulk(block.source, block.getPayloadLength())) {
+            block.source = -1;
+            return;
+        }
         block.retryMillis = now
                 + (REQUEST_TIMEOUT_MILLIS << Math.min(block.attemptCount / 4, 3))
                 + block.getPayloadLength() / MIN_BYTES_PER_MILLISECOND;

@@ -25,7 +25,7 @@ final class CatchUp {
     private static final int LOOKAHEAD_BLOCKS = 1024;
 
     /** No honest node leaves more than this between two stored checkpoints. */
-    private static final long MAX_RANGE_BYTES = 4 * BlockPacer.MAX_WINDOW_BYTES;
+    static final long MAX_RANGE_BYTES = 4 * BlockPacer.MAX_WINDOW_BYTES;
 
     private final Context context;
     private final BlockTree tree;
@@ -190,15 +190,26 @@ final class CatchUp {
                                 < BlockFetcher.LOOKAHEAD_BYTES);
     }
 
-    /** Returns the highest certified block whose headers are known all the way down to the root. */
+    /**
+     * Returns the highest certified block whose headers are known all the way down to the root, with no two checkpoints on the way
+     * further apart than memory can hold. Headers that were fetched backwards from a new block have none between them.
+     */
     private @Nullable PendingBlock findHighestLinkedCheckpoint() {
         Set<BlockKey> linkedKeys =
                 new HashSet<>(Set.of(BlockKey.of(tree.getRoot().getId())));
         PendingBlock highest = null;
+        long uncertifiedBytes = 0;
         for (PendingBlock block : tree.getBlocks()) {
             if (block.header != null && linkedKeys.contains(BlockKey.ofParent(block.header))) {
                 linkedKeys.add(block.key);
-                highest = block.checkpointSignatures != null ? block : highest;
+                uncertifiedBytes += block.proposed ? 0 : block.getPayloadLength();
+                if (uncertifiedBytes > MAX_RANGE_BYTES) {
+                    break;
+                }
+                if (block.checkpointSignatures != null) {
+                    highest = block;
+                    uncertifiedBytes = 0;
+                }
             }
         }
         return highest;

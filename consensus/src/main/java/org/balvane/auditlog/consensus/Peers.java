@@ -46,6 +46,7 @@ final class Peers {
         private long avoidedUntilMillis = NEVER;
         private long servedUntilMillis = NEVER;
         private long bulkServedUntilMillis = NEVER;
+        private long bulkRequestedUntilMillis = NEVER;
         private @Nullable Long previousBootId;
         private boolean isBootIdRepeated;
 
@@ -163,6 +164,21 @@ final class Peers {
                 select(other -> other.bulkServedUntilMillis > now).with(member).size();
         peer.bulkServedUntilMillis =
                 Math.max(peer.bulkServedUntilMillis, now) + sharingCount * computeCostMillis(byteCount);
+        return true;
+    }
+
+    /**
+     * Charges {@code byteCount} to this node's estimate of its bucket at {@code member}. Returns false if a request
+     * could find that bucket empty, which costs a timeout. An eighth of the rate is left for range requests.
+     */
+    boolean tryRequestBulk(int member, long byteCount) {
+        Peer peer = peers.get(member);
+        long now = clock.getAsLong();
+        if (peer.bulkRequestedUntilMillis > now + SERVED_BURST_MILLIS / 4) {
+            return false;
+        }
+        peer.bulkRequestedUntilMillis =
+                Math.max(peer.bulkRequestedUntilMillis, now) + 1 + computeCostMillis(byteCount + byteCount / 8);
         return true;
     }
 
