@@ -67,12 +67,12 @@ final class BlockTree {
 
     /** Returns the newest valid state of {@code term}, or the root if there is none. */
     LedgerState getTipState(long term) {
-        for (PendingBlock block : getBlocks().reversed()) {
-            if (block.state != null && block.isInTerm(context.getEpoch(), term)) {
-                return block.state;
-            }
-        }
-        return root;
+        return getNewestState(term, _ -> true);
+    }
+
+    /** Like {@link #getTipState}, among the blocks that a quorum has prepared. They commit without the leader's help. */
+    LedgerState getPreparedState(long term) {
+        return getNewestState(term, block -> block.prepareCertificate != null || block.committed);
     }
 
     long sumPayloadBytes(Predicate<PendingBlock> filter) {
@@ -156,6 +156,15 @@ final class BlockTree {
         }
         orderedBlocks = null;
         context.markChanged();
+    }
+
+    private LedgerState getNewestState(long term, Predicate<PendingBlock> filter) {
+        for (PendingBlock block : getBlocks().reversed()) {
+            if (block.state != null && block.isInTerm(context.getEpoch(), term) && filter.test(block)) {
+                return block.state;
+            }
+        }
+        return root;
     }
 
     private boolean isSuperseded(PendingBlock block) {

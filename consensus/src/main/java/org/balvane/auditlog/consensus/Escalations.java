@@ -24,6 +24,7 @@ final class Escalations {
     private final CertifiedHead head;
     private final HealthClock health;
     private final PipelineMetrics metrics;
+    private final TimeoutScale scale;
     private final Forwarder forwarder;
     private final InclusionTimers timers;
 
@@ -68,6 +69,7 @@ final class Escalations {
             CertifiedHead head,
             HealthClock health,
             PipelineMetrics metrics,
+            TimeoutScale scale,
             Forwarder forwarder,
             InclusionTimers timers) {
         this.context = context;
@@ -75,6 +77,7 @@ final class Escalations {
         this.head = head;
         this.health = health;
         this.metrics = metrics;
+        this.scale = scale;
         this.forwarder = forwarder;
         this.timers = timers;
         this.servedByMember = Stream.generate(() -> new SlidingSum(2000))
@@ -123,11 +126,13 @@ final class Escalations {
                 || head.getHeight() > tree.getRootHeight() + 8) {
             unestablishedMillis = now;
         }
-        if (!context.canVote() || now - unestablishedMillis < NEW_LEADER_DELAY_MILLIS) {
+        // In a stalled run no term lasts long enough. Every home node then escalates, so each takes only one bundle.
+        boolean isTermSettled = now - unestablishedMillis >= NEW_LEADER_DELAY_MILLIS;
+        if (!context.canVote() || !(isTermSettled || scale.isInStalledRun())) {
             return;
         }
         OpenEscalation open = openBySender.get(context.self);
-        Forwarder.Backlog backlog = open == null ? forwarder.findBacklog(MIN_SHARE_BYTES) : null;
+        Forwarder.Backlog backlog = open == null ? forwarder.findBacklog(isTermSettled ? MIN_SHARE_BYTES : 1) : null;
         if (backlog != null
                 && backlog.waitedMillis() >= ESCALATION_DELAY_MILLIS + metrics.getStretchMillis()
                 && !hasFairShare(backlog.certificate().client().member())) {

@@ -15,6 +15,9 @@ final class InclusionTimers {
     private static final long NEW_LEADER_OFFER_SPREAD_MILLIS = 300;
     private static final long OFFER_GRACE_MILLIS = 700;
 
+    /** The offer, the block's chunks, their relay and the prepare votes. */
+    private static final int OFFER_HOP_COUNT = 4;
+
     /** Something that the log should take. */
     interface Claim {
         /** Returns whether the block after {@code state} could still take it. */
@@ -52,7 +55,7 @@ final class InclusionTimers {
     private final PipelineMetrics metrics;
     private final TimeoutScale scale;
     private final List<Timer> timers = new ArrayList<>();
-    private long leaderlessMillis;
+    private long spreadStartMillis;
     private boolean expired;
 
     InclusionTimers(
@@ -80,7 +83,7 @@ final class InclusionTimers {
 
     void onTermChange() {
         expired = false;
-        leaderlessMillis = health.getMillis();
+        spreadStartMillis = health.getMillis();
         timers.forEach(timer -> {
             timer.firstOfferMillis = Long.MAX_VALUE;
             timer.lastOfferMillis = Peers.NEVER;
@@ -96,17 +99,19 @@ final class InclusionTimers {
         long now = health.getMillis();
         expired = false;
         if (votes.getLeader() < 0) {
-            leaderlessMillis = now;
+            // The spread counts from the election, unless liars may be delaying that.
+            spreadStartMillis = scale.isInStalledRun() ? spreadStartMillis : now;
             return;
         }
         LedgerState tip = tree.getTipState(votes.getTerm());
+        LedgerState prepared = tree.getPreparedState(votes.getTerm());
         // A node that is behind cannot know what the log holds.
         boolean isCurrent = tree.getBlocks().stream().noneMatch(block -> block.checkpointSignatures != null);
         long stretchMillis = metrics.getStretchMillis() + metrics.getBlockMillis();
         for (Timer timer : timers) {
             long offerMillis = Math.max(
                     timer.startedMillis + FIRST_OFFER_MILLIS + (long) (timer.offerRank * OFFER_SPREAD_MILLIS),
-                    leaderlessMillis + (long) (timer.offerRank * scale.apply(NEW_LEADER_OFFER_SPREAD_MILLIS)));
+                    spreadStartMillis + (long) (timer.offerRank * scale.limit(NEW_LEADER_OFFER_SPREAD_MILLIS, 0)));
             if (now >= offerMillis
                     && now - timer.lastOfferMillis >= 2 * OFFER_GRACE_MILLIS
                     && timer.claim.isOpen(tip)) {
@@ -116,8 +121,8 @@ final class InclusionTimers {
             }
             expired |= isCurrent
                     && now - timer.startedMillis >= TIMEOUT_MILLIS + stretchMillis
-                    && now - timer.firstOfferMillis >= scale.apply(OFFER_GRACE_MILLIS) + stretchMillis
-                    && timer.claim.isOpen(tree.getRoot())
+                    && now - timer.firstOfferMillis >= scale.limit(OFFER_GRACE_MILLIS + stretchMillis, OFFER_HOP_COUNT)
+                    && timer.claim.isOpen(prepared)
                     && !timer.claim.isExcused();
         }
     }

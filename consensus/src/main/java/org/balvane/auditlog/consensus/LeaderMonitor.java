@@ -1,8 +1,11 @@
 package org.balvane.auditlog.consensus;
 
+import java.util.EnumSet;
+import java.util.Set;
 import org.balvane.auditlog.consensus.message.Complaint;
 import org.balvane.auditlog.consensus.message.Suspicion;
 import org.balvane.auditlog.consensus.message.TermEndCause;
+import org.balvane.auditlog.format.BlockHeader;
 import org.balvane.auditlog.format.Election;
 import org.jspecify.annotations.Nullable;
 
@@ -12,10 +15,23 @@ final class LeaderMonitor {
     private static final long ELECTION_TIMEOUT_MILLIS = 500;
     private static final long TERM_START_TIMEOUT_MILLIS = 700;
 
+    /** The proof of the term, the term votes and the election. */
+    private static final int ELECTION_HOP_COUNT = 3;
+
+    /** The election, then a forwarded bundle, the block's chunks, their relay and the prepare votes. */
+    private static final int SECOND_BLOCK_HOP_COUNT = ELECTION_HOP_COUNT + 4;
+
+    private static final Set<TermEndCause> TIMEOUT_CAUSES = EnumSet.of(
+            TermEndCause.NO_ELECTION,
+            TermEndCause.TERM_START_NOT_CHECKPOINTED,
+            TermEndCause.NO_PROGRESS,
+            TermEndCause.CENSORSHIP);
+
     /** A term that cannot elect anyone must end, with the full stretch, within the 10 s allowed for resuming. */
     private static final int MAX_DOUBLING_COUNT = 3;
 
     private final Context context;
+    private final BlockTree tree;
     private final VoteJournal votes;
     private final CertifiedHead head;
     private final HealthClock health;
@@ -31,6 +47,7 @@ final class LeaderMonitor {
 
     LeaderMonitor(
             Context context,
+            BlockTree tree,
             VoteJournal votes,
             CertifiedHead head,
             HealthClock health,
@@ -43,6 +60,7 @@ final class LeaderMonitor {
             InclusionTimers inclusion,
             StatusExchange status) {
         this.context = context;
+        this.tree = tree;
         this.votes = votes;
         this.head = head;
         this.health = health;
@@ -60,6 +78,9 @@ final class LeaderMonitor {
         TermEndCause cause = context.canVote() && votes.isTermDurable() ? findCause() : null;
         if (cause == null) {
             return;
+        }
+        if (TIMEOUT_CAUSES.contains(cause)) {
+            scale.recordTimeout();
         }
         Complaint complaint = new Complaint(
                 context.getEpoch(), votes.getTerm(), head.getHeader().summary().window());
@@ -96,11 +117,13 @@ final class LeaderMonitor {
             return TermEndCause.LEADER_RESTARTED;
         }
         if (!head.isTermEstablished()) {
-            return hasExpired(terms.getElectedHealthMillis(), scale.apply(TERM_START_TIMEOUT_MILLIS))
+            return hasExpired(terms.getElectedHealthMillis(), extendTimeout(TERM_START_TIMEOUT_MILLIS))
+                            || isSecondBlockOverdue()
                     ? TermEndCause.TERM_START_NOT_CHECKPOINTED
                     : null;
         }
-        if (hasExpired(head.getAdvancedHealthMillis(), PROGRESS_TIMEOUT_MILLIS)) {
+        if (hasExpired(head.getAdvancedHealthMillis(), extendTimeout(PROGRESS_TIMEOUT_MILLIS))
+                || isSecondBlockOverdue()) {
             return TermEndCause.NO_PROGRESS;
         }
         return inclusion.hasExpiredTimer() ? TermEndCause.CENSORSHIP : null;
@@ -115,22 +138,34 @@ final class LeaderMonitor {
                 return TermEndCause.CANDIDATE_UNAVAILABLE;
             }
         }
-        return hasExpired(terms.getEnteredHealthMillis(), scale.apply(ELECTION_TIMEOUT_MILLIS))
+        return hasExpired(
+                        terms.getEnteredHealthMillis(),
+                        scale.limit(extendTimeout(ELECTION_TIMEOUT_MILLIS), ELECTION_HOP_COUNT))
                 ? TermEndCause.NO_ELECTION
                 : null;
     }
 
+    /** The first block carries no entries, so a stalled run's deadline covers the second. Voting then needs no leader. */
+    private boolean isSecondBlockOverdue() {
+        BlockHeader prepared = tree.getPreparedState(votes.getTerm()).getHeader();
+        return (prepared.isTermStart() || !votes.isCurrent(prepared.epoch(), prepared.term()))
+                && hasExpired(terms.getEnteredHealthMillis(), scale.limit(Long.MAX_VALUE, SECOND_BLOCK_HOP_COUNT));
+    }
+
     /** Timeouts double after each f + 1 failed terms in a row, which must have included an honest candidate. */
-    private boolean hasExpired(long startHealthMillis, long timeoutMillis) {
+    private long extendTimeout(long timeoutMillis) {
         long failedTermCount = Math.max(0, votes.getTerm() - head.getHeader().term() - 1);
         long doublingCount =
                 Math.min(failedTermCount / (context.getCommittee().getFaultLimit() + 1), MAX_DOUBLING_COUNT);
-        long startMillis =
-                Math.max(startHealthMillis, Math.max(health.getRejoinedMillis(), recovery.getRecoveredHealthMillis()));
         // A slow quorum explains late checkpoints, but not a leader that sends no message at all.
         int leader = elector.getCandidate();
         boolean isLeaderSilent = leader >= 0 && leader != context.self && !context.peers.isReachable(leader);
-        long stretchMillis = isLeaderSilent ? 0 : scale.getStretchMillis();
-        return health.getMillis() - startMillis >= (timeoutMillis << doublingCount) + stretchMillis;
+        return (timeoutMillis << doublingCount) + (isLeaderSilent ? 0 : scale.getStretchMillis());
+    }
+
+    private boolean hasExpired(long startHealthMillis, long timeoutMillis) {
+        long startMillis =
+                Math.max(startHealthMillis, Math.max(health.getRejoinedMillis(), recovery.getRecoveredHealthMillis()));
+        return health.getMillis() - startMillis >= timeoutMillis;
     }
 }

@@ -70,6 +70,11 @@ final class PipelineMetrics {
         return (long) commitMillis;
     }
 
+    /** Returns the time of one round of votes, of which {@link #getCommitMillis} spans two. */
+    long getHopMillis() {
+        return getCommitMillis() / 2;
+    }
+
     /** Returns what to add to a timeout when the quorum's round trips and syncs are slow. Liars can inflate it up to a cap. */
     long getStretchMillis() {
         return Math.clamp(4 * ((long) voteMillis - USUAL_VOTE_MILLIS), 0, MAX_STRETCH_MILLIS);

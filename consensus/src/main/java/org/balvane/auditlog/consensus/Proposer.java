@@ -113,7 +113,10 @@ final class Proposer {
     }
 
     private void extendTerm(LedgerState parent) {
-        boolean isUrgent = pool.hasWork() || requestedHandover != Handover.NONE;
+        // Followers judge a new leader by its second block.
+        boolean isRequired =
+                requestedHandover != Handover.NONE || parent.getHeader().isTermStart();
+        boolean isUrgent = pool.hasWork() || isRequired;
         long dueMillis = cutMillis + (isUrgent ? pacer.getIntervalMillis() : BlockPacer.IDLE_INTERVAL_MILLIS);
         if (context.getTimeMillis() < dueMillis) {
             alarm.setNoLaterThan(dueMillis);
@@ -121,15 +124,13 @@ final class Proposer {
         }
         Leadership leadership = parent.getHeader().leadership();
         long byteLimit = pacer.getByteLimit(parent, leadership.startHeight());
-        if (byteLimit == 0 && requestedHandover == Handover.NONE) {
+        if (byteLimit == 0 && !isRequired) {
             return;
         }
         // Entries take the log time of their block, and there is none until the first scoring window closes.
         boolean hasLogTime = parent.getHeader().summary().window() > 0;
         List<BundlePool.Run> runs = hasLogTime ? pool.select(parent, byteLimit) : List.of();
-        if (!runs.isEmpty()
-                || requestedHandover != Handover.NONE
-                || context.getTimeMillis() - cutMillis >= BlockPacer.IDLE_INTERVAL_MILLIS) {
+        if (!runs.isEmpty() || isRequired || context.getTimeMillis() - cutMillis >= BlockPacer.IDLE_INTERVAL_MILLIS) {
             assemble(parent, leadership, records.select(parent), runs, requestedHandover);
         }
     }

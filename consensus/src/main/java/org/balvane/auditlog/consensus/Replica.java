@@ -121,6 +121,7 @@ public final class Replica {
         elector = new Elector(context, votes, head, terms, convictions, recovery);
         monitor = new LeaderMonitor(
                 context,
+                tree,
                 votes,
                 head,
                 health,
@@ -136,7 +137,7 @@ public final class Replica {
         forwarder = new Forwarder(context, tree, votes, metrics, pool);
         proposer = new Proposer(
                 context, tree, votes, headers, validator, pool, records, new BlockPacer(context, tree, metrics));
-        escalations = new Escalations(context, tree, head, health, metrics, forwarder, inclusion);
+        escalations = new Escalations(context, tree, head, health, metrics, timeoutScale, forwarder, inclusion);
         reporter = new Reporter(context, tree, votes, head, health, metrics, records, forwarder, recovery);
         handoverPolicy = new HandoverPolicy(context, tree, votes, health, metrics, proposer);
         retransmitter = new Retransmitter(
@@ -345,12 +346,12 @@ public final class Replica {
 
     private void onTermChange() {
         metrics.onTermChange();
-        Handover handover = terms.getHistory().getLast().handover();
-        timeoutScale.onTermChange(handover);
+        TermChange change = terms.getHistory().getLast();
+        timeoutScale.onTermChange(change);
         prepareVoter.onTermChange();
         commitVoter.onTermChange();
         elector.onTermChange();
-        proposer.onTermChange(handover);
+        proposer.onTermChange(change.handover());
         inclusion.onTermChange();
         reporter.onTermChange();
     }

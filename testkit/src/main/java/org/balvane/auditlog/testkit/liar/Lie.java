@@ -32,6 +32,8 @@ public enum Lie {
     STALL_AFTER_ELECTION,
     /** As candidate, proposes its term-start block late and nothing after it. */
     STALL_AFTER_TERM_START,
+    /** As candidate, also proposes a second block, with the waiting reports and without other nodes' entries. */
+    STALL_AFTER_SECOND_BLOCK,
     /** Sends nothing but its status to a random half of the members, which changes every few seconds. */
     WITHHOLD,
     /** Sends nothing but its status. */
@@ -62,6 +64,7 @@ public enum Lie {
             case STALL_BEFORE_ELECTION -> new Stalling(liar, Stalling.Stage.BEFORE_ELECTION);
             case STALL_AFTER_ELECTION -> new Stalling(liar, Stalling.Stage.AFTER_ELECTION);
             case STALL_AFTER_TERM_START -> new Stalling(liar, Stalling.Stage.AFTER_TERM_START);
+            case STALL_AFTER_SECOND_BLOCK -> new Stalling(liar, Stalling.Stage.AFTER_SECOND_BLOCK);
             case WITHHOLD -> new Withholding(liar, liar.memberCount / 2);
             case SILENCE -> new Withholding(liar, liar.memberCount);
             case DELAY -> new Delaying(liar, 0);

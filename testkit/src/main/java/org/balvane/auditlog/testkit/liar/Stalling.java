@@ -1,5 +1,6 @@
 package org.balvane.auditlog.testkit.liar;
 
+import org.balvane.auditlog.consensus.message.Forward;
 import org.balvane.auditlog.consensus.message.HeaderReply;
 import org.balvane.auditlog.consensus.message.Message;
 import org.balvane.auditlog.consensus.message.PayloadReply;
@@ -17,15 +18,22 @@ import org.balvane.auditlog.format.MemberSet;
  */
 final class Stalling implements Behavior {
     enum Stage {
-        BEFORE_ELECTION,
-        AFTER_ELECTION,
-        AFTER_TERM_START
+        BEFORE_ELECTION(0),
+        AFTER_ELECTION(0),
+        AFTER_TERM_START(1),
+        AFTER_SECOND_BLOCK(2);
+
+        private final int blockCount;
+
+        Stage(int blockCount) {
+            this.blockCount = blockCount;
+        }
     }
 
     /** Chosen to arrive shortly before the followers' shortened timeouts on a wide-area network. */
     private static final int ELECTION_DELAY_MILLIS = 150;
 
-    private static final int TERM_START_DELAY_MILLIS = ELECTION_DELAY_MILLIS + 150;
+    private static final int BLOCK_DELAY_MILLIS = ELECTION_DELAY_MILLIS + 150;
 
     private final Liar liar;
     private final Stage stage;
@@ -33,6 +41,12 @@ final class Stalling implements Behavior {
     Stalling(Liar liar, Stage stage) {
         this.liar = liar;
         this.stage = stage;
+    }
+
+    /** The blocks that it does propose carry no entries. */
+    @Override
+    public boolean onMessage(int sender, Message message) {
+        return stage != Stage.AFTER_SECOND_BLOCK || !(message instanceof Forward);
     }
 
     @Override
@@ -44,8 +58,8 @@ final class Stalling implements Behavior {
                 liar.host.schedule(ELECTION_DELAY_MILLIS, () -> outlet.send(recipients, message));
             }
         } else if (header != null) {
-            if (stage == Stage.AFTER_TERM_START && header.isTermStart()) {
-                liar.host.schedule(TERM_START_DELAY_MILLIS, () -> outlet.send(recipients, message));
+            if (header.height() - header.leadership().startHeight() < stage.blockCount) {
+                liar.host.schedule(BLOCK_DELAY_MILLIS, () -> outlet.send(recipients, message));
             }
         } else if (!(message instanceof Suspicion
                 || message instanceof TermAnnouncement

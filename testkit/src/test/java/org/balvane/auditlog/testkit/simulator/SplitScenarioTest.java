@@ -68,15 +68,27 @@ class SplitScenarioTest {
         assertThat(outageMillis).isLessThan(10_000);
     }
 
-    @Test
-    void quorumResumesWithin10SecondsPastFourteenCandidatesThatStall() {
-        assertThat(measureStall(Lie.STALL_BEFORE_ELECTION)).isLessThan(10_000);
+    @ParameterizedTest
+    @EnumSource(names = {"STALL_BEFORE_ELECTION", "STALL_AFTER_ELECTION", "STALL_AFTER_TERM_START"})
+    void quorumResumesWithin10SecondsPastFourteenCandidatesThatStall(Lie lie) {
+        assertThat(measureStall(lie)).isLessThan(10_000);
     }
 
-    @ParameterizedTest
-    @EnumSource(names = {"STALL_AFTER_ELECTION", "STALL_AFTER_TERM_START"})
-    void fourteenLiarsThatStallAsLateAsPossibleAreAllDeposed(Lie lie) {
-        assertThat(measureStall(lie)).isLessThan(15_000);
+    @Test
+    void fourteenLiarsThatProposeOnlyBlocksWithoutEntriesAreAllDeposed() {
+        assertThat(measureStall(Lie.STALL_AFTER_SECOND_BLOCK)).isLessThan(15_000);
+    }
+
+    @Test
+    void honestLeaderKeepsItsTermUnderTheShortenedTimeouts() {
+        Settings settings = Scenario.createSettings(45);
+        settings.liars = Scenario.findCandidates(settings, 1, 4).union(Scenario.findCandidates(settings, 30, 10));
+        Scenario scenario = new Scenario(settings);
+
+        scenario.shard.setLies(Set.of(Lie.STALL_AFTER_TERM_START, Lie.FALSE_SUSPICIONS));
+
+        scenario.waitUntil(() -> scenario.getTerm() == 5);
+        scenario.assertStableFor(6000);
     }
 
     private static long measureStall(Lie lie) {
