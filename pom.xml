@@ -19,6 +19,7 @@
     <module>audit</module>
     <module>cli</module>
     <module>testkit</module>
+    <module>checker</module>
   </modules>
 
   <properties>

@@ -1,0 +1,236 @@
+package org.balvane.auditlog.checker.proof;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.security.MessageDigest;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** One node's log of one shard, replayed from genesis. It does not replay elections or scores. */
+public final class ShardLog {
+    private static final int ELECTION_TAG = 0;
+    private static final int CLIENT_CERTIFICATE_TAG = 1;
+    private static final int REPORT_TAG = 2;
+    private static final int EVIDENCE_TAG = 3;
+    private static final int CONFIGURATION_TAG = 4;
+    private static final int ANCHOR_TAG = 5;
+    private static final int CANDIDACY_LENGTH = 22;
+    private static final int BLOCK_ID_LENGTH = 52;
+    private static final int REPORT_LENGTH = 2 + 62 + 64;
+    private static final int CHECKPOINT_LENGTH = 118;
+
+    /** A producer's newest bundle. Its signature covers all earlier leaves, which are chained by hash. */
+    private static final class ProducerTail {
+        long nextSequence;
+        byte[] leafHash = new byte[Hashes.LENGTH];
+        byte[] signature = {};
+    }
+
+    private final int shard;
+    private final byte[] genesisHash;
+    private final List<Epoch> epochs = new ArrayList<>();
+    private final List<Header> headers = new ArrayList<>();
+    private final List<Leaf> leaves = new ArrayList<>();
+    private final Map<Integer, Long> convictionHeights = new TreeMap<>();
+    private final Map<Long, byte[]> clientKeys = new HashMap<>();
+    private final Map<Long, ProducerTail> producerTails = new HashMap<>();
+    private final MerkleFrontier frontier = new MerkleFrontier();
+
+    /** Throws a {@link ProofException} if the segments below {@code directories} are not one certified hash chain from genesis */
+    public ShardLog(Epoch genesis, int shard, List<Path> directories) throws IOException {
+        this.shard = shard;
+        genesisHash = Hashes.computeHash(genesis.message);
+        epochs.add(genesis);
+        Segments segments = new Segments(directories);
+        List<Segments.Block> blocks = segments.findCommittedBlocks();
+        for (Segments.Block block : blocks) {
+            Header header = block.header();
+            try {
+                applyBlock(block);
+                if (header.height == blocks.size() || header.epoch < epochs.getLast().number) {
+                    getEpoch(header.epoch)
+                            .verifyQuorum(
+                                    header.formatCheckpoint().getBytes(UTF_8),
+                                    segments.getCheckpointSignatures(header),
+                                    Epoch.Member::signingKey);
+                }
+            } catch (ProofException e) {
+                throw new ProofException("height " + header.height + ": " + e.getMessage());
+            }
+        }
+        byte[] origin = ByteBuffer.allocate(Hashes.LENGTH + 2)
+                .put(genesisHash)
+                .putShort((short) shard)
+                .array();
+        producerTails.forEach((producer, tail) -> {
+            byte[] key = clientKeys.get(producer >>> 16);
+            if (key == null) {
+                throw new ProofException("producer " + Long.toHexString(producer) + " has no certificate");
+            }
+            Epoch.verifySignature(key, Epoch.createMessage(2, origin, tail.leafHash), tail.signature, "a bundle");
+        });
+    }
+
+    public List<Header> getHeaders() {
+        return headers;
+    }
+
+    public List<Leaf> getLeaves() {
+        return leaves;
+    }
+
+    public int getEpochNumber() {
+        return epochs.getLast().number;
+    }
+
+    /** Returns, for each member with valid evidence against it, the height of the first block that holds some. */
+    public Map<Integer, Long> getConvictionHeights() {
+        return convictionHeights;
+    }
+
+    /** Returns whether {@code checkpoint} is that of one of this log's blocks. */
+    public boolean containsCheckpoint(SignedCheckpoint checkpoint) {
+        return checkpoint.getHeight() >= 1
+                && checkpoint.getHeight() <= headers.size()
+                && headers.get((int) checkpoint.getHeight() - 1)
+                        .formatCheckpoint()
+                        .equals(checkpoint.text);
+    }
+
+    String getOrigin() {
+        return "auditlog/" + Hashes.formatHex(genesisHash) + "/" + shard;
+    }
+
+    int getShard() {
+        return shard;
+    }
+
+    Epoch getEpoch(int number) {
+        ProofException.requireTrue(number < epochs.size(), "epoch " + number + " is not in the log");
+        return epochs.get(number);
+    }
+
+    private void applyBlock(Segments.Block block) {
+        Header header = block.header();
+        ProofException.requireTrue(header.shard == shard && header.epoch == getEpochNumber(), "wrong shard or epoch");
+        verifyHeader(header, block.signature());
+        if (!headers.isEmpty()) {
+            Header parent = headers.getLast();
+            ProofException.requireTrue(header.timeMillis >= parent.timeMillis, "the log time decreases");
+            ProofException.requireTrue(
+                    header.startsTerm()
+                            ? header.term > parent.term
+                            : header.term == parent.term && header.leader == parent.leader && parent.handover == 0,
+                    "the leadership does not follow the parent's");
+        }
+        Input payload = new Input(block.payload());
+        for (int recordCount = payload.readU32(); recordCount > 0; recordCount--) {
+            applyRecord(payload, header.height);
+        }
+        int bundleCount = payload.readU32();
+        MessageDigest payloadDigest = Hashes.createDigest();
+        payloadDigest.update(Epoch.createMessage(3, payload.copyFrom(0)));
+        for (int index = 0; index < bundleCount; index++) {
+            applyBundle(payload, payloadDigest);
+        }
+        ProofException.requireTrue(
+                payload.getRemainingLength() == 0 && Arrays.equals(payloadDigest.digest(), header.payloadHash),
+                "wrong payload hash");
+        ProofException.requireTrue(
+                leaves.size() == header.treeSize && Arrays.equals(frontier.computeRoot(), header.treeRoot),
+                "wrong tree size or root");
+        headers.add(header);
+    }
+
+    private void verifyHeader(Header header, byte[] signature) {
+        ProofException.requireTrue(Arrays.equals(header.genesisHash, genesisHash), "a header is of another cluster");
+        Epoch.verifySignature(
+                getEpoch(header.epoch).getMember(header.leader).signingKey(), header.message, signature, "a header");
+    }
+
+    private void applyRecord(Input input, long height) {
+        int tag = input.readU8();
+        switch (tag) {
+            case ELECTION_TAG -> skipElection(input);
+            case CLIENT_CERTIFICATE_TAG -> {
+                byte[] certified = input.readRaw(6 + Hashes.LENGTH);
+                long client = ByteBuffer.wrap(certified).getLong() >>> 16;
+                Epoch.verifySignature(
+                        epochs.getLast().getMember((int) (client >>> 32)).adminKey(),
+                        Epoch.createMessage(1, genesisHash, certified),
+                        input.readSignature(),
+                        "a client certificate");
+                clientKeys.put(client, Arrays.copyOfRange(certified, 6, certified.length));
+            }
+            case REPORT_TAG -> input.readSlice(REPORT_LENGTH);
+            case EVIDENCE_TAG -> {
+                Header first = new Header(input);
+                verifyHeader(first, input.readSignature());
+                Header second = new Header(input);
+                verifyHeader(second, input.readSignature());
+                ProofException.requireTrue(first.conflictsWith(second), "the headers of evidence do not conflict");
+                convictionHeights.putIfAbsent(first.leader, height);
+            }
+            case CONFIGURATION_TAG -> {
+                Epoch previous = epochs.getLast();
+                Epoch next = new Epoch(input);
+                ProofException.requireTrue(
+                        next.number == previous.number + 1
+                                && Arrays.equals(next.previousHash, Hashes.computeHash(previous.message)),
+                        "a configuration does not extend the chain");
+                previous.verifyQuorum(next.message, input.readMemberSignatures(), Epoch.Member::adminKey);
+                epochs.add(next);
+            }
+            case ANCHOR_TAG -> {
+                input.readSlice(CHECKPOINT_LENGTH);
+                input.readMemberSignatures();
+            }
+            default -> throw new ProofException("unknown record tag " + tag);
+        }
+    }
+
+    private static void skipElection(Input input) {
+        input.readSlice(CANDIDACY_LENGTH);
+        for (int voteCount = input.readU32(); voteCount > 0; voteCount--) {
+            input.readU16();
+            input.readSlice(input.readU8() * BLOCK_ID_LENGTH);
+            input.readSignature();
+        }
+        if (input.readU8() == 1) {
+            input.readSlice(BLOCK_ID_LENGTH);
+            input.readMemberSignatures();
+        }
+    }
+
+    private void applyBundle(Input input, MessageDigest payloadDigest) {
+        long producer = input.readU64();
+        ProducerTail tail = producerTails.computeIfAbsent(producer, _ -> new ProducerTail());
+        ProofException.requireTrue(
+                input.readU64() == tail.nextSequence && Arrays.equals(input.readHash(), tail.leafHash),
+                "a bundle does not continue its producer's sequence");
+        int entryCount = input.readU32();
+        for (int index = 0; index < entryCount; index++) {
+            byte[] key = input.readRaw(input.readU16());
+            long keyHash = ByteBuffer.wrap(Hashes.computeHash(key)).getLong();
+            ProofException.requireTrue(
+                    Long.remainderUnsigned(keyHash, epochs.getFirst().getShardCount()) == shard,
+                    "a key routes to another shard");
+            Leaf leaf =
+                    new Leaf(producer, tail.nextSequence++, tail.leafHash, Hashes.computeHash(input.readBytes()), key);
+            tail.leafHash = Hashes.hashLeaf(leaf.bytes);
+            frontier.addLeaf(tail.leafHash);
+            leaves.add(leaf);
+        }
+        tail.signature = input.readSignature();
+        payloadDigest.update(ByteBuffer.allocate(4).putInt(entryCount).array());
+        payloadDigest.update(tail.leafHash);
+        payloadDigest.update(tail.signature);
+    }
+}

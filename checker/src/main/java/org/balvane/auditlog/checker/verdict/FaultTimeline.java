@@ -1,0 +1,149 @@
+package org.balvane.auditlog.checker.verdict;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.EnumSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.balvane.auditlog.checker.history.Event;
+import org.balvane.auditlog.checker.history.FaultKind;
+import org.balvane.auditlog.checker.proof.Epoch;
+
+/**
+ * The faults of all members over time. Each fault begins and ends within a known interval, so a state is either certain
+ * or only possible: P7 is judged by the faults that were certain, and P8 by those that were possible.
+ */
+final class FaultTimeline {
+    private static final Set<FaultKind> STOPPED_KINDS = EnumSet.of(FaultKind.DOWN, FaultKind.PAUSED);
+    private static final Set<FaultKind> UNHEALTHY_KINDS =
+            EnumSet.of(FaultKind.DOWN, FaultKind.PAUSED, FaultKind.STARTING, FaultKind.RECOVERING, FaultKind.LYING);
+
+    /** A time without any change of faults, in which a quorum was healthy and connected, and {@code senders} of it had load. */
+    record HealthyPeriod(long startMillis, long endMillis, Set<Integer> senders) {}
+
+    /** One fault, from the event that began it to the event that ended or replaced it. */
+    private record Span(Event.Fault begin, long earliestEndMillis, long latestEndMillis) {}
+
+    private final int memberCount;
+    private final int quorum;
+    private final long clockErrorMillis;
+    private final List<Span> spans = new ArrayList<>();
+
+    FaultTimeline(int memberCount, List<Event.Fault> faults, long clockErrorMillis) {
+        this.memberCount = memberCount;
+        this.quorum = Epoch.computeQuorum(memberCount);
+        this.clockErrorMillis = clockErrorMillis;
+        Map<List<Object>, Event.Fault> activeFaults = new HashMap<>();
+        for (Event.Fault fault : faults.stream()
+                .sorted(Comparator.comparingLong(Event.Fault::startMillis))
+                .toList()) {
+            List<Object> key = List.of(fault.member(), fault.kind());
+            Event.Fault previous = fault.isActive() ? activeFaults.put(key, fault) : activeFaults.remove(key);
+            if (previous != null) {
+                spans.add(new Span(previous, fault.startMillis(), fault.endMillis()));
+            }
+        }
+        activeFaults.values().forEach(fault -> spans.add(new Span(fault, Long.MAX_VALUE / 2, Long.MAX_VALUE / 2)));
+    }
+
+    Set<Integer> findMembersWith(FaultKind kind) {
+        return spans.stream()
+                .map(Span::begin)
+                .filter(fault -> fault.kind() == kind)
+                .map(Event.Fault::member)
+                .collect(Collectors.toSet());
+    }
+
+    /** Returns false only if faults that lasted the whole interval left fewer than a quorum reachable from the host of {@code member}. */
+    boolean mayReachQuorum(int member, long startMillis, long endMillis) {
+        List<Event.Fault> faults = findFaults(span -> span.begin().endMillis() + clockErrorMillis < startMillis
+                && endMillis < span.earliestEndMillis() - clockErrorMillis);
+        return faults.isEmpty()
+                || findReachableMembers(member, findMembersWithout(faults, STOPPED_KINDS), findBlockedPeers(faults))
+                                .cardinality()
+                        >= quorum;
+    }
+
+    List<HealthyPeriod> findHealthyPeriods() {
+        SortedSet<Long> boundaries = new TreeSet<>();
+        for (Span span : spans) {
+            boundaries.add(span.begin().startMillis() - clockErrorMillis);
+            boundaries.add(span.latestEndMillis() + clockErrorMillis);
+        }
+        List<Long> times = List.copyOf(boundaries);
+        List<HealthyPeriod> periods = new ArrayList<>();
+        for (int index = 1; index < times.size(); index++) {
+            long startMillis = times.get(index - 1);
+            List<Event.Fault> faults = findFaults(span -> span.begin().startMillis() - clockErrorMillis <= startMillis
+                    && startMillis < span.latestEndMillis() + clockErrorMillis);
+            BitSet senders = findHealthyQuorum(faults);
+            senders.and(findMembersWithout(faults, EnumSet.of(FaultKind.CLIENT_DOWN)));
+            if (!senders.isEmpty() && times.get(index) < Long.MAX_VALUE / 2) {
+                periods.add(new HealthyPeriod(
+                        startMillis, times.get(index), senders.stream().boxed().collect(Collectors.toSet())));
+            }
+        }
+        return periods;
+    }
+
+    /** Returns at least a quorum of healthy members with no blocked link between any two, or no member. */
+    private BitSet findHealthyQuorum(List<Event.Fault> faults) {
+        BitSet healthyMembers = findMembersWithout(faults, UNHEALTHY_KINDS);
+        List<BitSet> blockedPeers = findBlockedPeers(faults);
+        for (int member : healthyMembers.stream().toArray()) {
+            BitSet side = findReachableMembers(member, healthyMembers, blockedPeers);
+            if (side.cardinality() >= quorum
+                    && side.stream().noneMatch(peer -> blockedPeers.get(peer).intersects(side))) {
+                return side;
+            }
+        }
+        return new BitSet();
+    }
+
+    private List<Event.Fault> findFaults(Predicate<Span> filter) {
+        return spans.stream().filter(filter).map(Span::begin).toList();
+    }
+
+    private BitSet findMembersWithout(List<Event.Fault> faults, Set<FaultKind> kinds) {
+        BitSet members = new BitSet();
+        members.set(0, memberCount);
+        faults.stream().filter(fault -> kinds.contains(fault.kind())).forEach(fault -> members.clear(fault.member()));
+        return members;
+    }
+
+    private List<BitSet> findBlockedPeers(List<Event.Fault> faults) {
+        List<BitSet> blockedPeers =
+                Stream.generate(BitSet::new).limit(memberCount).toList();
+        for (Event.Fault fault : faults) {
+            for (int peer : fault.peers()) {
+                blockedPeers.get(fault.member()).set(peer);
+                blockedPeers.get(peer).set(fault.member());
+            }
+        }
+        return blockedPeers;
+    }
+
+    /** Returns the {@code candidates} that the host of {@code origin} reaches, directly or through other candidates. */
+    private static BitSet findReachableMembers(int origin, BitSet candidates, List<BitSet> blockedPeers) {
+        BitSet reached = new BitSet();
+        Deque<Integer> pending = new ArrayDeque<>(List.of(origin));
+        while (!pending.isEmpty()) {
+            BitSet found = (BitSet) candidates.clone();
+            found.andNot(blockedPeers.get(pending.remove()));
+            found.andNot(reached);
+            reached.or(found);
+            found.stream().forEach(pending::add);
+        }
+        return reached;
+    }
+}

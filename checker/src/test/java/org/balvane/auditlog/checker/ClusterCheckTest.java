@@ -1,0 +1,136 @@
+package org.balvane.auditlog.checker;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.balvane.auditlog.checker.history.Event;
+import org.balvane.auditlog.checker.history.FaultKind;
+import org.balvane.auditlog.checker.verdict.ClusterCheck;
+import org.balvane.auditlog.checker.verdict.Findings;
+import org.balvane.auditlog.checker.verdict.MemberReport;
+import org.balvane.auditlog.checker.verdict.Operation;
+import org.balvane.auditlog.checker.verdict.Promise;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Plants violations in the reports of four members, which each append once a second for a minute. */
+final class ClusterCheckTest {
+    private static final int MEMBER_COUNT = 4;
+    private static final long START_MILLIS = 1000;
+    private static final long END_MILLIS = 61_000;
+
+    private final List<Operation> operations = new ArrayList<>();
+    private final List<Event.Fault> faults = new ArrayList<>();
+    private final Map<Long, String> lastMembersHeaders = new HashMap<>(Map.of(1L, "a"));
+    private final Set<Integer> convictedMembers = new HashSet<>();
+    private long lastMembersTreeSize = Long.MAX_VALUE;
+
+    ClusterCheckTest() {
+        for (int member = 0; member < MEMBER_COUNT; member++) {
+            addFault(member, FaultKind.CLIENT_DOWN, List.of(), 0, START_MILLIS);
+            addFault(member, FaultKind.CLIENT_DOWN, List.of(), END_MILLIS, 2 * END_MILLIS);
+            addFault(member, FaultKind.DOWN, List.of(), END_MILLIS + 1000, 2 * END_MILLIS);
+            for (long time = START_MILLIS + member; time < END_MILLIS; time += 1000) {
+                operations.add(new Operation(member, Operation.Kind.APPEND, time, time + 100, time, time + 1));
+            }
+        }
+    }
+
+    @Test
+    void acceptsAMinorityThatIsRefused() {
+        addFault(3, FaultKind.BLOCKED, List.of(0, 1, 2), 10_000, 30_000);
+        operations.removeIf(operation -> operation.member() == 3 && isBetween(operation, 10_000, 30_000));
+        assertThat(findViolations()).isEmpty();
+    }
+
+    @Test
+    void catchesAShortLog() {
+        lastMembersTreeSize = 60_000;
+        assertThat(findViolations()).containsExactly(Promise.P2);
+    }
+
+    @Test
+    void catchesAFork() {
+        lastMembersHeaders.put(1L, "b");
+        assertThat(findViolations()).containsExactly(Promise.P3);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"CONFIRMED_READ, P5", "APPEND, ORDER"})
+    void catchesAnOperationBehindAnotherMembersReceipt(Operation.Kind kind, Promise expected) {
+        operations.add(new Operation(0, kind, 20_500, 20_600, 20_002, 20_003));
+        assertThat(findViolations()).containsExactly(expected);
+    }
+
+    @Test
+    void catchesAnEquivocatorWithoutAProof() {
+        addFault(2, FaultKind.EQUIVOCATED, List.of(), 10_000, 11_000);
+        assertThat(findViolations()).containsExactly(Promise.P6);
+    }
+
+    @Test
+    void catchesTheConvictionOfAnHonestMember() {
+        convictedMembers.add(2);
+        assertThat(findViolations()).containsExactly(Promise.P6);
+    }
+
+    @Test
+    void catchesAReceiptOnTheSmallSide() {
+        addFault(3, FaultKind.BLOCKED, List.of(0, 1, 2), 10_500, 11_500);
+        assertThat(findViolations()).containsExactly(Promise.P7);
+    }
+
+    @Test
+    void catchesAReceiptWhileTooManyNodesAreStopped() {
+        addFault(2, FaultKind.DOWN, List.of(), 10_500, 11_500);
+        addFault(3, FaultKind.PAUSED, List.of(), 10_500, 11_500);
+        assertThat(findViolations()).containsExactly(Promise.P7);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, 19500, false", "0, 20500, true", "2, 20500, true"})
+    void catchesAQuorumOrOneOfItsMembersThatResumesLate(
+            int firstStalledMember, long resumeMillis, boolean isViolation) {
+        addFault(3, FaultKind.DOWN, List.of(), 10_500, 40_000);
+        operations.removeIf(
+                operation -> operation.member() >= firstStalledMember && isBetween(operation, 10_500, resumeMillis));
+        assertThat(findViolations()).isEqualTo(isViolation ? Set.of(Promise.P8) : Set.of());
+    }
+
+    private static boolean isBetween(Operation operation, long startMillis, long endMillis) {
+        return operation.startMillis() >= startMillis && operation.startMillis() < endMillis;
+    }
+
+    private void addFault(int member, FaultKind kind, List<Integer> peers, long startMillis, long endMillis) {
+        faults.add(new Event.Fault(member, kind, true, peers, startMillis, startMillis));
+        faults.add(new Event.Fault(member, kind, false, List.of(), endMillis, endMillis));
+    }
+
+    private Set<Promise> findViolations() {
+        List<MemberReport> reports = IntStream.range(0, MEMBER_COUNT)
+                .mapToObj(member -> {
+                    boolean isLast = member == MEMBER_COUNT - 1;
+                    MemberReport.Shard shard = new MemberReport.Shard(
+                            0,
+                            isLast ? lastMembersTreeSize : Long.MAX_VALUE,
+                            0,
+                            1,
+                            isLast ? lastMembersHeaders : Map.of(1L, "a"),
+                            convictedMembers,
+                            convictedMembers,
+                            operations.stream()
+                                    .filter(operation -> operation.member() == member)
+                                    .toList());
+                    return new MemberReport(member, MEMBER_COUNT, Findings.createEmpty(), List.of(), List.of(shard));
+                })
+                .toList();
+        return new ClusterCheck(reports, faults, 0).getFindings().getViolatedPromises();
+    }
+}

@@ -1,0 +1,83 @@
+package org.balvane.auditlog.checker;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.balvane.auditlog.checker.proof.Epoch;
+import org.balvane.auditlog.checker.proof.ProofException;
+import org.balvane.auditlog.checker.proof.ShardLog;
+import org.balvane.auditlog.checker.proof.SignedCheckpoint;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/** The checker's own reading of the formats reaches the verdicts of the frozen vectors. */
+final class VectorsTest {
+    private static final Path VECTORS = Path.of(System.getProperty("auditlog.root"), "vectors/v1");
+
+    @Test
+    void acceptsTheValidLog() throws IOException {
+        ShardLog log = readLog("data-directory");
+        assertThat(log.getLeaves()).hasSize(21);
+        assertThat(log.getEpochNumber()).isEqualTo(2);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "altered-entry, wrong payload hash",
+        "dropped-entry, height",
+        "repeated-entry, height",
+        "swapped-entries, wrong payload hash",
+        "missing-segment, the hash chain is broken",
+        "forged-bundle, invalid signature of a bundle"
+    })
+    void rejectsAnInvalidLog(String name, String expectedMessage) {
+        assertThatThrownBy(() -> readLog(name))
+                .isInstanceOf(ProofException.class)
+                .hasMessageContaining(expectedMessage);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"all-members, 1", "every-epoch, 21", "unknown-witness, 1"})
+    void acceptsValidReceipts(String name, int expectedCount) throws IOException {
+        assertThat(verifyReceipts(name)).isEqualTo(expectedCount);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "below-quorum",
+                "signatures-of-another-shard",
+                "wrong-index",
+                "wrong-leaf",
+                "short-proof",
+                "keys-of-another-epoch",
+                "repeated-signer",
+                "wrong-shard"
+            })
+    void rejectsInvalidReceipts(String name) {
+        assertThatThrownBy(() -> verifyReceipts(name)).isInstanceOf(ProofException.class);
+    }
+
+    private static ShardLog readLog(String name) throws IOException {
+        return new ShardLog(
+                Epoch.readGenesis(VECTORS.resolve("genesis.json")), 0, List.of(VECTORS.resolve("logs/" + name)));
+    }
+
+    private static int verifyReceipts(String name) throws IOException {
+        ShardLog log = readLog("data-directory");
+        List<String> lines = Files.readAllLines(VECTORS.resolve("receipts/" + name + ".jsonl"));
+        for (String line : lines) {
+            JsonNode receipt = JsonMapper.shared().readTree(line);
+            new SignedCheckpoint(receipt.required("checkpoint").asString(), log).verifyReceipt(receipt);
+        }
+        return lines.size();
+    }
+}
