@@ -9,6 +9,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import org.balvane.auditlog.cli.bench.history.Event;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.CertifiedCheckpoint;
@@ -31,7 +32,16 @@ public final class History {
     private long lastTimeUs;
 
     /** The time during which {@code conditions} held. */
-    record Period(Event.Conditions conditions, long startUs, long endUs) {}
+    record Period(Event.Conditions conditions, long startUs, long endUs) {
+        /** Returns the end of this period or of the last one in a row after it whose conditions pass {@code filter}. */
+        long findEndUs(List<Period> periods, Predicate<Event.Conditions> filter) {
+            return periods.stream()
+                    .filter(later -> later.startUs >= endUs)
+                    .takeWhile(later -> filter.test(later.conditions))
+                    .mapToLong(Period::endUs)
+                    .reduce(endUs, Math::max);
+        }
+    }
 
     /** Reads the events of {@code shard}, and those of no shard, from any number of recorders. */
     public static History read(List<Path> files, ConfigurationChain chain, int shard) throws IOException {

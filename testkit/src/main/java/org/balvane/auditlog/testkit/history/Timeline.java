@@ -1,16 +1,19 @@
 package org.balvane.auditlog.testkit.history;
 
 import java.io.PrintWriter;
+import java.util.Collection;
 import java.util.List;
 import java.util.function.LongPredicate;
+import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 import org.balvane.auditlog.cli.bench.history.Event;
 import org.balvane.auditlog.format.BlockHeader;
 import org.balvane.auditlog.format.Handover;
 
 /** Prints what clients saw in each period between faults, and the terms in the log. */
 final class Timeline {
-    private static final String ROW = "%7s %7s %7s %8s %7s %8s %8s %8s %6s %7s  %s%n";
-    /** Shorter periods are the transitions of a fault. */
+    private static final String ROW = "%7s %7s %7s %8s %7s %8s %8s %8s %9s %6s %7s  %s%n";
+    /** Shorter periods are the transitions of a fault. Their pauses count toward the next period. */
     private static final long MIN_PERIOD_US = 500_000;
 
     private Timeline() {}
@@ -18,7 +21,9 @@ final class Timeline {
     static void print(ShardRecord record, PrintWriter output) {
         History history = record.history();
         List<History.Period> periods = history.listPeriods();
-        Responsiveness responsiveness = new Responsiveness(history);
+        Responsiveness shard = Responsiveness.ofShard(history);
+        Collection<Responsiveness> members =
+                Responsiveness.ofHonestMembers(history).values();
         if (!periods.isEmpty()) {
             output.printf(
                     ROW,
@@ -30,14 +35,25 @@ final class Timeline {
                     "p50 ms",
                     "p99 ms",
                     "pause ms",
+                    "member ms",
                     "reads",
                     "refused",
                     "after");
         }
+        long printedUntilUs = Long.MIN_VALUE;
         for (History.Period period : periods) {
             if (period.endUs() - period.startUs() < MIN_PERIOD_US) {
                 continue;
             }
+            long waitsFromUs = printedUntilUs;
+            printedUntilUs = period.endUs();
+            Predicate<Event.Conditions> hasQuorum =
+                    conditions -> conditions.healthy().size() >= record.computeQuorum();
+            long cutoffUs = hasQuorum.test(period.conditions()) ? period.findEndUs(periods, hasQuorum) : period.endUs();
+            ToLongFunction<Responsiveness> findPauseMillis = responsiveness -> responsiveness
+                            .findLongestWait(waitsFromUs, period.endUs(), cutoffUs)
+                            .durationUs()
+                    / 1000;
             LongPredicate isInPeriod = timeUs -> timeUs >= period.startUs() && timeUs < period.endUs();
             long[] latencies = history.saved.stream()
                     .filter(saved -> isInPeriod.test(saved.sentUs()))
@@ -56,7 +72,8 @@ final class Timeline {
                             .count(),
                     latencies.length == 0 ? "" : latencies[latencies.length / 2],
                     latencies.length == 0 ? "" : latencies[(int) (latencies.length * 0.99)],
-                    responsiveness.findLongestWait(period).durationUs() / 1000,
+                    findPauseMillis.applyAsLong(shard),
+                    members.stream().mapToLong(findPauseMillis).max().orElse(0),
                     history.reads.stream()
                             .mapToLong(Event.Read::sentUs)
                             .filter(isInPeriod)

@@ -228,6 +228,25 @@ final class PromiseTest {
         assertThat(findViolatedPromises()).containsExactly(Promise.P8);
     }
 
+    @Test
+    void p8CatchesOneMemberThatWaitsWhileOthersAreServed() throws IOException {
+        events.add(new Event.Unconfirmed(7, 0, SECOND, Hash.ZERO.toString(), true, "timeout"));
+        events.add(createConditions(12 * SECOND, 45));
+        assertThat(findViolatedPromises()).containsExactly(Promise.P8);
+        events.add(new Event.Liar(7));
+        assertThat(findViolatedPromises()).isEmpty();
+    }
+
+    @Test
+    void p8CatchesWaitThatSpansTheEndOfAFault() throws IOException {
+        events.add(new Event.Unconfirmed(0, 0, 5 * SECOND, Hash.ZERO.toString(), true, "timeout"));
+        events.addAll(List.of(
+                createConditions(4 * SECOND, 31),
+                createConditions(10 * SECOND, 45),
+                createConditions(16 * SECOND, 45)));
+        assertThat(findViolatedPromises()).containsExactly(Promise.P8);
+    }
+
     private List<Promise> findViolatedPromises() throws IOException {
         Path file = directory.resolve("history.jsonl");
         try (HistoryWriter writer = new HistoryWriter(file, CLUSTER.chain.getGenesisHash())) {
