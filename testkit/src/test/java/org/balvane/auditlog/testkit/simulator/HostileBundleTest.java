@@ -12,6 +12,10 @@ import org.balvane.auditlog.consensus.message.Escalation;
 import org.balvane.auditlog.consensus.message.Forward;
 import org.balvane.auditlog.consensus.message.ForwardRequest;
 import org.balvane.auditlog.consensus.message.Message;
+import org.balvane.auditlog.consensus.message.Prepare;
+import org.balvane.auditlog.consensus.message.Proposal;
+import org.balvane.auditlog.consensus.message.Status;
+import org.balvane.auditlog.consensus.message.Suspicion;
 import org.balvane.auditlog.format.Bundle;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.ClientCertificate;
@@ -22,6 +26,7 @@ import org.balvane.auditlog.format.MemberSet;
 import org.balvane.auditlog.format.ProducerId;
 import org.balvane.auditlog.format.ProducerState;
 import org.balvane.auditlog.format.Signer;
+import org.balvane.auditlog.testkit.liar.Lie;
 import org.balvane.auditlog.testkit.liar.RoutingKeys;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -105,6 +110,27 @@ class HostileBundleTest {
         submit(follower, sign(producer, first.getEnd(), Limits.MAX_BLOCK_ENTRY_COUNT, createEntry(0, 1)));
 
         scenario.waitUntil(() -> getProducerState(follower, producer).nextSequence() > 0);
+    }
+
+    @Test
+    void escalatedBundleInAPreparedBlockIsNoSignOfCensorship() {
+        Bundle bundle = sign(producer, ProducerState.INITIAL, 1, createEntry(0, 1));
+        scenario.network.setFilter((_, _, message) -> !(message instanceof Forward forward
+                && forward.bundle().getProducer().equals(producer)));
+        scenario.shard.setLies(Set.of(Lie.FALSE_SUSPICIONS));
+        escalate(scenario.getFollowers(2), certificate, bundle);
+        scenario.runFor(2700);
+
+        forward(certificate, bundle);
+        scenario.network.setFilter((_, _, message) -> switch (message) {
+            case Proposal _, Prepare _, Status _, Suspicion _ -> true;
+            default -> false;
+        });
+        scenario.assertStableFor(700);
+
+        scenario.network.setFilter(null);
+        scenario.assertStableFor(2000);
+        assertThat(getProducerState(follower, producer)).isEqualTo(bundle.getEnd());
     }
 
     @Test

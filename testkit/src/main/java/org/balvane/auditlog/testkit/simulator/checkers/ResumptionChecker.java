@@ -1,19 +1,24 @@
 package org.balvane.auditlog.testkit.simulator.checkers;
 
+import java.util.HashMap;
+import java.util.Map;
 import org.balvane.auditlog.format.MemberSet;
+import org.balvane.auditlog.format.ProducerId;
 import org.balvane.auditlog.testkit.simulator.Property;
 import org.balvane.auditlog.testkit.simulator.SimulatedNode;
 import org.balvane.auditlog.testkit.simulator.SimulatedProducer;
 import org.balvane.auditlog.testkit.simulator.SimulatedShard;
 
 /**
- * P8: while a quorum of honest nodes is connected by a timely network, receipts for new entries arrive within 10 s.
- * Each member that is lying at the time may add one term's timeouts.
+ * P8: while a quorum of honest nodes is connected by a timely network, receipts for new entries arrive within 10 s,
+ * and no producer of an honest member goes that long without any receipt. Each member that is lying at the time may add
+ * one term's timeouts.
  */
 final class ResumptionChecker extends Checker {
     private static final int LIMIT_MILLIS = 10_000;
-    private static final int MILLIS_PER_LIAR = 3000;
+    private static final int MILLIS_PER_LIAR = 2000;
 
+    private final Map<ProducerId, Long> receiptMillisByProducer = new HashMap<>();
     private long lastReceiptMillis;
 
     ResumptionChecker(SimulatedShard shard) {
@@ -22,6 +27,7 @@ final class ResumptionChecker extends Checker {
 
     @Override
     public void onReceipt(SimulatedNode node, SimulatedProducer.Acknowledgement acknowledgement) {
+        receiptMillisByProducer.put(acknowledgement.producer(), shard.getTimeMillis());
         if (acknowledgement.createdMillis() >= shard.getLastChangeMillis()) {
             lastReceiptMillis = shard.getTimeMillis();
         }
@@ -29,12 +35,23 @@ final class ResumptionChecker extends Checker {
 
     @Override
     public void checkPeriodically() {
-        long stallMillis = shard.getTimeMillis() - Math.max(lastReceiptMillis, shard.getLastChangeMillis());
+        checkStall(lastReceiptMillis, "a new entry");
+        for (SimulatedProducer producer : shard.getWorkload().getProducers()) {
+            ProducerId id = producer.getId();
+            if (!settings.liars.contains(id.member())) {
+                checkStall(receiptMillisByProducer.computeIfAbsent(id, _ -> shard.getTimeMillis()), id);
+            }
+        }
+    }
+
+    private void checkStall(long receiptMillis, Object recipient) {
+        long stallMillis = shard.getTimeMillis() - Math.max(receiptMillis, shard.getLastChangeMillis());
         if (stallMillis > LIMIT_MILLIS + (shard.getLies().isEmpty() ? 0 : MILLIS_PER_LIAR * settings.liars.size())) {
             MemberSet core = shard.getConnectivity().core();
             require(
                     core.size() < settings.getQuorum() || !shard.getNetwork().isTimely(),
-                    () -> "members " + core + " are connected and gave no receipt for " + stallMillis + " ms");
+                    () -> "members " + core + " are connected and gave no receipt for " + recipient + " in "
+                            + stallMillis + " ms");
         }
     }
 }
