@@ -14,6 +14,10 @@ import org.balvane.auditlog.format.VerificationException;
 final class NodeSelector {
     private static final long HOME_HEAD_START_MILLIS = 600;
     private static final long ATTEMPT_SPACING_MILLIS = 200;
+
+    /** Away from home this many attempts start at once, so that a near node wins and a lost packet costs nothing. */
+    private static final int PARALLEL_ATTEMPT_COUNT = 3;
+
     private static final long MAX_AVOIDANCE_MILLIS = 600_000;
 
     /** How a node failed, with the time for which it is avoided. The time doubles for repeated stalls. */
@@ -118,6 +122,12 @@ final class NodeSelector {
                         }
                         startAttempt();
                     });
+            if (member != home
+                    && startedCount - failedCount < PARALLEL_ATTEMPT_COUNT
+                    && startedCount < candidates.size()
+                    && !isAvoided(candidates.get(startedCount))) {
+                startAttempt();
+            }
         }
     }
 }

@@ -5,6 +5,6 @@ public enum Admission {
     ACCEPTED,
     /** The member's share of the queue is full. */
     OVERLOADED,
-    /** The node is recovering or hears less than a quorum. */
+    /** The node is recovering, lags behind its shard or hears less than a quorum. */
     UNAVAILABLE
 }

@@ -11,6 +11,13 @@ final class BlockFetcher {
     private static final long UNENDORSED_DELAY_MILLIS = 300;
     private static final long REQUEST_TIMEOUT_MILLIS = 250;
     private static final long MIN_BYTES_PER_MILLISECOND = 2000;
+
+    /**
+     * Each missing block below it extends a request's timeout by this much. Its reply shares the link with theirs and is
+     * not needed before them, so a repeated request would only add traffic.
+     */
+    private static final long QUEUED_MILLIS_PER_BLOCK = 25;
+
     private static final int MAX_OUTSTANDING_COUNT = 64;
 
     /** Payloads are fetched this far above the root, or further if the next checkpoint is. */
@@ -48,7 +55,9 @@ final class BlockFetcher {
             if (++outstandingCount > MAX_OUTSTANDING_COUNT) {
                 return;
             }
-            long dueMillis = Math.max(block.retryMillis, getFirstDueMillis(block));
+            long dueMillis = Math.max(
+                    block.retryMillis + (block.source < 0 ? 0 : (outstandingCount - 1) * QUEUED_MILLIS_PER_BLOCK),
+                    getFirstDueMillis(block));
             if (dueMillis <= now) {
                 request(block, now);
             } else if (block.endorsed && dueMillis < now + HealthClock.TICK_MILLIS) {

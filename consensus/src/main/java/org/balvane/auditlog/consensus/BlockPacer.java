@@ -95,13 +95,20 @@ final class BlockPacer {
         int maxPercent = isWideArea() ? WIDE_AREA_DATA_CHUNK_PERCENT : MAX_DATA_CHUNK_PERCENT;
         int percent = Math.max(
                 tuning.dataChunkPercent(), Math.min(maxPercent, tuning.dataChunkPercent() + (int) (50 * excessLoad)));
-        int liveCount = context.peers.getHeard(2 * IDLE_INTERVAL_MILLIS).size();
+        int liveCount = context.peers
+                .getHeard(getIdleIntervalMillis() + IDLE_INTERVAL_MILLIS)
+                .intersect(context.peers.getVoting(tree.getRootHeight()))
+                .size();
         int dataChunkCount = Math.max(
                 context.getCommittee().getFaultLimit() + 1,
                 Math.max(liveCount, context.getQuorum() - 1) * percent / 100);
         return length -> tuning.sendWholeBlocks() || (long) length * followerCount <= MAX_UNCODED_FAN_OUT_BYTES
                 ? 0
                 : dataChunkCount;
+    }
+
+    long getIdleIntervalMillis() {
+        return metrics.getIdleIntervalMillis();
     }
 
     private boolean isWideArea() {

@@ -122,7 +122,8 @@ final class Escalations {
         long now = health.getMillis();
         // While no checkpoints come, the progress timer applies, and every home node's bundles wait alike.
         if (!head.isTermEstablished()
-                || now - head.getAdvancedHealthMillis() > 2 * BlockPacer.IDLE_INTERVAL_MILLIS
+                || now - head.getAdvancedHealthMillis()
+                        > metrics.getIdleIntervalMillis() + BlockPacer.IDLE_INTERVAL_MILLIS
                 || head.getHeight() > tree.getRootHeight() + 8) {
             unestablishedMillis = now;
         }

@@ -18,6 +18,9 @@ final class Peers {
 
     static final long SILENCE_MILLIS = 1200;
 
+    /** Allows for lost votes and for a distant or busy peer. */
+    private static final int MAX_VOTING_LAG_BLOCKS = 8;
+
     private static final long MUTE_MILLIS = 5000;
     private static final long AVOID_MILLIS = 5000;
     private static final long SERVED_BYTES_PER_MILLISECOND = 32 * 1024;
@@ -104,6 +107,11 @@ final class Peers {
 
     MemberSet getReachable() {
         return getHeard(SILENCE_MILLIS);
+    }
+
+    /** Returns the peers whose own votes have about reached {@code rootHeight}. */
+    MemberSet getVoting(long rootHeight) {
+        return select(peer -> peer.votedHeight >= rootHeight - MAX_VOTING_LAG_BLOCKS);
     }
 
     boolean isReachable(int member) {

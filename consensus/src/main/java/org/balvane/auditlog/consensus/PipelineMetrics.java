@@ -10,6 +10,12 @@ final class PipelineMetrics {
     private static final long USUAL_VOTE_MILLIS = 150;
     private static final long MAX_STRETCH_MILLIS = 3000;
 
+    /** A shard is dormant once it has logged no entry for this long. */
+    private static final long DORMANT_AFTER_MILLIS = 5000;
+
+    /** Half of an idle node's processor time goes to empty blocks. Peers count as silent after 800 ms. */
+    private static final long DORMANT_INTERVAL_MILLIS = 500;
+
     private final Context context;
     private final SlidingSum secondBytes = new SlidingSum(1000);
     private final SlidingSum twoSecondBytes = new SlidingSum(2000);
@@ -17,6 +23,8 @@ final class PipelineMetrics {
     private double blockMillis;
     private double commitMillis;
     private long fastestBlockMillis = MAX_SAMPLE_MILLIS;
+    private long treeSize;
+    private long treeGrownMillis = Peers.NEVER;
 
     PipelineMetrics(Context context) {
         this.context = context;
@@ -25,6 +33,10 @@ final class PipelineMetrics {
     void recordCheckpoint(PendingBlock block, long payloadBytes) {
         secondBytes.add(context.getTimeMillis(), payloadBytes);
         twoSecondBytes.add(context.getTimeMillis(), payloadBytes);
+        if (block.getHeader().treeSize() > treeSize) {
+            treeSize = block.getHeader().treeSize();
+            treeGrownMillis = context.getTimeMillis();
+        }
         // A follower that was paused sees a block and its votes at once, so only the leader's own blocks count.
         if (block.proposed && block.getHeader().leader() == context.self) {
             fastestBlockMillis = Math.clamp(context.getTimeMillis() - block.firstSeenMillis, 0, fastestBlockMillis);
@@ -78,6 +90,13 @@ final class PipelineMetrics {
     /** Returns what to add to a timeout when the quorum's round trips and syncs are slow. Liars can inflate it up to a cap. */
     long getStretchMillis() {
         return Math.clamp(4 * ((long) voteMillis - USUAL_VOTE_MILLIS), 0, MAX_STRETCH_MILLIS);
+    }
+
+    /** Returns the time between blocks without entries. */
+    long getIdleIntervalMillis() {
+        return context.getTimeMillis() - treeGrownMillis >= DORMANT_AFTER_MILLIS
+                ? DORMANT_INTERVAL_MILLIS
+                : BlockPacer.IDLE_INTERVAL_MILLIS;
     }
 
     long getSecondBytes() {

@@ -117,7 +117,7 @@ final class Proposer {
         boolean isRequired =
                 requestedHandover != Handover.NONE || parent.getHeader().isTermStart();
         boolean isUrgent = pool.hasWork() || isRequired;
-        long dueMillis = cutMillis + (isUrgent ? pacer.getIntervalMillis() : BlockPacer.IDLE_INTERVAL_MILLIS);
+        long dueMillis = cutMillis + (isUrgent ? pacer.getIntervalMillis() : pacer.getIdleIntervalMillis());
         if (context.getTimeMillis() < dueMillis) {
             alarm.setNoLaterThan(dueMillis);
             return;
@@ -130,7 +130,7 @@ final class Proposer {
         // Entries take the log time of their block, and there is none until the first scoring window closes.
         boolean hasLogTime = parent.getHeader().summary().window() > 0;
         List<BundlePool.Run> runs = hasLogTime ? pool.select(parent, byteLimit) : List.of();
-        if (!runs.isEmpty() || isRequired || context.getTimeMillis() - cutMillis >= BlockPacer.IDLE_INTERVAL_MILLIS) {
+        if (!runs.isEmpty() || isRequired || context.getTimeMillis() - cutMillis >= pacer.getIdleIntervalMillis()) {
             assemble(parent, leadership, records.select(parent), runs, requestedHandover);
         }
     }

@@ -72,6 +72,7 @@ public final class Replica {
     private final BlockFetcher fetcher;
     private final Committer committer;
     private final CatchUp catchUp;
+    private final LagMonitor lag;
     private final PrepareVoter prepareVoter;
     private final CommitVoter commitVoter;
     private final CheckpointVoter checkpointVoter;
@@ -113,6 +114,7 @@ public final class Replica {
         fetcher = new BlockFetcher(context, tree, votes, metrics);
         committer = new Committer(context, tree, head, metrics, this::onCheckpoint);
         catchUp = new CatchUp(context, tree, head, committer, health);
+        lag = new LagMonitor(tree, head);
         prepareVoter = new PrepareVoter(context, tree, votes, head, headers, convictions, status);
         commitVoter = new CommitVoter(context, tree, votes, convictions);
         checkpointVoter = new CheckpointVoter(context, tree, head, headers, status);
@@ -247,9 +249,15 @@ public final class Replica {
         return tree.getRootCheckpoint();
     }
 
+    /** Returns the peers that keep up with the shard. One that is still catching up is connected, but adds no vote. */
+    public MemberSet getVotingPeers() {
+        return context.peers.getVoting(tree.getRootHeight());
+    }
+
     public ReplicaStatus getStatus() {
         return new ReplicaStatus(
                 context.isRecovered(),
+                lag.isLagging(),
                 isAvailable(),
                 context.getEpoch(),
                 votes.getTerm(),
@@ -272,7 +280,9 @@ public final class Replica {
     }
 
     private boolean isAvailable() {
-        return context.isRecovered() && context.peers.getReachable().size() + 1 >= context.getQuorum();
+        return context.isRecovered()
+                && !lag.isLagging()
+                && context.peers.getReachable().size() + 1 >= context.getQuorum();
     }
 
     private void onStateMessage(int sender, Message message) {
@@ -334,6 +344,7 @@ public final class Replica {
         context.schedule(HealthClock.TICK_MILLIS, this::tick);
         context.selectSigner();
         health.tick();
+        lag.tick();
         retransmitter.tick();
         voteRequester.tick();
         forwarder.tick();

@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 
 /** While no checkpoint comes, repeats this node's status and newest votes, so that no lost message stalls the shard. */
 final class Retransmitter {
-    private static final long IDLE_STALL_MILLIS = BlockPacer.IDLE_INTERVAL_MILLIS + 150;
+    private static final long IDLE_SLACK_MILLIS = 150;
     private static final long MIN_BUSY_STALL_MILLIS = 150;
 
     private final Context context;
@@ -74,7 +74,7 @@ final class Retransmitter {
     private boolean isStalled(long now) {
         long waitedMillis = now - committer.getCommittedMillis();
         long busyStallMillis = MIN_BUSY_STALL_MILLIS + metrics.getBlockMillis();
-        return waitedMillis >= IDLE_STALL_MILLIS
+        return waitedMillis >= metrics.getIdleIntervalMillis() + IDLE_SLACK_MILLIS
                 || (waitedMillis >= MIN_BUSY_STALL_MILLIS
                         && tree.getBlocks().stream().anyMatch(block -> now - block.firstSeenMillis >= busyStallMillis));
     }

@@ -68,6 +68,9 @@ record NodeMonitor(NodeContext context, Dispatcher dispatcher) implements Monito
         if (!status.recovered()) {
             return "the node is recovering" + peers;
         }
+        if (status.lagging()) {
+            return "the node is catching up to height " + status.certifiedHeight() + peers;
+        }
         if (!status.available()) {
             return "the node does not reach a quorum" + peers;
         }

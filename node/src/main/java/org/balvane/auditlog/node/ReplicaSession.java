@@ -194,6 +194,7 @@ final class ReplicaSession implements AutoCloseable {
         @Override
         public void onCheckpoint(List<Block> blocks, CertifiedHeader certified, LedgerState state) {
             service.onCheckpoint(blocks, certified);
+            dispatcher.getMesh().setVotingPeers(replica.getVotingPeers());
             dispatcher.getRelay().onCheckpoint(blocks, certified);
             context.metrics().recordCheckpoint(blocks);
             if (certified.header().leader() != leader) {

@@ -105,6 +105,31 @@ final class BenchIT {
                 .contains("--rate is -1");
     }
 
+    @Test
+    void lateGeneratorJoinsDuringTheWarmup() throws Exception {
+        long startSeconds = System.currentTimeMillis() / 1000 - 60;
+
+        JsonNode report =
+                parse(runBench("--rate", 50, "--start-at", startSeconds, "--warmup", 72, "--duration", 1, "--json"));
+
+        assertThat(report.get("receipt_count").asLong())
+                .isPositive()
+                .isEqualTo(report.get("offered_count").asLong());
+        assertThat(Auditlog.run(
+                                "bench",
+                                "--directory",
+                                clusterPath,
+                                "--rate",
+                                50,
+                                "--duration",
+                                1,
+                                "--start-at",
+                                startSeconds)
+                        .expectExitCode(2)
+                        .errors())
+                .contains("in the past");
+    }
+
     private static String runGenerator(String members, long startSeconds) throws Exception {
         return runBench(
                 "--rate",

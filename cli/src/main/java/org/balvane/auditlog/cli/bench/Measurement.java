@@ -53,10 +53,11 @@ record Measurement(
         Instant now = Instant.now();
         long nowNanos = System.nanoTime();
         Instant start = startTime == null ? now.plusMillis(100) : startTime;
-        if (start.isBefore(now)) {
+        if (start.plus(warmup).isBefore(now)) {
             throw new CommandException(
                     ExitCode.BAD_INPUT,
-                    "--start-at was " + Duration.between(start, now).toMillis()
+                    "--start-at plus --warmup was "
+                            + Duration.between(start.plus(warmup), now).toMillis()
                             + " ms in the past once the clients had connected");
         }
         Duration delay = Duration.between(now, start);
@@ -67,7 +68,9 @@ record Measurement(
             Future<UsageMeter> last = timer.schedule(
                     () -> new UsageMeter(cluster), firstNanos + duration.toNanos(), TimeUnit.NANOSECONDS);
             generator.run(
-                    workload.selectShards(shards, configuration.shardCount()), nowNanos + delay.toNanos(), warmup);
+                    workload.skipUntil(delay.negated()).selectShards(shards, configuration.shardCount()),
+                    nowNanos + delay.toNanos(),
+                    warmup);
             UsageMeter end = last.get();
             List<Long> leaderChanges =
                     fetchPerShard(status -> status.countLeaderChangesSince(startTerms.get(status.shard())));

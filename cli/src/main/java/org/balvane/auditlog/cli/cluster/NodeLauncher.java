@@ -11,6 +11,9 @@ import java.util.stream.Stream;
 
 /** Builds the java command of a node from this process's JDK and class path, and runs it. */
 final class NodeLauncher {
+    /** With more nodes on each core, idle nodes with the usual JVM options would take all processor time. */
+    private static final int DENSE_NODES_PER_CORE = 8;
+
     private final ClusterDirectory directory;
     private final LaunchHooks hooks;
 
@@ -30,9 +33,10 @@ final class NodeLauncher {
 
         List<String> arguments = new ArrayList<>();
         arguments.add("@" + root.resolve("conf/common.jvm.options"));
-        arguments.add("@" + root.resolve("conf/node.jvm.options"));
-        arguments.add(
-                "-XX:ActiveProcessorCount=" + Math.max(1, Runtime.getRuntime().availableProcessors() / hostNodeCount));
+        int coreCount = Runtime.getRuntime().availableProcessors();
+        boolean isDense = hostNodeCount > DENSE_NODES_PER_CORE * coreCount;
+        arguments.add("@" + root.resolve(isDense ? "conf/dense-node.jvm.options" : "conf/node.jvm.options"));
+        arguments.add("-XX:ActiveProcessorCount=" + Math.max(1, coreCount / hostNodeCount));
         arguments.addAll(jvmOptions);
         arguments.addAll(hooks.getJvmOptions(node));
         arguments.addAll(List.of("-cp", getClassPath(), hooks.getMainClass(node)));

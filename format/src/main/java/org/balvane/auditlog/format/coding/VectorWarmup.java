@@ -19,7 +19,10 @@ final class VectorWarmup {
     private static volatile boolean complete;
 
     static {
-        Thread.ofPlatform().daemon().name("coding-warmup").start(VectorWarmup::runUntilCompiled);
+        // A JVM without C2 is started without the module, and keeps the scalar kernel.
+        if (ModuleLayer.boot().findModule("jdk.incubator.vector").isPresent()) {
+            Thread.ofPlatform().daemon().name("coding-warmup").start(VectorWarmup::runUntilCompiled);
+        }
     }
 
     private VectorWarmup() {}

@@ -171,7 +171,8 @@ final class BundleAdmission {
                 receipts.remove(bundle.getFirstSequence());
                 throw reason == RefusalReason.OVERLOADED
                         ? createOverload()
-                        : new RefusalException(reason, "the node hears fewer than a quorum of its shard");
+                        : new RefusalException(
+                                reason, "the node is catching up, or hears fewer than a quorum of its shard");
             }
         } catch (RefusalException e) {
             refuse(submission, e.toRefusal());

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.random.RandomGenerator;
 import org.balvane.auditlog.format.Anchor;
+import org.balvane.auditlog.format.BlockHeader;
 import org.balvane.auditlog.format.Limits;
 import org.balvane.auditlog.format.MemberSet;
 import org.balvane.auditlog.testkit.liar.RandomChoices;
@@ -70,6 +71,24 @@ class StabilityScenarioTest {
         Scenario.printMeasurement(
                 "overload of " + settings.memberCount + " members, entry bytes per second", bytesPerSecond);
         assertThat(bytesPerSecond).isBetween(1000L * bytesPerMillisecond / 4, 1000L * bytesPerMillisecond);
+    }
+
+    @Test
+    void dormantShardCutsTwoBlocksASecondAndKeepsItsLeader() {
+        Settings settings = Scenario.createSettings(45);
+        settings.producerCount = 0;
+        // Without a producer there is no receipt to wait for.
+        settings.properties.remove(Property.P8_QUORUM_RESUMES);
+        Simulation simulation = new Simulation(settings);
+        SimulatedShard shard = simulation.getShards().getFirst();
+        simulation.runFor(5000);
+        BlockHeader first = shard.getNewestHeader();
+
+        simulation.runFor(30_000);
+
+        assertThat(shard.getNewestHeader().height() - first.height()).isBetween(55L, 61L);
+        assertThat(shard.getNewestHeader().term()).isEqualTo(first.term());
+        assertThat(shard.getNewestHeader().summary().eligible().size()).isEqualTo(45);
     }
 
     @Test

@@ -147,8 +147,8 @@ public final class DatagramSession {
         if (path.advanceTick()) {
             (path.isOpen() ? probeLengths.subList(0, 1) : probeLengths).forEach(this::sendProbe);
         }
-        // Feedback waits a full tick for other traffic to carry it.
-        if (unreportedBatchCount > 0 && ++unreportedTicks > 1) {
+        // Feedback waits two full ticks for other traffic to carry it, which is the block interval of an idle shard.
+        if (unreportedBatchCount > 0 && ++unreportedTicks > 2) {
             scheduleFeedback();
         }
     }

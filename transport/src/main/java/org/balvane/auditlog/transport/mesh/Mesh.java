@@ -7,6 +7,7 @@ import java.util.Arrays;
 import java.util.Objects;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.Configuration;
+import org.balvane.auditlog.format.Limits;
 import org.balvane.auditlog.format.MemberSet;
 import org.balvane.auditlog.transport.Acceptor;
 import org.balvane.auditlog.transport.Connection;
@@ -53,6 +54,7 @@ public final class Mesh {
     private final Peer[] peers;
     private final Link[] siblings;
 
+    private MemberSet votingPeers = MemberSet.ofAll(Limits.MAX_MEMBER_COUNT);
     private int livePeerCount;
 
     /** Creates the mesh of the node that the endpoint's certificate names; nothing happens until {@link #start}. */
@@ -124,6 +126,11 @@ public final class Mesh {
                 Objects.checkIndex(channel, CHANNEL_COUNT), message, SIBLING_QUEUE_BYTES, Scheduling.RELIABLE);
     }
 
+    /** Sets the peers that take part in consensus. The fewer of them are connected, the more parity a message gets. */
+    public void setVotingPeers(MemberSet members) {
+        votingPeers = members;
+    }
+
     /** Returns the peers whose connections are open and not silent. */
     public MemberSet getConnectedPeers() {
         return MemberSet.select(peers.length, member -> peers[member].isLive());
@@ -155,7 +162,7 @@ public final class Mesh {
     }
 
     private void maintainLinks() {
-        livePeerCount = getConnectedPeers().size();
+        livePeerCount = getConnectedPeers().intersect(votingPeers).size();
         for (int member = self.member() + 1; member < peers.length; member++) {
             peers[member].maintainLinks();
         }

@@ -1,6 +1,8 @@
 package org.balvane.auditlog.cli.bench.workload;
 
+import java.time.Duration;
 import java.util.List;
+import java.util.function.Predicate;
 import org.balvane.auditlog.format.Entry;
 import org.jspecify.annotations.Nullable;
 
@@ -12,15 +14,24 @@ public interface Workload {
 
     /** Returns the entries whose keys route to one of {@code shards}. */
     default Workload selectShards(List<Integer> shards, int shardCount) {
-        if (shards.size() == shardCount) {
-            return this;
-        }
+        return shards.size() == shardCount
+                ? this
+                : select(planned ->
+                        shards.contains(Entry.computeShard(planned.entry().key(), shardCount)));
+    }
+
+    /** Returns the entries that are planned for {@code offset} or later. */
+    default Workload skipUntil(Duration offset) {
+        long offsetNanos = offset.toNanos();
+        return select(planned -> planned.offsetNanos() >= offsetNanos);
+    }
+
+    private Workload select(Predicate<PlannedEntry> predicate) {
         return () -> {
             PlannedEntry next;
             do {
                 next = takeNext();
-            } while (next != null
-                    && !shards.contains(Entry.computeShard(next.entry().key(), shardCount)));
+            } while (next != null && !predicate.test(next));
             return next;
         };
     }

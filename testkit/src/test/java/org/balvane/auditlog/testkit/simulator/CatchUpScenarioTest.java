@@ -1,0 +1,64 @@
+package org.balvane.auditlog.testkit.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.balvane.auditlog.consensus.Replica;
+import org.junit.jupiter.api.Test;
+
+/** How a node that is behind its shard treats clients, and how its peers treat it. */
+class CatchUpScenarioTest {
+    @Test
+    void laggingNodeRefusesAppendsUntilItHasCaughtUp() {
+        Scenario scenario = Scenario.start(7);
+        int follower = scenario.getFollower();
+        assertThat(scenario.getStatus(follower).available()).isTrue();
+
+        scenario.shard.getNode(follower).setExtraSyncMillis(2000);
+        scenario.waitUntil(() -> scenario.getStatus(follower).lagging());
+        assertThat(scenario.getStatus(follower).recovered()).isTrue();
+        assertThat(scenario.getStatus(follower).available()).isFalse();
+
+        scenario.shard.heal();
+        scenario.waitUntil(() -> scenario.getStatus(follower).available());
+        assertThat(getHeight(scenario, follower))
+                .isGreaterThanOrEqualTo(scenario.shard.getNewestHeader().height() - 2);
+    }
+
+    @Test
+    void pauseOfEveryNodeIsNoLag() {
+        Scenario scenario = Scenario.start(7);
+
+        scenario.shard.getNodes().forEach(SimulatedNode::pause);
+        scenario.runFor(3000);
+        scenario.shard.getNodes().forEach(SimulatedNode::resume);
+
+        assertThat(scenario.simulation.runUntil(
+                        () -> scenario.shard.getNodes().stream()
+                                .anyMatch(node -> node.getReplica().getStatus().lagging()),
+                        3000))
+                .isFalse();
+    }
+
+    @Test
+    void laggingPeerIsReachableButNotVoting() {
+        Scenario scenario = Scenario.start(7);
+        int follower = scenario.getFollower();
+        Replica leader = scenario.shard.getNode(scenario.shard.getLeader()).getReplica();
+        assertThat(leader.getVotingPeers().size()).isEqualTo(6);
+
+        scenario.shard.getNode(follower).setExtraSyncMillis(5000);
+        scenario.runFor(4000);
+
+        assertThat(leader.getStatus().reachablePeers()).contains(follower);
+        assertThat(leader.getVotingPeers()).hasSize(5).doesNotContain(follower);
+    }
+
+    private static long getHeight(Scenario scenario, int member) {
+        return scenario.shard
+                .getNode(member)
+                .getReplica()
+                .getCheckpointedState()
+                .getHeader()
+                .height();
+    }
+}
