@@ -11,6 +11,8 @@ import java.util.concurrent.ExecutionException;
 import org.balvane.auditlog.client.AuditLogClient;
 import org.balvane.auditlog.client.ClientOptions;
 import org.balvane.auditlog.client.ClientRuntime;
+import org.balvane.auditlog.format.Bytes;
+import org.balvane.auditlog.format.Entry;
 import org.balvane.auditlog.gateway.http.AppendEndpoints;
 import org.balvane.auditlog.gateway.http.Appender;
 import org.balvane.auditlog.gateway.http.HttpListener;
@@ -65,6 +67,8 @@ public final class Gateway {
         AuditLogClient statusClient =
                 AuditLogClient.open(files.client(), ClientOptions.DEFAULT.withTimeout(STATUS_TIMEOUT), runtime);
         var _ = client.prepareAppends();
+        // Loads the native compressor, for which the first requests would otherwise wait.
+        var _ = files.sealing().apply(new Entry(Bytes.EMPTY, Bytes.fromUtf8("preload")));
         ReceiptStore receipts = new ReceiptStore(database, supervisor);
         int shardCount = client.getShardCount();
         Spool requestSpool = new Spool(

@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.EnumMap;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -15,6 +16,7 @@ import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.Domain;
+import org.balvane.auditlog.format.Encodable;
 import org.balvane.auditlog.format.Encoder;
 import org.balvane.auditlog.format.FormatException;
 import org.balvane.auditlog.format.Hash;
@@ -43,6 +45,7 @@ public final class Database {
     private static final long WRITE_BUFFER_BYTES = 32 << 20;
     private static final long MAX_LOG_BYTES = 256 << 20;
     private static final long BLOCK_CACHE_BYTES = 64 << 20;
+    private static final long WRITE_BACK_BYTES = 1 << 20;
     private static final int MAX_OPEN_FILE_COUNT = 512;
     private static final int BLOOM_BITS_PER_KEY = 10;
     private static final Bytes IDENTITY_KEY = Bytes.fromUtf8("identity");
@@ -68,6 +71,7 @@ public final class Database {
     /** Collects the changes of one {@link #write}. */
     final class Batch {
         private final WriteBatch changes;
+        private final Map<Bytes, Encodable> lastValues = new HashMap<>();
 
         private Batch(WriteBatch changes) {
             this.changes = changes;
@@ -75,6 +79,11 @@ public final class Database {
 
         void put(Table table, Bytes key, Bytes value) {
             run(() -> changes.put(getHandle(table), key.toByteArray(), value.toByteArray()));
+        }
+
+        /** Like {@link #put} into {@link Table#DEFAULT}, for a key that one batch overwrites many times. */
+        void putLast(Bytes key, Encodable value) {
+            lastValues.put(key, value);
         }
 
         void delete(Table table, Bytes key) {
@@ -148,7 +157,9 @@ public final class Database {
     /** Writes a batch to the operating system, where it survives the end of this process but not a power loss. */
     void write(Consumer<Batch> builder) {
         try (WriteBatch changes = new WriteBatch()) {
-            builder.accept(new Batch(changes));
+            Batch batch = new Batch(changes);
+            builder.accept(batch);
+            batch.lastValues.forEach((key, value) -> batch.put(Table.DEFAULT, key, value.encode()));
             run(() -> rocks.write(writeOptions, changes));
         }
     }
@@ -175,7 +186,9 @@ public final class Database {
                 .setCreateMissingColumnFamilies(true)
                 .setMaxOpenFiles(MAX_OPEN_FILE_COUNT)
                 .setMaxTotalWalSize(MAX_LOG_BYTES)
-                .setBytesPerSync(1 << 20)
+                // Otherwise a flush syncs tens of megabytes at once, and every other sync on the disk waits for it.
+                .setBytesPerSync(WRITE_BACK_BYTES)
+                .setWalBytesPerSync(WRITE_BACK_BYTES)
                 .setKeepLogFileNum(3)
                 .setInfoLogLevel(InfoLogLevel.WARN_LEVEL);
         List<ColumnFamilyDescriptor> descriptors = Arrays.stream(Table.values())

@@ -26,7 +26,7 @@ record Progress(Position next, ProducerId producer, ProducerState state) impleme
     }
 
     void putInto(Database.Batch batch) {
-        batch.put(Database.Table.DEFAULT, encodeKey(next.spool(), next.shard()), encode());
+        batch.putLast(encodeKey(next.spool(), next.shard()), this);
     }
 
     @Override

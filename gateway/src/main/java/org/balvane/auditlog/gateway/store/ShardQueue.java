@@ -96,7 +96,7 @@ final class ShardQueue {
         return recoveredByteCount;
     }
 
-    /** Adds {@code entry} to {@code batch}. It is sent after {@link #publishDurable}. */
+    /** Adds {@code entry} to {@code batch}. It is sent after {@link #preparePublication}. */
     Position add(Database.Batch batch, Entry entry) {
         Position position = getPosition(assignedEnd++);
         batch.put(
@@ -106,12 +106,18 @@ final class ShardQueue {
         return position;
     }
 
-    synchronized void publishDurable() {
-        if (durableEnd < assignedEnd) {
+    /** Returns the action that starts sending the entries added so far, to be run once they are durable. */
+    Runnable preparePublication() {
+        long end = assignedEnd;
+        return () -> publishDurable(end);
+    }
+
+    private synchronized void publishDurable(long end) {
+        if (durableEnd < end) {
             if (savedEnd == durableEnd) {
                 progressNanos = System.nanoTime();
             }
-            durableEnd = assignedEnd;
+            durableEnd = end;
             notifyAll();
         }
     }

@@ -54,6 +54,9 @@ public final class Spool {
     private final long maxBytes;
     private final List<ShardQueue> shards = new ArrayList<>();
     private final BlockingQueue<Submission> submissions = new LinkedBlockingQueue<>();
+    /** What to do once each written batch is durable. The next batch is written while these wait for the disk. */
+    private final BlockingQueue<Runnable> unsynced = new LinkedBlockingQueue<>();
+
     private final Semaphore unwrittenBytes = new Semaphore(MAX_UNWRITTEN_BYTES);
     /** The requests of the batch being built, which the database does not have yet. */
     private final Map<Hash, StoredRequest> batchRequests = new HashMap<>();
@@ -80,6 +83,7 @@ public final class Spool {
             supervisor.start("spool-" + spool + "-shard-" + shard, shards.get(shard)::deliverForever);
         }
         supervisor.startDraining("spool-" + spool, submissions, this::writeSubmissions);
+        supervisor.startDraining("spool-" + spool + "-sync", unsynced, this::syncBatches);
     }
 
     public synchronized long getByteCount() {
@@ -180,9 +184,17 @@ public final class Spool {
         List<Runnable> completions = new ArrayList<>();
         database.write(batch -> pending.forEach(submission -> completions.add(submission.write(batch))));
         batchRequests.clear();
+        List<Runnable> publications =
+                shards.stream().map(ShardQueue::preparePublication).toList();
+        unsynced.add(() -> {
+            publications.forEach(Runnable::run);
+            completions.forEach(Runnable::run);
+        });
+    }
+
+    private void syncBatches(List<Runnable> completions) {
         database.sync();
         completions.forEach(Runnable::run);
-        shards.forEach(ShardQueue::publishDurable);
     }
 
     private List<Position> admitOnce(Database.Batch batch, List<Entry> entries, Idempotency idempotency)

@@ -13,6 +13,9 @@ import io.netty.handler.codec.http.HttpResponse;
 import io.netty.handler.codec.http.HttpResponseDecoder;
 import io.netty.handler.codec.http.HttpStatusClass;
 import io.netty.handler.codec.http.LastHttpContent;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -21,16 +24,20 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Queue;
 import java.util.Random;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.HdrHistogram.ConcurrentHistogram;
+import org.HdrHistogram.AtomicHistogram;
 import org.HdrHistogram.Histogram;
 import org.balvane.auditlog.cli.ExitCode;
 import org.balvane.auditlog.client.AuditLogClient;
@@ -83,14 +90,19 @@ public final class GatewayLoadCommand implements Callable<Integer> {
 
     /** The latencies, from the planned send time, of the requests that were planned after the warm-up. */
     private final class Latencies {
-        final Histogram micros = new ConcurrentHistogram(3);
+        final Histogram micros = createHistogram();
+        final Map<Long, Histogram> microsBySecond = new ConcurrentSkipListMap<>();
         final LongAdder errorCount = new LongAdder();
         final AtomicLong pendingCount = new AtomicLong();
 
         void record(long plannedNanos, boolean isSuccess) {
+            long latencyMicros = Math.max(0, System.nanoTime() - plannedNanos) / 1000;
+            microsBySecond
+                    .computeIfAbsent(Duration.ofNanos(plannedNanos - startNanos).toSeconds(), _ -> createHistogram())
+                    .recordValue(latencyMicros);
             if (plannedNanos - startNanos >= Duration.ofSeconds(warmupSeconds).toNanos()) {
                 if (isSuccess) {
-                    micros.recordValue(Math.max(0, System.nanoTime() - plannedNanos) / 1000);
+                    micros.recordValue(latencyMicros);
                 } else {
                     errorCount.increment();
                 }
@@ -109,6 +121,9 @@ public final class GatewayLoadCommand implements Callable<Integer> {
                     getMillis(99.9),
                     errorCount.sum(),
                     pendingCount.get());
+            System.out.println(microsBySecond.values().stream()
+                    .map(second -> Long.toString(second.getValueAtPercentile(99) / 1000))
+                    .collect(Collectors.joining(" ", "  p99 by second, with the warm-up: ", "")));
         }
 
         double getMillis(double percentile) {
@@ -154,19 +169,30 @@ public final class GatewayLoadCommand implements Callable<Integer> {
                 : ExitCode.UNAVAILABLE;
     }
 
-    private List<Channel> openConnections(EventLoopGroup loops, GatewaySettings.Http http) throws InterruptedException {
+    private List<Channel> openConnections(EventLoopGroup loops, GatewaySettings.Http http)
+            throws IOException, InterruptedException {
+        SslContext tls = SslContextBuilder.forClient()
+                .trustManager(settingsFile.resolveSibling("authority.crt").toFile())
+                .build();
         Bootstrap bootstrap = new Bootstrap()
                 .group(loops)
                 .channelFactory((ChannelFactory<Channel>) Sockets::createChannel)
                 .handler(new ChannelInitializer<Channel>() {
                     @Override
                     protected void initChannel(Channel channel) {
+                        if (http.useTls()) {
+                            channel.pipeline().addLast(tls.newHandler(channel.alloc(), http.host(), http.port()));
+                        }
                         channel.pipeline().addLast(new HttpResponseDecoder(), new Caller());
                     }
                 });
         List<Channel> channels = new ArrayList<>();
         while (channels.size() < connectionCount) {
-            channels.add(bootstrap.connect(http.host(), http.port()).sync().channel());
+            Channel channel = bootstrap.connect(http.host(), http.port()).sync().channel();
+            if (http.useTls()) {
+                channel.pipeline().get(SslHandler.class).handshakeFuture().sync();
+            }
+            channels.add(channel);
         }
         return channels;
     }
@@ -225,6 +251,10 @@ public final class GatewayLoadCommand implements Callable<Integer> {
         random.nextBytes(detail);
         return "{\"patient\":" + random.nextInt(KEY_COUNT) + ",\"detail\":\""
                 + Bytes.wrap(detail).toBase64() + "\",\"text\":\"" + "read the chart; ".repeat(29) + "\"}\n";
+    }
+
+    private static Histogram createHistogram() {
+        return new AtomicHistogram(TimeUnit.HOURS.toMicros(24), 3);
     }
 
     private static void sleepUntil(long nanos) {
