@@ -1,6 +1,11 @@
-# Sourced by the scripts in this directory. Sets ROOT, and JAVA_HOME to a JDK 25.
+# Sourced by the scripts in this directory. Sets ROOT and LIBRARY_DIRECTORY, and JAVA_HOME to a JDK 25.
 
 ROOT=$(cd "$(dirname "${BASH_SOURCE[0]}")/.." && pwd)
+LIBRARY_DIRECTORY=$ROOT/lib
+if [[ -f $ROOT/pom.xml ]]; then
+  LIBRARY_DIRECTORY=$ROOT/cli/target/lib
+fi
+CACHE_FILE=$LIBRARY_DIRECTORY/commands.aot
 
 # The version is exact because the node uses an incubator module, whose API changes with each JDK release.
 find_jdk() {
@@ -21,6 +26,21 @@ auditlog: no JDK 25 was found. Install one, or set JAVA_HOME to it:
   Others:                   https://adoptium.net/temurin/releases/?version=25
 MESSAGE
   exit 2
+}
+
+# The cache applies only to the class path that it was created with, and the JVM expands a wildcard in any order.
+get_class_path() {
+  local LC_ALL=C IFS=:
+  local jars=("$LIBRARY_DIRECTORY"/*.jar)
+  echo "${jars[*]}"
+}
+
+# JDK 25 does not notice that a jar has changed, and would run the cached classes.
+is_cache_current() {
+  local jar
+  for jar in "$LIBRARY_DIRECTORY"/*.jar; do
+    [[ ! $jar -nt $CACHE_FILE ]] || return 1
+  done
 }
 
 run_maven() {

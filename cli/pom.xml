@@ -106,6 +106,7 @@
             <configuration>
               <outputDirectory>${project.build.directory}/lib</outputDirectory>
               <includeScope>runtime</includeScope>
+              <excludeGroupIds>org.bouncycastle,software.amazon.cryptools</excludeGroupIds>
               <stripVersion>true</stripVersion>
               <silent>true</silent>
             </configuration>
@@ -122,6 +123,51 @@
             </manifest>
           </archive>
         </configuration>
+      </plugin>
+      <plugin>
+        <artifactId>maven-antrun-plugin</artifactId>
+        <version>3.1.0</version>
+        <executions>
+          <execution>
+            <phase>package</phase>
+            <goals>
+              <goal>run</goal>
+            </goals>
+            <configuration>
+              <target>
+                <!-- The JVM verifies a signed jar at every start, and never caches its classes. -->
+                <macrodef name="copy-unsigned">
+                  <attribute name="source"/>
+                  <attribute name="name"/>
+                  <sequential>
+                    <jar destfile="${project.build.directory}/lib/@{name}.jar" compress="false">
+                      <zipfileset src="@{source}" excludes="META-INF/*.SF,META-INF/*.RSA,META-INF/*.DSA"/>
+                      <manifest>
+                        <attribute name="Multi-Release" value="true"/>
+                      </manifest>
+                    </jar>
+                  </sequential>
+                </macrodef>
+                <copy-unsigned source="${org.bouncycastle:bcpkix-jdk18on:jar}" name="bcpkix-jdk18on"/>
+                <copy-unsigned source="${org.bouncycastle:bcprov-jdk18on:jar}" name="bcprov-jdk18on"/>
+                <copy-unsigned source="${org.bouncycastle:bcutil-jdk18on:jar}" name="bcutil-jdk18on"/>
+                <!-- Ant cannot nest properties, but expands a macro's attribute inside one. -->
+                <macrodef name="copy-provider">
+                  <attribute name="classifier"/>
+                  <sequential>
+                    <copy-unsigned source="${software.amazon.cryptools:AmazonCorrettoCryptoProvider:jar:@{classifier}}"
+                                   name="AmazonCorrettoCryptoProvider-@{classifier}"/>
+                  </sequential>
+                </macrodef>
+                <copy-provider classifier="${native.classifier}"/>
+                <!-- Commands run without the cache too, so a failure does not fail the build. -->
+                <exec executable="${project.basedir}/../bin/create-cache">
+                  <env key="JAVA_HOME" value="${java.home}"/>
+                </exec>
+              </target>
+            </configuration>
+          </execution>
+        </executions>
       </plugin>
     </plugins>
   </build>

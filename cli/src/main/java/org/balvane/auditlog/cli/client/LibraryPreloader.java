@@ -1,5 +1,6 @@
 package org.balvane.auditlog.cli.client;
 
+import com.github.luben.zstd.Zstd;
 import io.netty.handler.ssl.OpenSsl;
 import java.util.List;
 import java.util.Map;
@@ -18,6 +19,7 @@ public final class LibraryPreloader {
         LoggerFactory.getILoggerFactory();
         for (Runnable task : List.<Runnable>of(
                 Ed25519::generate,
+                Zstd::defaultCompressionLevel,
                 OpenSsl::ensureAvailability,
                 Sockets::findBbrProblem,
                 LibraryPreloader::loadParsers)) {
