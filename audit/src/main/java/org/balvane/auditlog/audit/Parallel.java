@@ -10,6 +10,11 @@ final class Parallel {
 
     /** Twice as many tasks as cores are open, so that one long task does not idle the others. */
     static <T, R> Stream<R> mapInOrder(Stream<T> inputs, Function<T, R> function) {
-        return inputs.gather(Gatherers.mapConcurrent(2 * Runtime.getRuntime().availableProcessors(), function));
+        return mapInOrder(inputs, Integer.MAX_VALUE, function);
+    }
+
+    static <T, R> Stream<R> mapInOrder(Stream<T> inputs, int maxTaskCount, Function<T, R> function) {
+        return inputs.gather(Gatherers.mapConcurrent(
+                Math.min(maxTaskCount, 2 * Runtime.getRuntime().availableProcessors()), function));
     }
 }

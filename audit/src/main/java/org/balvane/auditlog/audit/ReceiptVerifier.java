@@ -22,9 +22,11 @@ import org.balvane.auditlog.format.receipt.ReceiptJson;
 import org.balvane.auditlog.format.receipt.TlogProof;
 import org.jspecify.annotations.Nullable;
 
-/** Verifies receipt files on all cores in bounded memory. Recently verified checkpoints are not verified again. */
+/** Verifies receipt files in parallel in bounded memory. Recently verified checkpoints are not verified again. */
 public final class ReceiptVerifier {
     private static final int MAX_CACHED_CHECKPOINT_COUNT = 4096;
+    /** One thread reads the file and feeds no more tasks than this; further chunks would only fill the young generation. */
+    private static final int MAX_TASK_COUNT = 12;
 
     private final ConfigurationChain chain;
     /** The error of each checkpoint, or empty if it is valid. */
@@ -62,7 +64,9 @@ public final class ReceiptVerifier {
         long receiptCount = 0;
         try (InputStream input = Files.newInputStream(file);
                 Stream<ChunkResult> results = Parallel.mapInOrder(
-                        LineChunks.stream(input), isTlogProof ? this::verifyTlogProof : this::verifyLines)) {
+                        LineChunks.stream(input),
+                        MAX_TASK_COUNT,
+                        isTlogProof ? this::verifyTlogProof : this::verifyLines)) {
             for (Iterator<ChunkResult> iterator = results.iterator(); iterator.hasNext(); ) {
                 ChunkResult result = iterator.next();
                 if (result.error() != null) {

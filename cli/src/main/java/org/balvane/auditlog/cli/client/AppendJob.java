@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 /** Streams entries into one shard on a background thread, while the caller's thread writes their receipts in order. */
 final class AppendJob {
     /** Bounds the entries between the input and the receipts file. */
-    static final int MAX_PENDING_BYTES = 32 << 20;
+    static final int MAX_PENDING_BYTES = 16 << 20;
 
     private static final int ENTRY_OVERHEAD_BYTES = 512;
 
@@ -65,8 +65,7 @@ final class AppendJob {
 
     /** Appends the rest of {@code input}; {@code onProgress} gets the input offset up to which entries are saved. */
     void run(EntrySource input, LongConsumer onProgress) throws IOException, InterruptedException, ExecutionException {
-        // A daemon, because nothing can interrupt a read of standard input after a failure.
-        Thread.ofPlatform().name("append-input").daemon().start(() -> submitAll(input));
+        Thread.ofPlatform().name("append-submit").daemon().start(() -> submitAll(new EntryPrefetcher(input)));
         while (true) {
             if (events.isEmpty()) {
                 receipts.flush();
@@ -100,16 +99,18 @@ final class AppendJob {
         return state;
     }
 
-    private void submitAll(EntrySource input) {
+    private void submitAll(EntryPrefetcher input) {
         try {
-            for (Entry entry = input.peek(); entry != null; entry = input.peek()) {
-                pendingBytes.acquire(getPendingBytes(entry));
-                synchronized (this) {
-                    events.add(new Submitted(entry, input.getLineNumber(), input.getPosition(), submit(entry)));
+            for (var batch = input.takeAvailable(); !batch.isEmpty(); batch = input.takeAvailable()) {
+                for (EntryPrefetcher.Prefetched next : batch) {
+                    pendingBytes.acquire(getPendingBytes(next.entry()));
+                    synchronized (this) {
+                        events.add(new Submitted(
+                                next.entry(), next.lineNumber(), next.endPosition(), submit(next.entry())));
+                    }
                 }
-                input.advance();
             }
-            events.add(new InputEnded(null));
+            events.add(new InputEnded(input.getFailure()));
         } catch (IOException | InterruptedException | RuntimeException e) {
             events.add(new InputEnded(e));
         }

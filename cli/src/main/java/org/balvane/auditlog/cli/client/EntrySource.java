@@ -8,11 +8,13 @@ import org.jspecify.annotations.Nullable;
 
 /** The entries of an {@code append}: one per record, all with one key. Sealing them is repeatable within a session. */
 final class EntrySource {
+    /** A record before sealing; {@code endPosition} is the input offset after it. */
+    record Item(Bytes data, long ordinal, long lineNumber, long endPosition) {}
+
     private final LineReader lines;
     private final Bytes key;
     private @Nullable Sealer sealer;
-    private @Nullable Bytes record;
-    private @Nullable Entry next;
+    private @Nullable Item next;
     private long ordinal;
 
     /** {@code sealer} is null for plaintext. */
@@ -22,22 +24,24 @@ final class EntrySource {
         this.sealer = sealer;
     }
 
-    /** Returns the next entry without consuming it, or null at the end. */
+    /** Returns the next record without consuming it, or null at the end. */
     @Nullable
-    Entry peek() throws IOException {
-        if (record == null) {
-            record = lines.readLine();
-        }
-        if (next == null && record != null) {
-            next = sealer == null ? new Entry(key, record) : sealer.seal(new Entry(key, record), ordinal);
+    Item peek() throws IOException {
+        if (next == null && lines.readLine() instanceof Bytes data) {
+            next = new Item(data, ordinal, lines.getLineNumber(), lines.getPosition());
         }
         return next;
     }
 
     void advance() {
-        record = null;
         next = null;
         ordinal++;
+    }
+
+    /** Returns the entry of {@code item}. Any thread may call it once the sealing session is set. */
+    Entry createEntry(Item item) {
+        Entry entry = new Entry(key, item.data());
+        return sealer == null ? entry : sealer.seal(entry, item.ordinal());
     }
 
     /** Returns the secret with which a later process seals the same entries again; empty for plaintext. */
@@ -45,20 +49,19 @@ final class EntrySource {
         return sealer == null ? Bytes.EMPTY : sealer.exportSession();
     }
 
-    /** Seals from the next entry on in {@code session}, a result of {@link #getSealingSession}. */
+    /** Seals from now on in {@code session}, a result of {@link #getSealingSession}. */
     void setSealingSession(Bytes session) {
         if (sealer != null) {
             sealer = sealer.resumeSession(session);
-            next = null;
         }
     }
 
-    /** Returns the line number of the entry that {@link #peek} returned. */
+    /** Returns the line number of the record that {@link #peek} returned. */
     long getLineNumber() {
         return lines.getLineNumber();
     }
 
-    /** Returns the input offset after the entry that {@link #peek} returned. */
+    /** Returns the input offset after the record that {@link #peek} returned. */
     long getPosition() {
         return lines.getPosition();
     }

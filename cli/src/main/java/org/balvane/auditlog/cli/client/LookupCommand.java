@@ -1,7 +1,5 @@
 package org.balvane.auditlog.cli.client;
 
-import java.io.FileDescriptor;
-import java.io.FileOutputStream;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.concurrent.Callable;
@@ -9,7 +7,6 @@ import org.balvane.auditlog.cli.ExitCode;
 import org.balvane.auditlog.client.AuditLogClient;
 import org.balvane.auditlog.client.KeyLookup;
 import org.balvane.auditlog.client.KeyQuery;
-import org.balvane.auditlog.client.seal.EntryPrinter;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.Checkpoint;
 import org.balvane.auditlog.format.VerificationException;
@@ -50,18 +47,11 @@ public final class LookupCommand implements Callable<Integer> {
         KeyQuery query = new KeyQuery(
                 Bytes.fromUtf8(key), toMillis(since), until == null ? KeyQuery.END_OF_TIME_MILLIS : toMillis(until));
         try (AuditLogClient client = clientOptions.openClient()) {
-            EntryPrinter printer = new EntryPrinter(
-                    new FileOutputStream(FileDescriptor.out),
-                    client.getConfig().getSealingDirectory().createOpener());
-            KeyLookup.Sink sink = entries -> {
-                printer.print(entries);
-                matchCount += entries.size();
-            };
             KeyLookup lookup = client.openLookup(query);
-            if (complete) {
-                lookup.scanRange(sink);
-            } else {
-                lookup.searchIndex(sink);
+            if (!BackgroundPrinter.printAll(
+                    client.getConfig().getSealingDirectory().createOpener(),
+                    printer -> printMatches(lookup, printer))) {
+                return ExitCode.SUCCESS;
             }
             Checkpoint checkpoint = lookup.getCheckpoint();
             spec.commandLine()
@@ -74,6 +64,19 @@ public final class LookupCommand implements Callable<Integer> {
                                             : "each is verified, but completeness rests on one node's index; --complete proves it"));
         }
         return ExitCode.SUCCESS;
+    }
+
+    private void printMatches(KeyLookup lookup, BackgroundPrinter printer)
+            throws IOException, VerificationException, InterruptedException {
+        KeyLookup.Sink sink = entries -> {
+            printer.print(entries);
+            matchCount += entries.size();
+        };
+        if (complete) {
+            lookup.scanRange(sink);
+        } else {
+            lookup.searchIndex(sink);
+        }
     }
 
     private static long toMillis(Instant time) {

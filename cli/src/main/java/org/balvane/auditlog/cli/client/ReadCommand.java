@@ -1,7 +1,5 @@
 package org.balvane.auditlog.cli.client;
 
-import java.io.FileDescriptor;
-import java.io.FileOutputStream;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -11,8 +9,6 @@ import org.balvane.auditlog.client.AuditLogClient;
 import org.balvane.auditlog.client.LogEntry;
 import org.balvane.auditlog.client.LogReader;
 import org.balvane.auditlog.client.ReadOptions;
-import org.balvane.auditlog.client.seal.EntryPrinter;
-import org.balvane.auditlog.client.seal.Opener;
 import org.balvane.auditlog.format.FormatException;
 import org.balvane.auditlog.format.VerificationException;
 import org.balvane.auditlog.format.receipt.Receipt;
@@ -54,24 +50,21 @@ public final class ReadCommand implements Callable<Integer> {
                     receiptsFile == null ? null : ReceiptReader.findLargest(client, receiptsFile, shard, _ -> true);
             try (LogReader reader = client.read(
                     shard, new ReadOptions(firstIndex, follow, member, receipt == null ? null : receipt.certified()))) {
-                printEntries(reader, client.getConfig().getSealingDirectory().createOpener());
+                BackgroundPrinter.printAll(
+                        client.getConfig().getSealingDirectory().createOpener(),
+                        printer -> printEntries(reader, printer));
             }
         }
         return ExitCode.SUCCESS;
     }
 
-    private static void printEntries(LogReader reader, Opener opener)
+    private void printEntries(LogReader reader, BackgroundPrinter printer)
             throws IOException, VerificationException, InterruptedException {
-        EntryPrinter printer = new EntryPrinter(new FileOutputStream(FileDescriptor.out), opener);
         for (List<LogEntry> entries = reader.readNext(); !entries.isEmpty(); entries = reader.readNext()) {
-            try {
-                printer.print(entries);
-            } catch (IOException e) {
-                // As with other filters, a consumer such as head may stop reading.
-                if ("Broken pipe".equals(e.getMessage())) {
-                    return;
-                }
-                throw new IOException("cannot write to standard output: " + e.getMessage(), e);
+            printer.print(entries);
+            // At the end of the log the next page may never come, and would delay the report of a failed write.
+            if (follow) {
+                printer.flush();
             }
         }
     }

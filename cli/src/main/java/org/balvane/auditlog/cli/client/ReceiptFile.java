@@ -213,7 +213,8 @@ final class ReceiptFile implements Closeable {
         LineReader lines = new LineReader(Channels.newInputStream(channel), file.toString());
         long validLength = 0;
         for (Leaf leaf = readLeaf(lines); leaf != null; leaf = readLeaf(lines)) {
-            Entry entry = input.peek();
+            EntrySource.Item item = input.peek();
+            Entry entry = item == null ? null : input.createEntry(item);
             if (entry == null
                     || !entry.key().equals(leaf.key())
                     || !Hash.compute(entry.data()).equals(leaf.entryHash())) {

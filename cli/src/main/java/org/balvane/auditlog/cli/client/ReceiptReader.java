@@ -4,6 +4,10 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
 import java.util.function.Predicate;
 import org.balvane.auditlog.client.AuditLogClient;
 import org.balvane.auditlog.format.Bytes;
@@ -15,43 +19,94 @@ import org.jspecify.annotations.Nullable;
 
 /** Selects a receipt from a JSON Lines file, and learns newer epochs from the cluster as needed. */
 final class ReceiptReader {
-    private ReceiptReader() {}
+    private static final int THREAD_COUNT = 8;
+    private static final int CHUNK_BYTES = 512 * 1024;
+
+    private record Line(long number, Bytes text) {}
+
+    private final AuditLogClient client;
+    private final Path file;
+    private final int shard;
+    private final Predicate<Receipt> filter;
+
+    private ReceiptReader(AuditLogClient client, Path file, int shard, Predicate<Receipt> filter) {
+        this.client = client;
+        this.file = file;
+        this.shard = shard;
+        this.filter = filter;
+    }
 
     /** Returns the verified receipt of {@code shard} with the largest tree among those that pass {@code filter}. */
     static @Nullable Receipt findLargest(AuditLogClient client, Path file, int shard, Predicate<Receipt> filter)
             throws IOException, VerificationException, InterruptedException {
-        ReceiptJson json = new ReceiptJson();
-        Receipt largest = null;
-        try (InputStream input = Files.newInputStream(file)) {
-            LineReader lines = new LineReader(input, file.toString());
-            for (Bytes line = lines.readLine(); line != null; line = lines.readLine()) {
-                Receipt receipt = parseReceipt(client, shard, json, line, file + ": line " + lines.getLineNumber());
-                if (receipt.getShard() == shard
-                        && filter.test(receipt)
-                        && (largest == null || getTreeSize(receipt) > getTreeSize(largest))) {
-                    largest = receipt;
-                }
-            }
-        }
+        Receipt largest = new ReceiptReader(client, file, shard, filter).searchFile();
         if (largest != null) {
             largest.verify(client.getConfigurations());
         }
         return largest;
     }
 
-    private static Receipt parseReceipt(AuditLogClient client, int shard, ReceiptJson json, Bytes line, String location)
+    private @Nullable Receipt searchFile() throws IOException, VerificationException, InterruptedException {
+        Receipt largest = null;
+        Queue<BackgroundTask<@Nullable Receipt>> tasks = new ArrayDeque<>();
+        try (InputStream input = Files.newInputStream(file)) {
+            LineReader lines = new LineReader(input, file.toString());
+            while (true) {
+                List<Line> chunk = readChunk(lines);
+                if (chunk.isEmpty()) {
+                    break;
+                }
+                tasks.add(new BackgroundTask<>(() -> searchChunk(chunk)));
+                if (tasks.size() > THREAD_COUNT) {
+                    largest = selectLarger(largest, tasks.remove().await());
+                }
+            }
+        }
+        while (!tasks.isEmpty()) {
+            largest = selectLarger(largest, tasks.remove().await());
+        }
+        return largest;
+    }
+
+    private static List<Line> readChunk(LineReader lines) throws IOException {
+        List<Line> chunk = new ArrayList<>();
+        long endPosition = lines.getPosition() + CHUNK_BYTES;
+        while (lines.getPosition() < endPosition && lines.readLine() instanceof Bytes text) {
+            chunk.add(new Line(lines.getLineNumber(), text));
+        }
+        return chunk;
+    }
+
+    private @Nullable Receipt searchChunk(List<Line> chunk)
+            throws IOException, VerificationException, InterruptedException {
+        ReceiptJson json = new ReceiptJson();
+        Receipt largest = null;
+        for (Line line : chunk) {
+            Receipt receipt = parseReceipt(json, line);
+            if (receipt.getShard() == shard && filter.test(receipt)) {
+                largest = selectLarger(largest, receipt);
+            }
+        }
+        return largest;
+    }
+
+    private static @Nullable Receipt selectLarger(@Nullable Receipt first, @Nullable Receipt second) {
+        return first == null || (second != null && getTreeSize(second) > getTreeSize(first)) ? second : first;
+    }
+
+    private Receipt parseReceipt(ReceiptJson json, Line line)
             throws IOException, VerificationException, InterruptedException {
         try {
             try {
-                return json.parse(line, client.getConfigurations());
+                return json.parse(line.text(), client.getConfigurations());
             } catch (VerificationException _) {
                 // The receipt may be of an epoch that this client has not learned yet.
-                return json.parse(line, client.fetchConfigurations(shard));
+                return json.parse(line.text(), client.fetchConfigurations(shard));
             }
         } catch (FormatException e) {
-            throw new FormatException(location + ": " + e.getMessage(), e);
+            throw new FormatException(file + ": line " + line.number() + ": " + e.getMessage(), e);
         } catch (VerificationException e) {
-            throw new VerificationException(location + ": " + e.getMessage(), e);
+            throw new VerificationException(file + ": line " + line.number() + ": " + e.getMessage(), e);
         }
     }
 

@@ -1,7 +1,7 @@
 package org.balvane.auditlog.client.seal;
 
-import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdCompressCtx;
+import com.github.luben.zstd.ZstdDecompressCtx;
 import com.github.luben.zstd.ZstdException;
 import org.balvane.auditlog.client.ObjectPool;
 import org.balvane.auditlog.format.Bytes;
@@ -16,15 +16,17 @@ final class Compression {
     private static final int LEVEL = 1;
     private static final int MAX_ENCODED_BYTES = 6 + Limits.MAX_KEY_BYTES + Limits.MAX_ENTRY_BYTES;
     /** Creating a context costs more than compressing a small entry. */
-    private static final ObjectPool<ZstdCompressCtx> CONTEXTS =
+    private static final ObjectPool<ZstdCompressCtx> COMPRESSORS =
             new ObjectPool<>(() -> new ZstdCompressCtx().setLevel(LEVEL));
+
+    private static final ObjectPool<ZstdDecompressCtx> DECOMPRESSORS = new ObjectPool<>(ZstdDecompressCtx::new);
 
     private Compression() {}
 
     static Bytes compress(Entry entry) {
         byte[] encoded =
                 new Encoder(entry.getEncodedLength()).write(entry).toBytes().array();
-        Bytes frame = Bytes.wrap(CONTEXTS.apply(context -> context.compress(encoded)));
+        Bytes frame = Bytes.wrap(COMPRESSORS.apply(context -> context.compress(encoded)));
         boolean isCompressed = frame.length() < encoded.length;
         Bytes body = isCompressed ? frame : Bytes.wrap(encoded);
         return new Encoder(5 + body.length())
@@ -41,7 +43,10 @@ final class Compression {
         Bytes body = decoder.readRaw(decoder.getRemainingLength());
         try {
             return Decoder.decode(
-                    isCompressed ? Bytes.wrap(Zstd.decompress(body.toByteArray(), length)) : body, Entry::readFrom);
+                    isCompressed
+                            ? Bytes.wrap(DECOMPRESSORS.apply(context -> context.decompress(body.toByteArray(), length)))
+                            : body,
+                    Entry::readFrom);
         } catch (ZstdException e) {
             throw new FormatException("the sealed content is not a zstd frame: " + e.getMessage(), e);
         }

@@ -17,6 +17,7 @@ import org.balvane.auditlog.format.Leaf;
 import org.balvane.auditlog.format.VerificationException;
 import org.balvane.auditlog.format.json.Json;
 import org.balvane.auditlog.format.merkle.MerkleProofs;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.core.io.JsonStringEncoder;
 
 /**
@@ -29,6 +30,11 @@ public final class ReceiptJson {
 
     private final Map<CertifiedCheckpoint, byte[]> escapedNotes = new LinkedHashMap<>();
     private final Map<String, CertifiedCheckpoint> checkpointsByEnding = new LinkedHashMap<>();
+
+    /** By position in the proof. Consecutive receipts differ only in the first few hashes. */
+    private final @Nullable ProofHash[] lastHashes = new ProofHash[MerkleProofs.MAX_PROOF_LENGTH];
+
+    private record ProofHash(Hash hash, String base64) {}
 
     record Line(int shard, long index, String leaf, List<String> proof, String checkpoint) {}
 
@@ -43,8 +49,10 @@ public final class ReceiptJson {
                 .append(receipt.leaf().encode().toBase64())
                 .append("\",\"proof\":[");
         String separator = "\"";
-        for (Hash hash : receipt.proof()) {
-            prefix.append(separator).append(hash.toBytes().toBase64()).append('"');
+        for (int level = 0; level < receipt.proof().size(); level++) {
+            prefix.append(separator)
+                    .append(formatHash(level, receipt.proof().get(level)))
+                    .append('"');
             separator = ",\"";
         }
         byte[] note = escapedNotes.get(receipt.certified());
@@ -89,10 +97,28 @@ public final class ReceiptJson {
         }
         List<Hash> proof = new ArrayList<>();
         for (String hash : line.proof()) {
-            proof.add(Hash.fromBytes(Bytes.fromBase64(hash)));
+            proof.add(parseHash(proof.size(), hash));
         }
         return new Receipt(
                 line.index(), Decoder.decode(Bytes.fromBase64(line.leaf()), Leaf::readFrom), proof, certified);
+    }
+
+    private String formatHash(int level, Hash hash) {
+        ProofHash last = lastHashes[level];
+        if (last == null || !last.hash().equals(hash)) {
+            last = new ProofHash(hash, hash.toBytes().toBase64());
+            lastHashes[level] = last;
+        }
+        return last.base64();
+    }
+
+    private Hash parseHash(int level, String base64) {
+        ProofHash last = lastHashes[level];
+        if (last == null || !last.base64().equals(base64)) {
+            last = new ProofHash(Hash.fromBytes(Bytes.fromBase64(base64)), base64);
+            lastHashes[level] = last;
+        }
+        return last.hash();
     }
 
     private static Bytes encodeLatin1(String text) {

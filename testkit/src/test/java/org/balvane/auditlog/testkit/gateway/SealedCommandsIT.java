@@ -9,6 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.IntStream;
 import org.balvane.auditlog.cli.cluster.LaunchHooks;
 import org.balvane.auditlog.cli.cluster.LocalCluster;
 import org.balvane.auditlog.format.Limits;
@@ -65,6 +66,44 @@ class SealedCommandsIT {
         append("largest", Files.write(root.resolve("largest"), largest), "--format=whole");
 
         assertThat(lookUp(0, "largest").getFirst().get("entry").binaryValue()).isEqualTo(largest);
+    }
+
+    @Test
+    void keepsTheOrderOfEntriesThatAreSealedAndOpenedInParallel() throws Exception {
+        List<String> lines = IntStream.range(0, 3000)
+                .mapToObj(index -> index + "x".repeat(index % 50 == 0 ? 200_000 : 10))
+                .toList();
+        Path input = Files.write(root.resolve("ordered.txt"), lines);
+        Path receipts = root.resolve("ordered.jsonl");
+        Auditlog.runSuccessfully("append", "--client", getClient(0), "--key", "ordered", "--receipts", receipts, input);
+
+        List<JsonNode> entries = lookUp(0, "ordered");
+
+        assertThat(entries.stream()
+                        .map(entry -> GatewayProcess.decodeField(entry, "entry"))
+                        .toList()
+                        .equals(lines))
+                .as("the entries equal the lines")
+                .isTrue();
+        long index = entries.get(2000).get("index").asLong();
+        assertThat(Auditlog.runSuccessfully(
+                        "prove",
+                        "inclusion",
+                        "--client",
+                        getClient(0),
+                        "--shard",
+                        0,
+                        "--index",
+                        index,
+                        "--receipts",
+                        receipts))
+                .contains("index " + index + "\n");
+        Process lookup = Auditlog.createProcess("lookup", "--client", getClient(0), "--key", "ordered")
+                .start();
+        lookup.getInputStream().close();
+        assertThat(lookup.waitFor())
+                .as("the exit code once the consumer has closed the pipe")
+                .isZero();
     }
 
     @Test

@@ -1,0 +1,68 @@
+package org.balvane.auditlog.cli.client;
+
+import java.io.FileDescriptor;
+import java.io.FileOutputStream;
+import java.io.IOException;
+import java.util.List;
+import org.balvane.auditlog.client.LogEntry;
+import org.balvane.auditlog.client.seal.EntryPrinter;
+import org.balvane.auditlog.client.seal.Opener;
+import org.balvane.auditlog.format.VerificationException;
+import org.jspecify.annotations.Nullable;
+
+/** Opens one page and prints it to standard output, while the caller fetches and verifies the next. */
+final class BackgroundPrinter {
+    /** As with other filters, a consumer such as head may stop reading. */
+    private static final class BrokenPipeException extends IOException {}
+
+    /** Passes pages to {@link #print}. */
+    interface Source {
+        void printPages(BackgroundPrinter printer) throws IOException, VerificationException, InterruptedException;
+    }
+
+    private final EntryPrinter printer;
+    private @Nullable BackgroundTask<Integer> pending;
+
+    private BackgroundPrinter(Opener opener) {
+        printer = new EntryPrinter(new FileOutputStream(FileDescriptor.out), opener);
+    }
+
+    /** Returns false if the consumer stopped reading. The pages before a failure of {@code source} are printed. */
+    static boolean printAll(Opener opener, Source source)
+            throws IOException, VerificationException, InterruptedException {
+        BackgroundPrinter printer = new BackgroundPrinter(opener);
+        try {
+            try {
+                source.printPages(printer);
+            } finally {
+                printer.flush();
+            }
+            return true;
+        } catch (BrokenPipeException _) {
+            return false;
+        }
+    }
+
+    void print(List<LogEntry> entries) throws IOException {
+        flush();
+        pending = new BackgroundTask<>(() -> {
+            printer.print(entries);
+            return entries.size();
+        });
+    }
+
+    /** Waits until the last page is printed. */
+    void flush() throws IOException {
+        BackgroundTask<Integer> task = pending;
+        pending = null;
+        try {
+            if (task != null) {
+                task.await();
+            }
+        } catch (IOException | VerificationException | InterruptedException e) {
+            throw "Broken pipe".equals(e.getMessage())
+                    ? new BrokenPipeException()
+                    : new IOException("cannot write to standard output: " + e.getMessage(), e);
+        }
+    }
+}
