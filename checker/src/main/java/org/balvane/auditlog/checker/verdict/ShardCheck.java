@@ -14,6 +14,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.ConcurrentHashMap;
 import org.balvane.auditlog.checker.history.Event;
 import org.balvane.auditlog.checker.history.FaultKind;
 import org.balvane.auditlog.checker.proof.Hashes;
@@ -40,7 +41,7 @@ final class ShardCheck {
     private final Map<String, Event.Sent> sendsByHash = new LinkedHashMap<>();
 
     private final Map<String, Integer> indexesByHash = new HashMap<>();
-    private final Map<String, SignedCheckpoint> checkpointsByNote = new HashMap<>();
+    private final Map<String, SignedCheckpoint> checkpointsByNote = new ConcurrentHashMap<>();
     private final Set<String> savedHashes = new HashSet<>();
     private final List<Operation> operations = new ArrayList<>();
 
@@ -61,6 +62,7 @@ final class ShardCheck {
                 .anyMatch(event -> event instanceof Event.Fault fault && fault.kind() == FaultKind.LYING));
         checkCallOrder();
         checkRetriedStreams();
+        verifyNotes(history);
         for (Event event : history) {
             switch (event) {
                 case Event.Saved saved when sendsByHash.containsKey(saved.entryHash()) -> checkReceipt(saved);
@@ -196,14 +198,28 @@ final class ShardCheck {
         operations.add(new Operation(member, kind, read.startMillis(), read.endMillis(), coveredSize, treeSize));
     }
 
-    private SignedCheckpoint verifyCheckpoint(String note) {
-        return checkpointsByNote.computeIfAbsent(note, _ -> {
-            SignedCheckpoint checkpoint = new SignedCheckpoint(note, log);
+    /** Signatures take most of the time, so they are verified on all cores first. An invalid note fails again where it is used. */
+    private void verifyNotes(List<Event> history) {
+        history.parallelStream().forEach(event -> {
+            try {
+                if (event instanceof Event.Saved saved && sendsByHash.containsKey(saved.entryHash())) {
+                    verifyCheckpoint(saved.receipt().required("checkpoint").asString());
+                } else if (event instanceof Event.Read read && read.shard() == shard) {
+                    verifyCheckpoint(read.checkpoint());
+                }
+            } catch (ProofException _) {
+                // checkReceipt or checkRead reports it.
+            }
+        });
+        for (SignedCheckpoint checkpoint : checkpointsByNote.values()) {
             if (!log.containsCheckpoint(checkpoint)) {
                 addViolation(Promise.P3, "the checkpoint of height " + checkpoint.getHeight() + " is not in the log");
             }
-            return checkpoint;
-        });
+        }
+    }
+
+    private SignedCheckpoint verifyCheckpoint(String note) {
+        return checkpointsByNote.computeIfAbsent(note, _ -> new SignedCheckpoint(note, log));
     }
 
     private MemberReport.Shard checkHeaders() {
