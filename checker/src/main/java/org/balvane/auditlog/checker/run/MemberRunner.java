@@ -105,6 +105,7 @@ public final class MemberRunner {
             case PARTITION ->
                 blockPeers(IntStream.range(0, settings.hosts().size())
                         .filter(peer -> peer != host.member() && !step.namesMember(peer))
+.filter(peer -> step.argument().isEmpty() || Step.parseMembers(step.argument()).contains(peer))
                         .boxed()
                         .toList());
             case HEAL -> blockPeers(List.of());

@@ -26,7 +26,7 @@ public record Step(double seconds, Action action, String members, String argumen
         START,
         PAUSE,
         RESUME,
-        /** Drops all packets between the named members and the others. */
+        /** Drops all packets between the named members and the others, or only those in the argument. */
         PARTITION,
         HEAL,
         BACK_UP,
