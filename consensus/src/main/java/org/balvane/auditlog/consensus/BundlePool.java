@@ -32,13 +32,13 @@ final class BundlePool {
     static final int RUN_COST_BYTES = 4096;
 
     private static final long GAP_REQUEST_INTERVAL_MILLIS = 80;
-    private static final long GUARANTEED_SENDER_BYTES = 1536 * 1024;
-    private static final long MAX_SENDER_BYTES = 24 * 1024 * 1024;
+    private static final long GUARANTEED_ACCOUNT_BYTES = 1536 * 1024;
+    private static final long MAX_ACCOUNT_BYTES = 24 * 1024 * 1024;
     private static final long SHARED_BYTES = 64 * 1024 * 1024;
     private static final long EXPIRY_MILLIS = 10_000;
     private static final int MAX_RUNS_PER_MEMBER = 16;
 
-    /** Every selection visits every queue, so a queue counts as this many bytes of its sender's share. */
+    /** Every selection visits every queue, so a queue counts as this many bytes of its account. */
     private static final long QUEUE_COST_BYTES = 16 * 1024;
 
     /** Consecutive bundles of one producer from one sender, not yet verified. */
@@ -68,8 +68,9 @@ final class BundlePool {
         int takenCount;
         long cost;
 
-        Share(int rank) {
+        Share(int rank, long cost) {
             this.rank = rank;
+            this.cost = cost;
         }
     }
 
@@ -77,7 +78,13 @@ final class BundlePool {
     private final BlockTree tree;
     private final VoteJournal votes;
     private final Map<ProducerId, Producer> producers = new TreeMap<>();
-    private final long[] weightBySender;
+
+    /** By {@link #getAccount}. */
+    private final long[] weightByAccount;
+
+    /** By member: how far its last bundle took it past the others. A block holds too few large bundles to even that out. */
+    private final long[] excessCosts;
+
     private long totalWeight;
     private boolean offered;
 
@@ -85,7 +92,8 @@ final class BundlePool {
         this.context = context;
         this.tree = tree;
         this.votes = votes;
-        this.weightBySender = new long[context.getCommittee().getMemberCount()];
+        this.weightByAccount = new long[2 * context.getCommittee().getMemberCount()];
+        this.excessCosts = new long[context.getCommittee().getMemberCount()];
     }
 
     long getQueuedBytes() {
@@ -113,13 +121,14 @@ final class BundlePool {
         boolean hasKey = certificate == null
                 ? tip.findClientKey(bundle.getProducer().getClientId()) != null
                 : tip.canAppend(bundle.getProducer(), certificate);
-        if (!hasKey || !hasRoom(sender, bundle, tip)) {
+        int account = getAccount(sender, bundle.getProducer());
+        if (!hasKey || !hasRoom(account, bundle, tip)) {
             return;
         }
         ProducerQueue queue = producers
                 .computeIfAbsent(bundle.getProducer(), _ -> new Producer(context.getTimeMillis()))
                 .queues
-                .computeIfAbsent(sender, this::createQueue);
+                .computeIfAbsent(sender, _ -> createQueue(account));
         // A member can certify two keys for one client, and an honest node may then forward bundles of both.
         if (certificate != null && !certificate.equals(queue.certificate)) {
             queue.clear();
@@ -129,7 +138,7 @@ final class BundlePool {
         bundle.getLeafHashes();
         QueuedBundle queued = new QueuedBundle(bundle, context.getTimeMillis());
         queue.add(queued);
-        addWeight(sender, queued.getWeight());
+        addWeight(account, queued.getWeight());
         if (!offered) {
             offered = true;
             context.markChanged();
@@ -141,7 +150,7 @@ final class BundlePool {
         ProducerQueue queue = producer == null ? null : producer.queues.remove(sender);
         if (queue != null) {
             queue.clear();
-            addWeight(sender, -QUEUE_COST_BYTES);
+            addWeight(getAccount(sender, id), -QUEUE_COST_BYTES);
         }
         offered = true;
     }
@@ -152,7 +161,7 @@ final class BundlePool {
 
     void clear() {
         producers.clear();
-        Arrays.fill(weightBySender, 0);
+        Arrays.fill(weightByAccount, 0);
         totalWeight = 0;
         offered = false;
     }
@@ -166,7 +175,7 @@ final class BundlePool {
                 queue.removeThrough(nextSequence);
                 queue.removeOlderThan(now - EXPIRY_MILLIS);
                 if (queue.isEmpty()) {
-                    addWeight(sender, -QUEUE_COST_BYTES);
+                    addWeight(getAccount(sender, id), -QUEUE_COST_BYTES);
                     return;
                 }
                 QueuedBundle first = queue.getAfter(0).iterator().next();
@@ -196,6 +205,7 @@ final class BundlePool {
         List<Run> selected = new ArrayList<>();
         long byteCount = 0;
         long entryCount = 0;
+        long commonCost = 0;
         while (!waiting.isEmpty()
                 && byteCount < byteLimit
                 && selected.size() + waiting.size() < Limits.MAX_BLOCK_BUNDLE_COUNT) {
@@ -206,6 +216,7 @@ final class BundlePool {
                 offered = true;
                 continue;
             }
+            commonCost = share.cost;
             share.cost += bundle.getEncodedLength() + (share.takenCount == 0 ? RUN_COST_BYTES : 0);
             byteCount += bundle.getEncodedLength();
             entryCount += bundle.getEntries().size();
@@ -216,6 +227,10 @@ final class BundlePool {
             if (!share.runs.isEmpty()) {
                 waiting.add(share);
             }
+        }
+        for (int member = 0; member < excessCosts.length; member++) {
+            Share share = shares.get(member);
+            excessCosts[member] = Math.max(0, (share == null ? excessCosts[member] : share.cost) - commonCost);
         }
         for (Share share : shares.values()) {
             if (share.takenCount > 0) {
@@ -239,7 +254,8 @@ final class BundlePool {
                 .forEach(entry -> {
                     Run run = findLongestRun(entry.getValue(), tip.getProducerState(entry.getKey()), byteLimit);
                     if (run != null) {
-                        Share share = shares.computeIfAbsent(entry.getKey().member(), _ -> new Share(shares.size()));
+                        Share share = shares.computeIfAbsent(
+                                entry.getKey().member(), member -> new Share(shares.size(), excessCosts[member]));
                         if (share.runs.size() < MAX_RUNS_PER_MEMBER) {
                             share.runs.add(run);
                         } else {
@@ -263,21 +279,26 @@ final class BundlePool {
     }
 
     /** A bundle that the next block can take has room of its own, so that bundles behind gaps cannot crowd it out. */
-    private boolean hasRoom(int sender, Bundle bundle, LedgerState tip) {
-        return weightBySender[sender] < MAX_SENDER_BYTES
-                && (weightBySender[sender] < GUARANTEED_SENDER_BYTES
+    private boolean hasRoom(int account, Bundle bundle, LedgerState tip) {
+        return weightByAccount[account] < MAX_ACCOUNT_BYTES
+                && (weightByAccount[account] < GUARANTEED_ACCOUNT_BYTES
                         || totalWeight < SHARED_BYTES
                         || (totalWeight < 2 * SHARED_BYTES
                                 && bundle.findContinuation(tip.getProducerState(bundle.getProducer())) != null));
     }
 
-    private ProducerQueue createQueue(int sender) {
-        addWeight(sender, QUEUE_COST_BYTES);
-        return new ProducerQueue(queued -> addWeight(sender, -queued.getWeight()));
+    /** Each sender has two accounts, so that other members' clients cannot use up the room of its own. */
+    private static int getAccount(int sender, ProducerId producer) {
+        return 2 * sender + (producer.member() == sender ? 0 : 1);
     }
 
-    private void addWeight(int sender, long weight) {
-        weightBySender[sender] += weight;
+    private ProducerQueue createQueue(int account) {
+        addWeight(account, QUEUE_COST_BYTES);
+        return new ProducerQueue(queued -> addWeight(account, -queued.getWeight()));
+    }
+
+    private void addWeight(int account, long weight) {
+        weightByAccount[account] += weight;
         totalWeight += weight;
     }
 }

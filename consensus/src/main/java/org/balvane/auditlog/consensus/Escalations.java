@@ -15,6 +15,7 @@ final class Escalations {
     private static final long ESCALATION_DELAY_MILLIS = 1000;
     private static final long NEW_LEADER_DELAY_MILLIS = 500;
     private static final long REPEAT_MILLIS = 2000;
+    private static final int SHARE_PERIOD_MILLIS = 2000;
 
     /** The size of an escalation, and the least that a member must be given while one is open. */
     private static final long MIN_SHARE_BYTES = 128 * 1024;
@@ -59,7 +60,7 @@ final class Escalations {
 
         @Override
         public boolean isExcused() {
-            return hasFairShare(escalation.bundle().getProducer().member());
+            return hasFairShare(escalation.bundle().getProducer().member(), 2 * MIN_SHARE_BYTES);
         }
     }
 
@@ -80,7 +81,7 @@ final class Escalations {
         this.scale = scale;
         this.forwarder = forwarder;
         this.timers = timers;
-        this.servedByMember = Stream.generate(() -> new SlidingSum(2000))
+        this.servedByMember = Stream.generate(() -> new SlidingSum(SHARE_PERIOD_MILLIS))
                 .limit(context.getCommittee().getMemberCount())
                 .toList();
     }
@@ -136,7 +137,7 @@ final class Escalations {
         Forwarder.Backlog backlog = open == null ? forwarder.findBacklog(isTermSettled ? MIN_SHARE_BYTES : 1) : null;
         if (backlog != null
                 && backlog.waitedMillis() >= ESCALATION_DELAY_MILLIS + metrics.getStretchMillis()
-                && !hasFairShare(backlog.certificate().client().member())) {
+                && !hasFairShare(backlog.certificate().client().member(), getMinServedBytes(now))) {
             Escalation escalation = new Escalation(backlog.certificate(), Bundle.concatenate(backlog.run()));
             sentMillis = now;
             context.broadcast(escalation);
@@ -147,10 +148,14 @@ final class Escalations {
         }
     }
 
-    /** Returns whether, in the last two seconds, the member got at least half of an equal share of the log. */
-    private boolean hasFairShare(int member) {
+    /** After a pause every member has a backlog, and no leader can have served each in full before one period ends. */
+    private long getMinServedBytes(long now) {
+        return now - unestablishedMillis < SHARE_PERIOD_MILLIS ? 1 : 2 * MIN_SHARE_BYTES;
+    }
+
+    /** Returns whether the member got {@code minBytes} and half of an equal share of the log in the last two seconds. */
+    private boolean hasFairShare(int member, long minBytes) {
         long equalShareBytes = 2 * metrics.getBytesPerSecond() / servedByMember.size();
-        return servedByMember.get(member).get(context.getTimeMillis())
-                >= Math.max(2 * MIN_SHARE_BYTES, equalShareBytes / 2);
+        return servedByMember.get(member).get(context.getTimeMillis()) >= Math.max(minBytes, equalShareBytes / 2);
     }
 }

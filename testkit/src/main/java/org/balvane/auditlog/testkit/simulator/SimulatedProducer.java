@@ -53,6 +53,7 @@ public final class SimulatedProducer {
     private int acceptedCount;
 
     private long retryMillis;
+    private int maxEntryBytes = Integer.MAX_VALUE;
 
     SimulatedProducer(SimulatedShard shard, ProducerId id, int bundleIntervalMillis) {
         this.shard = shard;
@@ -75,6 +76,10 @@ public final class SimulatedProducer {
     /** Returns whether a bundle created at or after {@code timeMillis} has a receipt. */
     public boolean hasReceiptSince(long timeMillis) {
         return newestAcknowledgement != null && newestAcknowledgement.createdMillis() >= timeMillis;
+    }
+
+    public void limitEntryBytes(int byteCount) {
+        maxEntryBytes = byteCount;
     }
 
     public void addListener(Consumer<Acknowledgement> listener) {
@@ -121,7 +126,7 @@ public final class SimulatedProducer {
     private void createBundle() {
         List<Entry> entries = new ArrayList<>();
         for (int count = 1 + random.nextInt(settings.maxBundleEntryCount); count > 0; count--) {
-            byte[] data = new byte[1 + random.nextInt(settings.maxEntryBytes)];
+            byte[] data = new byte[1 + random.nextInt(Math.min(maxEntryBytes, settings.maxEntryBytes))];
             random.nextBytes(data);
             entries.add(new Entry(routingKey, Bytes.wrap(data)));
         }

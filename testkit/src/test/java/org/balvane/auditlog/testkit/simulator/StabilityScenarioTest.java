@@ -92,6 +92,31 @@ class StabilityScenarioTest {
     }
 
     @Test
+    void smallBundlesGetTheirShareAmongLargeOnes() {
+        Settings settings = Scenario.createSettings(7);
+        settings.network = NetworkProfile.WAN.withBandwidth(31_250);
+        settings.maxBundleEntryCount = 1;
+        settings.maxEntryBytes = Limits.MAX_ENTRY_BYTES;
+        settings.retainedBlockCount = 64;
+        settings.producerCount = 6;
+        settings.bundleIntervalMillis = 20;
+        Scenario scenario = new Scenario(settings);
+        MemberSet idleMembers = MemberSet.ofAll(7);
+        for (SimulatedProducer producer : scenario.shard.getWorkload().getProducers()) {
+            idleMembers = idleMembers.without(producer.getId().member());
+        }
+        SimulatedProducer small =
+                scenario.shard.getWorkload().addProducer(idleMembers.toArray()[0], 5);
+        small.limitEntryBytes(1024);
+        scenario.runFor(2000);
+        List<Long> latenciesMillis = Scenario.recordLatencies(List.of(small));
+
+        scenario.assertStableFor(4000);
+
+        assertThat(Scenario.computePercentile(latenciesMillis, 50)).isLessThan(1000);
+    }
+
+    @Test
     void pausesOfEveryNodeCauseNoElection() {
         Scenario scenario = Scenario.start(45);
 
