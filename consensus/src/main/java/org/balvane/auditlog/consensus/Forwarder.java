@@ -5,7 +5,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
+import java.util.SequencedSet;
 import java.util.TreeMap;
 import org.balvane.auditlog.consensus.message.Forward;
 import org.balvane.auditlog.consensus.message.ForwardRequest;
@@ -36,7 +36,7 @@ final class Forwarder {
 
     /** The bundles that wait to be sent, and the size of those that were sent and are not checkpointed. */
     private static final class Window {
-        final Set<QueuedBundle> unsent = new LinkedHashSet<>();
+        final SequencedSet<QueuedBundle> unsent = new LinkedHashSet<>();
         long outstandingBytes;
     }
 
@@ -114,7 +114,7 @@ final class Forwarder {
                 INITIAL_WINDOWS_BYTES / weightByMember.length + completedBytes.get(context.getTimeMillis()));
         for (Window window : windows) {
             while (election != null && !window.unsent.isEmpty() && window.outstandingBytes < windowBytes) {
-                send(window.unsent.iterator().next());
+                send(window.unsent.getFirst());
             }
         }
     }
@@ -133,10 +133,24 @@ final class Forwarder {
             queue.proposedSequence = nextSequence;
             // While blocks carry the producer's earlier bundles, the later ones are queued at the leader and not lost.
             if (now - queue.proposedMillis >= timeoutMillis) {
-                resend(queue, nextSequence, Long.MAX_VALUE, now - timeoutMillis);
+                if (nextSequence == queue.resentSequence) {
+                    requeue(queue, nextSequence);
+                } else {
+                    long resentSequence = resend(queue, nextSequence, Long.MAX_VALUE, now - timeoutMillis);
+                    queue.resentSequence = resentSequence < 0 ? queue.resentSequence : resentSequence;
+                }
             }
         });
         queues.values().removeIf(ProducerQueue::isEmpty);
+        advance();
+    }
+
+    /** Drops the bundles of a producer that has left. It submits them elsewhere, and two copies would be forwarded. */
+    void removeProducer(ProducerId producer) {
+        ProducerQueue queue = queues.remove(producer);
+        if (queue != null) {
+            queue.clear();
+        }
     }
 
     void onForwardRequest(int sender, ForwardRequest request) {
@@ -233,8 +247,23 @@ final class Forwarder {
                 && queue.findRun(state, 1).isEmpty();
     }
 
-    private void resend(ProducerQueue queue, long firstSequence, long endSequence, long sentBeforeMillis) {
+    /** The leader took what was resent and nothing after it, so all later bundles are lost and return to the window. */
+    private void requeue(ProducerQueue queue, long nextSequence) {
+        queue.resentSequence = -1;
+        for (QueuedBundle queued : List.copyOf(queue.getAfter(nextSequence)).reversed()) {
+            Window window = getWindow(queued.bundle.getProducer());
+            if (!window.unsent.contains(queued)) {
+                window.outstandingBytes -= queued.bundle.getEncodedLength();
+                window.unsent.addFirst(queued);
+                queued.sentMillis = Peers.NEVER;
+            }
+        }
+    }
+
+    /** Returns the end of the last bundle that it sent, or -1 if none was due. */
+    private long resend(ProducerQueue queue, long firstSequence, long endSequence, long sentBeforeMillis) {
         long byteCount = 0;
+        long resentSequence = -1;
         for (QueuedBundle queued : queue.getAfter(firstSequence)) {
             // An unsent bundle waits for the window, unless those that fill the window wait for it.
             boolean isDue = queued.sentMillis == Peers.NEVER
@@ -244,11 +273,13 @@ final class Forwarder {
                     || !isDue
                     || byteCount >= RESEND_BYTES
                     || queued.bundle.getFirstSequence() >= endSequence) {
-                return;
+                break;
             }
             byteCount += queued.bundle.getEncodedLength();
+            resentSequence = queued.bundle.getEndSequence();
             send(queued);
         }
+        return resentSequence;
     }
 
     private void send(QueuedBundle queued) {

@@ -23,6 +23,9 @@ final class ProducerQueue {
 
     long proposedMillis = Peers.NEVER;
 
+    /** At a home node: the end of the bundles that the last timeout sent again. */
+    long resentSequence = -1;
+
     private final NavigableMap<Long, QueuedBundle> bundlesByEnd = new TreeMap<>();
     private final Consumer<QueuedBundle> onRemove;
 

@@ -43,6 +43,7 @@ import org.balvane.auditlog.format.Evidence;
 import org.balvane.auditlog.format.FormatException;
 import org.balvane.auditlog.format.Handover;
 import org.balvane.auditlog.format.MemberSet;
+import org.balvane.auditlog.format.ProducerId;
 import org.balvane.auditlog.format.SignedConfiguration;
 import org.balvane.auditlog.format.Snapshot;
 import org.balvane.auditlog.format.VerificationException;
@@ -211,6 +212,12 @@ public final class Replica {
         Admission admission = isAvailable() ? forwarder.submit(certificate, bundle) : Admission.UNAVAILABLE;
         context.finishEvent();
         return admission;
+    }
+
+    /** Stops forwarding the bundles of {@code producer}. Those that the leader holds may still reach the log. */
+    public void withdrawBundles(ProducerId producer) {
+        forwarder.removeProducer(producer);
+        context.finishEvent();
     }
 
     /** Offers evidence, a configuration or an anchor. A record that the log cannot take is ignored. */

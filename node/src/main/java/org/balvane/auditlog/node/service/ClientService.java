@@ -131,6 +131,11 @@ public final class ClientService implements Acceptor, AutoCloseable {
         BundleAdmission admission = producers.remove(session);
         if (admission != null) {
             admission.close();
+            ProducerId producer = admission.getReceiptTracker().getProducer();
+            if (producers.values().stream()
+                    .noneMatch(other -> other.getReceiptTracker().getProducer().equals(producer))) {
+                context.replica().withdrawBundles(producer);
+            }
         }
     }
 

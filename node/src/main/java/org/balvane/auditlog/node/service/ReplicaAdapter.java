@@ -16,6 +16,7 @@ import org.balvane.auditlog.format.CertifiedHeader;
 import org.balvane.auditlog.format.ClientCertificate;
 import org.balvane.auditlog.format.Evidence;
 import org.balvane.auditlog.format.Handover;
+import org.balvane.auditlog.format.ProducerId;
 import org.balvane.auditlog.format.SignedConfiguration;
 import org.balvane.auditlog.ledger.LedgerState;
 import org.balvane.auditlog.transport.api.NodeStatus;
@@ -55,6 +56,11 @@ public final class ReplicaAdapter implements ServedReplica {
             case OVERLOADED -> RefusalReason.OVERLOADED;
             case UNAVAILABLE -> RefusalReason.UNAVAILABLE;
         };
+    }
+
+    @Override
+    public void withdrawBundles(ProducerId producer) {
+        guard.execute(() -> replica.withdrawBundles(producer));
     }
 
     @Override

@@ -6,6 +6,7 @@ import org.balvane.auditlog.format.Bundle;
 import org.balvane.auditlog.format.CertifiedHeader;
 import org.balvane.auditlog.format.ClientCertificate;
 import org.balvane.auditlog.format.Evidence;
+import org.balvane.auditlog.format.ProducerId;
 import org.balvane.auditlog.format.SignedConfiguration;
 import org.balvane.auditlog.ledger.LedgerState;
 import org.balvane.auditlog.transport.api.NodeStatus;
@@ -25,6 +26,8 @@ public interface ServedReplica {
     /** Returns null if the replica takes {@code bundle}, which the caller has verified. */
     @Nullable
     RefusalReason submitBundle(ClientCertificate certificate, Bundle bundle);
+
+    void withdrawBundles(ProducerId producer);
 
     void submitConfiguration(SignedConfiguration configuration);
 

@@ -13,6 +13,7 @@ import org.balvane.auditlog.consensus.Replica;
 import org.balvane.auditlog.consensus.message.Ballot;
 import org.balvane.auditlog.consensus.message.CheckpointVote;
 import org.balvane.auditlog.consensus.message.Commit;
+import org.balvane.auditlog.consensus.message.Forward;
 import org.balvane.auditlog.consensus.message.HeaderRequest;
 import org.balvane.auditlog.consensus.message.HistoryMissing;
 import org.balvane.auditlog.consensus.message.PayloadReply;
@@ -54,6 +55,25 @@ class RegressionTest {
         scenario.waitUntil(() -> scenario.getTerm() > 1);
         assertThat(scenario.shard.getLeader()).isNotEqualTo(liar);
         assertThat(scenario.shard.getNewestHeader().summary().banned()).containsExactly(liar);
+    }
+
+    @Test
+    void lostBacklogIsResentAtTheFullWindow() {
+        Settings settings = Scenario.createSettings(4);
+        settings.maxBundleEntryCount = 8;
+        settings.maxEntryBytes = 32 * 1024;
+        Scenario scenario = new Scenario(settings);
+        int home = scenario.getFollower();
+        SimulatedProducer producer = scenario.shard.getWorkload().addProducer(home, 10);
+        scenario.runFor(3000);
+        scenario.network.setFilter((_, _, message) -> !(message instanceof Forward));
+        scenario.runFor(1000);
+
+        scenario.network.setFilter(null);
+
+        long healedMillis = scenario.getTimeMillis();
+        long waitedMillis = scenario.waitUntil(() -> producer.hasReceiptSince(healedMillis));
+        assertThat(waitedMillis).isLessThan(3000);
     }
 
     @Test
