@@ -40,7 +40,6 @@ final class AppendPipeline {
 
     private static final long TICK_MILLIS = 50;
     private static final long OVERLOAD_PAUSE_MILLIS = 25;
-    private static final long STALL_TIMEOUT_MILLIS = 2_000;
 
     private final ShardContext shard;
     private final ProducerId producer;
@@ -57,6 +56,7 @@ final class AppendPipeline {
     private final Deque<PendingEntry> unsigned = new ArrayDeque<>();
     private final SendWindow window = new SendWindow();
     private final AppendLink link;
+    private final StallDetector stallDetector;
     private @Nullable SignedSequence sequence;
     private @Nullable CompletableFuture<ProducerState> stateQuery;
     private MemberSet rejectingMembers = MemberSet.EMPTY;
@@ -72,6 +72,7 @@ final class AppendPipeline {
         this.automatic = start == null;
         this.bufferBytes = new Semaphore(shard.getOptions().maxBufferedBytes(), true);
         this.link = new AppendLink(shard, this::resendAll, this::handleMessage);
+        this.stallDetector = new StallDetector(shard, link);
         if (start != null) {
             startSequence(start);
         }
@@ -232,6 +233,7 @@ final class AppendPipeline {
             current.drainSaved(
                     pending -> {
                         bufferBytes.release(pending.getBufferedBytes());
+                        stallDetector.recordSaved(pending.getBufferedBytes());
                         pending.future.complete(Objects.requireNonNull(pending.saved));
                     },
                     window::removeSaved);
@@ -300,11 +302,8 @@ final class AppendPipeline {
         NodeConnection connection = link.getConnection();
         if (connection != null && sequence != null && !sequence.isEmpty()) {
             long signedMillis = sequence.getBundlesFrom(0).iterator().next().signedMillis;
-            long waitedMillis = now - Math.max(signedMillis, link.getConnectedMillis());
-            // A node that delivers receipts late is probably in an overloaded shard, where another one is no faster.
-            long timeoutMillis = STALL_TIMEOUT_MILLIS * (link.getConsecutiveFailureCount() < 3 ? 1 : 2);
-            if (Math.min(waitedMillis, now - link.getProgressMillis()) > timeoutMillis
-                    || waitedMillis > 3 * timeoutMillis) {
+            if (stallDetector.isStalled(connection, signedMillis)) {
+                long waitedMillis = now - Math.max(signedMillis, link.getConnectedMillis());
                 window.shrink();
                 link.failOver(
                         NodeSelector.Failure.STALLED,

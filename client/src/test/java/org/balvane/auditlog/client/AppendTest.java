@@ -149,6 +149,18 @@ final class AppendTest extends ClientTestBase {
     }
 
     @Test
+    void clientStaysAtHomeWhileTheShardIsPaused() throws Exception {
+        shard.refusals.put(0, Optional.empty());
+        CompletableFuture<SavedEntry> result = client.append(createEntry("a"));
+        TestNetwork.waitUntil("the home node gets the bundle", () -> !shard.appendTargets.isEmpty());
+        Thread.sleep(3000);
+        assertThat(shard.appendTargets).containsExactly(0);
+
+        // The home node's claim is unproven, so the client does leave in the end.
+        assertThat(result.get().getIndex()).isZero();
+    }
+
+    @Test
     void overloadIsRetried() throws Exception {
         setRefusalOnAllNodes(Optional.of(RefusalReason.OVERLOADED));
         CompletableFuture<SavedEntry> result = client.append(createEntry("a"));

@@ -1,0 +1,71 @@
+package org.balvane.auditlog.client;
+
+import org.balvane.auditlog.format.CertifiedHeader;
+import org.balvane.auditlog.transport.api.NodeStatus;
+import org.balvane.auditlog.transport.api.Request;
+
+/**
+ * Decides when a node without receipts has stalled. If the whole shard pauses, as in a leader change, no other node is
+ * faster, and clients that all move at once multiply the load. Confined to the shard's event loop.
+ */
+final class StallDetector {
+    private static final long TIMEOUT_MILLIS = 2_000;
+
+    /** A working shard adds a checkpoint within this time, even when it is idle. */
+    private static final long POLL_INTERVAL_MILLIS = 750;
+
+    /** A status is unproven, so it explains a wait only up to this length. */
+    private static final long MAX_EXPLAINED_MILLIS = 5_000;
+
+    /** A node that saves this much is taken to be working through a backlog, and not to be trickling receipts. */
+    private static final long SIGNIFICANT_BYTES = 512 << 10;
+
+    private final ShardContext shard;
+    private final AppendLink link;
+    private long polledMillis = Futures.getTimeMillis();
+    private long polledHeight = -1;
+    private long savedBytes;
+    private long significantProgressMillis = Long.MIN_VALUE;
+
+    /** When the home node last reported a quorum and no new checkpoint. */
+    private long shardPausedMillis = Long.MIN_VALUE;
+
+    StallDetector(ShardContext shard, AppendLink link) {
+        this.shard = shard;
+        this.link = link;
+    }
+
+    void recordSaved(long byteCount) {
+        savedBytes += byteCount;
+        if (savedBytes >= SIGNIFICANT_BYTES) {
+            savedBytes = 0;
+            significantProgressMillis = Futures.getTimeMillis();
+        }
+    }
+
+    /** Returns whether to leave {@code connection}, whose oldest bundle was signed at {@code signedMillis}. */
+    boolean isStalled(NodeConnection connection, long signedMillis) {
+        long now = Futures.getTimeMillis();
+        long sentMillis = Math.max(signedMillis, link.getConnectedMillis());
+        long idleSinceMillis = Math.max(sentMillis, link.getProgressMillis());
+        if (connection.getMember() == shard.getSelector().getHome()
+                && now - Math.max(idleSinceMillis, polledMillis) >= POLL_INTERVAL_MILLIS) {
+            polledMillis = now;
+            shard.handle(connection.call(new Request.GetStatus(), NodeStatus.class), this::recordStatus, _ -> {});
+        }
+        long explainedMillis = Math.clamp(shardPausedMillis, sentMillis, sentMillis + MAX_EXPLAINED_MILLIS);
+        long timeoutMillis = TIMEOUT_MILLIS * (link.getConsecutiveFailureCount() < 3 ? 1 : 2);
+
+        return now - Math.max(explainedMillis, idleSinceMillis) > timeoutMillis
+                || now - Math.max(explainedMillis, significantProgressMillis) > timeoutMillis * 3 / 2;
+    }
+
+    private void recordStatus(NodeStatus status) {
+        CertifiedHeader checkpoint = status.checkpoint();
+        long height = checkpoint == null ? 0 : checkpoint.header().height();
+        if (status.available() && height == polledHeight) {
+            shardPausedMillis = Futures.getTimeMillis();
+        }
+        polledHeight = height;
+    }
+}
