@@ -65,12 +65,6 @@ concatenates a producer's bundles, so followers check no more signatures than be
 **This step was not measured at twice the capacity.** With it, and with a code rate of 73% above 16 MB/s, 12 shards delivered 292,572/s of
 300,000 for 60 s without a leader change.
 
-## Open
-
-Fourteen liars that flood, withhold and serve false data at 12,500/s left the p99 at 6.6 to 12 s, on a build with steps 1 and 2. Blocks took
-260 ms at the median and 800 ms at p99, so the window allowed about the offered rate and the backlog from the leader change did not drain.
-The lies were not run one by one, so the share of each is unknown.
-
 ## After the smaller client bundles
 
 One shard of 45 machines at MTU 1500, 50,000/s offered for 30 s, one run. It delivered 23,700 to 33,000/s for the first 16 measured seconds with no
@@ -80,3 +74,29 @@ throughput was 1,300 to 9,800/s for the last 7 s. The cause of the first stall w
 The slow recovery fits a guess that is not yet tested: a client leaves its node after 2 s without a receipt, each node that it has tried keeps
 its bundles for 30 s, and all of them forward those copies to every new leader. Dropping a producer's queue when its connection closes would
 remove the copies.
+
+## Step 5: the cause was unfair selection
+
+That guess was wrong about the trigger. With copies dropped, and clients kept at home during a pause, two runs at 50,000/s still collapsed: 17,470/s
+with three leader changes and 17,740/s with one. The second logged every escalation and the leader's duplicate bytes. It showed 236 escalations,
+which began six seconds before any stall and came first from the *smallest* members. They raised the leader's duplicates from 1 to 46 MB/s.
+
+The leader gave each member one bundle before any got a second, and started afresh in each block. A block of 1.6 MB holds 25 bundles of 64 KiB, so
+under overload that first pass never ended. A small member, whose bundles hold an entry or two, then got about 2 KB per block. It was in fact being censored.
+
+Now a member's excess carries over to the next block (start-time fair queueing). Two smaller changes came with it: a member that gets its share of a
+new leader's first two seconds does not escalate, and a client does not leave a node that is working through its backlog.
+
+| | Before | After |
+|---|---|---|
+| Simulator, a small producer among six large ones, this change alone: receipts in 4 s, and p50 | 107, 2,078 ms | 569, 429 ms |
+| 45 machines, 50,000/s for 25 s: receipts a second | 17,740 | 27,578 |
+| Leader changes, escalations | 1, 236 | 0, 1 |
+| p99 of the median member | 7,176 ms | 1,280 ms |
+
+## A lost backlog
+
+Simulator seed 22136794 exceeded P8: after a timeout a home node resent 128 KiB, and waited for another timeout before the next. If the leader
+takes exactly what was resent, the rest now returns to the window, as in TCP's go-back-N. After one second of lost forwards, the first new receipt
+comes in 1.2 s instead of 12.6 s (`RegressionTest`). Resending everything at the first timeout was rejected without a run, since a leader that is merely slow
+would get a second copy of its whole queue.

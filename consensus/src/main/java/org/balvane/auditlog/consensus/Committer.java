@@ -18,14 +18,22 @@ final class Committer {
     private final BlockTree tree;
     private final CertifiedHead head;
     private final PipelineMetrics metrics;
+    private final VoteLossMonitor voteLoss;
     private final Subscriber subscriber;
     private long committedMillis = Peers.NEVER;
 
-    Committer(Context context, BlockTree tree, CertifiedHead head, PipelineMetrics metrics, Subscriber subscriber) {
+    Committer(
+            Context context,
+            BlockTree tree,
+            CertifiedHead head,
+            PipelineMetrics metrics,
+            VoteLossMonitor voteLoss,
+            Subscriber subscriber) {
         this.context = context;
         this.tree = tree;
         this.head = head;
         this.metrics = metrics;
+        this.voteLoss = voteLoss;
         this.subscriber = subscriber;
     }
 
@@ -41,6 +49,7 @@ final class Committer {
                 List<Block> blocks = new ArrayList<>();
                 for (PendingBlock block = last; block != null; block = block.parent) {
                     blocks.addFirst(Objects.requireNonNull(block.block));
+                    voteLoss.recordCommit(block);
                 }
                 LedgerState state = Objects.requireNonNull(last.state);
                 CertifiedHeader certified = new CertifiedHeader(last.getHeader(), last.checkpointSignatures);

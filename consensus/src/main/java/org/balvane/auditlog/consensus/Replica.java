@@ -71,6 +71,7 @@ public final class Replica {
     private final BlockValidator validator;
     private final BlockReceiver receiver;
     private final BlockFetcher fetcher;
+    private final VoteLossMonitor voteLoss;
     private final Committer committer;
     private final CatchUp catchUp;
     private final LagMonitor lag;
@@ -113,7 +114,8 @@ public final class Replica {
         validator = new BlockValidator(context, tree, health);
         receiver = new BlockReceiver(context, tree, votes, head, headers, validator, status);
         fetcher = new BlockFetcher(context, tree, votes, metrics);
-        committer = new Committer(context, tree, head, metrics, this::onCheckpoint);
+        voteLoss = new VoteLossMonitor(context);
+        committer = new Committer(context, tree, head, metrics, voteLoss, this::onCheckpoint);
         catchUp = new CatchUp(context, tree, head, committer, health);
         lag = new LagMonitor(tree, head);
         prepareVoter = new PrepareVoter(context, tree, votes, head, headers, convictions, status);
@@ -259,6 +261,11 @@ public final class Replica {
     /** Returns the peers that keep up with the shard. One that is still catching up is connected, but adds no vote. */
     public MemberSet getVotingPeers() {
         return context.peers.getVoting(tree.getRootHeight());
+    }
+
+    /** Returns whether lost votes have recently delayed blocks, so that votes are worth their parity. */
+    public boolean isLosingVotes() {
+        return voteLoss.isLosingVotes();
     }
 
     public ReplicaStatus getStatus() {

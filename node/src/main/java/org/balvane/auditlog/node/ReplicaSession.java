@@ -195,6 +195,7 @@ final class ReplicaSession implements AutoCloseable {
         public void onCheckpoint(List<Block> blocks, CertifiedHeader certified, LedgerState state) {
             service.onCheckpoint(blocks, certified);
             dispatcher.getMesh().setVotingPeers(replica.getVotingPeers());
+            dispatcher.getMesh().setLosingVotes(replica.isLosingVotes());
             dispatcher.getRelay().onCheckpoint(blocks, certified);
             context.metrics().recordCheckpoint(blocks);
             if (certified.header().leader() != leader) {

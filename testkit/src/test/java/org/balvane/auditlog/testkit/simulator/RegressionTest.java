@@ -77,6 +77,19 @@ class RegressionTest {
     }
 
     @Test
+    void floodingLiarsMakeHonestNodesAskForParityOnVotes() {
+        Scenario scenario = Scenario.startWithLiars(45, 2);
+        scenario.shard.getWorkload().addProducer(scenario.getFollower(), 10);
+        Replica replica = scenario.shard.getNode(scenario.getFollower()).getReplica();
+        scenario.runFor(3000);
+        assertThat(replica.isLosingVotes()).isFalse();
+
+        scenario.shard.setLies(Set.of(Lie.FLOOD));
+
+        scenario.waitUntil(replica::isLosingVotes);
+    }
+
+    @Test
     void bareQuorumRequestsLostVotes() {
         Scenario scenario = Scenario.startWithLiars(45, 2);
         scenario.shard.setLies(Set.of(Lie.SILENCE));

@@ -56,6 +56,7 @@ public final class Mesh {
 
     private MemberSet votingPeers = MemberSet.ofAll(Limits.MAX_MEMBER_COUNT);
     private int livePeerCount;
+    private boolean isLosingVotes;
 
     /** Creates the mesh of the node that the endpoint's certificate names; nothing happens until {@link #start}. */
     public Mesh(Endpoint endpoint, MeshSettings settings, MeshListener listener) throws CertificateException {
@@ -131,6 +132,11 @@ public final class Mesh {
         votingPeers = members;
     }
 
+    /** While {@code isLosing}, votes get parity however many peers vote. */
+    public void setLosingVotes(boolean isLosing) {
+        isLosingVotes = isLosing;
+    }
+
     /** Returns the peers whose connections are open and not silent. */
     public MemberSet getConnectedPeers() {
         return MemberSet.select(peers.length, member -> peers[member].isLive());
@@ -155,7 +161,10 @@ public final class Mesh {
     private @Nullable Protection selectProtection(TrafficClass trafficClass) {
         return switch (trafficClass) {
             case CONTROL, BULK -> null;
-            case VOTE -> livePeerCount + 1 - quorum < MIN_SPARE_NODE_COUNT ? Protection.STRONG : Protection.NONE;
+            case VOTE ->
+                isLosingVotes || livePeerCount + 1 - quorum < MIN_SPARE_NODE_COUNT
+                        ? Protection.STRONG
+                        : Protection.NONE;
             case CHUNK -> livePeerCount < MIN_RELAY_COUNT ? Protection.STRONG : Protection.LIGHT;
             case FORWARD -> Protection.RELIABLE;
         };
