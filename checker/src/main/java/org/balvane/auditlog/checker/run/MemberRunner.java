@@ -105,7 +105,8 @@ public final class MemberRunner {
             case PARTITION ->
                 blockPeers(IntStream.range(0, settings.hosts().size())
                         .filter(peer -> peer != host.member() && !step.namesMember(peer))
-.filter(peer -> step.argument().isEmpty() || Step.parseMembers(step.argument()).contains(peer))
+                        .filter(peer -> step.argument().isEmpty()
+                                || Step.parseMembers(step.argument()).contains(peer))
                         .boxed()
                         .toList());
             case HEAL -> blockPeers(List.of());
@@ -116,8 +117,8 @@ public final class MemberRunner {
                 setPaused(wasPaused);
             }
             case RESTORE, WIPE -> {
-                setFault(FaultKind.RECOVERING, true, System.currentTimeMillis());
                 changeDisks(step.action() == Step.Action.WIPE ? Node::wipeDisk : Node::restoreDisk);
+                setFault(FaultKind.RECOVERING, true, System.currentTimeMillis());
             }
             case LIE ->
                 setLies(

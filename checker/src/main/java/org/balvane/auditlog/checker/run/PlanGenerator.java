@@ -90,12 +90,13 @@ public final class PlanGenerator {
     }
 
     private double addPartition(double time) {
-String peers = random.nextInt(4) == 0 ? joinWithCommas(drawMembers(allMembers, memberCount / 2)) : "";
+        String peers = random.nextInt(4) == 0 ? joinWithCommas(drawMembers(allMembers, memberCount / 2)) : "";
         double end = time + drawDuration();
         steps.add(new Step(
                 time,
                 Step.Action.PARTITION,
-                drawTargets(List.of(faultLimit, faultLimit, faultLimit + 1, memberCount / 2)), peers));
+                drawTargets(List.of(faultLimit, faultLimit, faultLimit + 1, memberCount / 2)),
+                peers));
         steps.add(new Step(end, Step.Action.HEAL, Step.ALL, ""));
         return random.nextInt(3) == 0 ? addPartition(end + 0.1) : end;
     }
