@@ -98,7 +98,7 @@ final class ClusterCheckTest {
     @CsvSource({"0, 19500, false", "0, 20500, true", "2, 20500, true"})
     void catchesAQuorumOrOneOfItsMembersThatResumesLate(
             int firstStalledMember, long resumeMillis, boolean isViolation) {
-        addFault(3, FaultKind.DOWN, List.of(), 10_500, 40_000);
+        addFault(3, FaultKind.DOWN, List.of(), 10_500, 15_000); // Its return does not restart the 10 s.
         operations.removeIf(
                 operation -> operation.member() >= firstStalledMember && isBetween(operation, 10_500, resumeMillis));
         assertThat(findViolations()).isEqualTo(isViolation ? Set.of(Promise.P8) : Set.of());

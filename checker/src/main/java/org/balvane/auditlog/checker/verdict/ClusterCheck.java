@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.balvane.auditlog.checker.history.Event;
 import org.balvane.auditlog.checker.history.FaultKind;
@@ -70,14 +71,15 @@ public final class ClusterCheck {
         }
         checkMinorities(operations, shardFindings);
         MemberReport.Shard log = logs.getFirst();
-        statistics.append("shard %d: %d entries, %d terms, epoch %d, convicted %s; %s%n"
-                .formatted(
-                        shard,
-                        log.treeSize(),
-                        log.termCount(),
-                        log.epoch(),
-                        log.convictedMembers(),
-                        checkProgress(operations, shardFindings)));
+        statistics.append(
+                "shard %d: %d entries, %d terms, epoch %d, convicted %s; longest pause in a healthy quorum %d ms%n"
+                        .formatted(
+                                shard,
+                                log.treeSize(),
+                                log.termCount(),
+                                log.epoch(),
+                                log.convictedMembers(),
+                                checkProgress(operations, shardFindings)));
         findings.addAll(shardFindings, "shard " + shard + ": ");
     }
 
@@ -152,46 +154,33 @@ public final class ClusterCheck {
         }
     }
 
-    /** Checks P8 for the side as a whole and for each of its members, and describes the longest pauses. */
-    private String checkProgress(List<Operation> operations, Findings shardFindings) {
-        List<Operation> appends = operations.stream()
+    /** Checks P8 for each member, and returns the longest pause. */
+    private long checkProgress(List<Operation> operations, Findings shardFindings) {
+        Map<Integer, List<Operation>> appendsByMember = operations.stream()
                 .filter(operation -> operation.kind() == Operation.Kind.APPEND)
-                .toList();
-        long longestSidePause = 0;
-        long longestMemberPause = 0;
+                .collect(Collectors.groupingBy(Operation::member));
+        long longestPause = 0;
         for (FaultTimeline.HealthyPeriod period : timeline.findHealthyPeriods()) {
             shardFindings.countCheck(Promise.P8);
-            List<Operation> periodAppends = appends.stream()
-                    .filter(append ->
-                            append.startMillis() >= period.startMillis() && append.endMillis() <= period.endMillis())
-                    .toList();
-            longestSidePause =
-                    Math.max(longestSidePause, checkPause(period, period.senders(), periodAppends, shardFindings));
-            for (int member : period.senders()) {
-                longestMemberPause =
-                        Math.max(longestMemberPause, checkPause(period, Set.of(member), periodAppends, shardFindings));
+            long pause = measurePause(period, appendsByMember.getOrDefault(period.member(), List.of()));
+            if (pause > MAX_PAUSE_MILLIS) {
+                shardFindings.addViolation(Promise.P8, "no new receipt for " + pause + " ms in " + period);
             }
+            longestPause = Math.max(longestPause, pause);
         }
-        return "longest pause with a healthy quorum %d ms, of one member %d ms"
-                .formatted(longestSidePause, longestMemberPause);
+        return longestPause;
     }
 
     /** Returns the longest time from any instant of {@code period} until an append sent after it was saved. */
-    private static long checkPause(
-            FaultTimeline.HealthyPeriod period, Set<Integer> senders, List<Operation> appends, Findings findings) {
+    private static long measurePause(FaultTimeline.HealthyPeriod period, List<Operation> appends) {
         long nextReceiptMillis = period.endMillis();
         long longestPause = 0;
         for (Operation append : appends.reversed()) {
-            if (senders.contains(append.member())) {
+            if (append.startMillis() >= period.startMillis()) {
                 longestPause = Math.max(longestPause, nextReceiptMillis - append.startMillis());
                 nextReceiptMillis = Math.min(nextReceiptMillis, append.endMillis());
             }
         }
-        longestPause = Math.max(longestPause, nextReceiptMillis - period.startMillis());
-        if (longestPause > MAX_PAUSE_MILLIS) {
-            findings.addViolation(
-                    Promise.P8, "members " + senders + " had no receipt for " + longestPause + " ms in " + period);
-        }
-        return longestPause;
+        return Math.max(longestPause, nextReceiptMillis - period.startMillis());
     }
 }

@@ -24,12 +24,13 @@ import org.balvane.auditlog.checker.proof.Epoch;
  * or only possible: P7 is judged by the faults that were certain, and P8 by those that were possible.
  */
 final class FaultTimeline {
+    private static final long NEVER_MILLIS = Long.MAX_VALUE / 2;
     private static final Set<FaultKind> STOPPED_KINDS = EnumSet.of(FaultKind.DOWN, FaultKind.PAUSED);
     private static final Set<FaultKind> UNHEALTHY_KINDS =
             EnumSet.of(FaultKind.DOWN, FaultKind.PAUSED, FaultKind.STARTING, FaultKind.RECOVERING, FaultKind.LYING);
 
-    /** A time without any change of faults, in which a quorum was healthy and connected, and {@code senders} of it had load. */
-    record HealthyPeriod(long startMillis, long endMillis, Set<Integer> senders) {}
+    /** A time in which {@code member} sent load, and belonged to a healthy, connected quorum that lost no member. */
+    record HealthyPeriod(int member, long startMillis, long endMillis) {}
 
     /** One fault, from the event that began it to the event that ended or replaced it. */
     private record Span(Event.Fault begin, long earliestEndMillis, long latestEndMillis) {}
@@ -53,7 +54,7 @@ final class FaultTimeline {
                 spans.add(new Span(previous, fault.startMillis(), fault.endMillis()));
             }
         }
-        activeFaults.values().forEach(fault -> spans.add(new Span(fault, Long.MAX_VALUE / 2, Long.MAX_VALUE / 2)));
+        activeFaults.values().forEach(fault -> spans.add(new Span(fault, NEVER_MILLIS, NEVER_MILLIS)));
     }
 
     Set<Integer> findMembersWith(FaultKind kind) {
@@ -80,18 +81,25 @@ final class FaultTimeline {
             boundaries.add(span.begin().startMillis() - clockErrorMillis);
             boundaries.add(span.latestEndMillis() + clockErrorMillis);
         }
-        List<Long> times = List.copyOf(boundaries);
         List<HealthyPeriod> periods = new ArrayList<>();
-        for (int index = 1; index < times.size(); index++) {
-            long startMillis = times.get(index - 1);
-            List<Event.Fault> faults = findFaults(span -> span.begin().startMillis() - clockErrorMillis <= startMillis
-                    && startMillis < span.latestEndMillis() + clockErrorMillis);
-            BitSet senders = findHealthyQuorum(faults);
-            senders.and(findMembersWithout(faults, EnumSet.of(FaultKind.CLIENT_DOWN)));
-            if (!senders.isEmpty() && times.get(index) < Long.MAX_VALUE / 2) {
-                periods.add(new HealthyPeriod(
-                        startMillis, times.get(index), senders.stream().boxed().collect(Collectors.toSet())));
+        Map<Integer, Long> startsByMember = new HashMap<>();
+        BitSet previousSide = new BitSet();
+        for (long time : boundaries.headSet(NEVER_MILLIS)) {
+            List<Event.Fault> faults = findFaults(span -> span.begin().startMillis() - clockErrorMillis <= time
+                    && time < span.latestEndMillis() + clockErrorMillis);
+            BitSet side = findHealthyQuorum(faults);
+            BitSet senders = findMembersWithout(faults, EnumSet.of(FaultKind.CLIENT_DOWN));
+            senders.and(side);
+            previousSide.andNot(side);
+            for (int member = 0; member < memberCount; member++) {
+                if (startsByMember.containsKey(member) && (!senders.get(member) || !previousSide.isEmpty())) {
+                    periods.add(new HealthyPeriod(member, startsByMember.remove(member), time));
+                }
+                if (senders.get(member)) {
+                    startsByMember.putIfAbsent(member, time);
+                }
             }
+            previousSide = side;
         }
         return periods;
     }

@@ -9,7 +9,7 @@ public enum Promise {
     P5("reads that had to cover earlier receipts"),
     P6("convictions, counted per node"),
     P7("operations begun without a reachable quorum"),
-    P8("periods with a healthy quorum"),
+    P8("periods that a member spent in a healthy quorum"),
     EXACTLY_ONCE("entries that were sent, stored once, and not called unsaved"),
     ORDER("entries in call order, and after every earlier receipt"),
     RECOVERY("nodes that ran until told to stop, and caught up at the end");
