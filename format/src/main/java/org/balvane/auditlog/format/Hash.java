@@ -16,10 +16,14 @@ public record Hash(long word0, long word1, long word2, long word3) implements En
     private static final ThreadLocal<MessageDigest> DIGEST = ThreadLocal.withInitial(Hash::createDigest);
 
     public static MessageDigest createDigest() {
+        return createDigest("SHA-256");
+    }
+
+    public static MessageDigest createDigest(String algorithm) {
         try {
-            return MessageDigest.getInstance("SHA-256");
+            return MessageDigest.getInstance(algorithm);
         } catch (GeneralSecurityException e) {
-            throw new IllegalStateException("SHA-256 is unavailable", e);
+            throw new IllegalStateException(algorithm + " is unavailable", e);
         }
     }
 

@@ -15,6 +15,7 @@ import java.security.MessageDigest;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.balvane.auditlog.format.curve.PrecomputedKeys;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -24,7 +25,11 @@ class Ed25519Test {
 
     private record Case(PublicKey key, Bytes message, Signature signature) {
         boolean isAccepted() {
-            return Ed25519.VERIFIER.verify(key, message, signature);
+            return isAcceptedBy(Ed25519.VERIFIER);
+        }
+
+        boolean isAcceptedBy(SignatureVerifier verifier) {
+            return verifier.verify(key, message, signature);
         }
 
         @Override
@@ -57,8 +62,10 @@ class Ed25519Test {
         List<Boolean> expected = GoProgram.collectVerdicts("signatures.go", file);
 
         assertThat(expected).hasSameSizeAs(cases).contains(true, false);
+        SignatureVerifier precomputed = PrecomputedKeys.createVerifier();
         assertThat(IntStream.range(0, cases.size())
-                        .filter(i -> cases.get(i).isAccepted() != expected.get(i))
+                        .filter(i -> cases.get(i).isAccepted() != expected.get(i)
+                                || cases.get(i).isAcceptedBy(precomputed) != expected.get(i))
                         .mapToObj(cases::get))
                 .isEmpty();
     }
@@ -99,8 +106,7 @@ class Ed25519Test {
         List<EncodedPoint> points = new ArrayList<>();
         for (EdwardsPoint point : torsion) {
             EdwardsPoint sum = EdwardsPoint.BASE.multiply(scalar).add(point);
-            points.add(new EncodedPoint(
-                    encodeLittleEndian(sum.x().testBit(0) ? sum.y().setBit(255) : sum.y()), scalar));
+            points.add(new EncodedPoint(sum.encode(), scalar));
         }
         torsion.stream()
                 .flatMap(point -> List.of(point.y(), point.y().add(PRIME)).stream())

@@ -8,12 +8,12 @@ import java.math.BigInteger;
 import java.util.Optional;
 
 /** Textbook affine arithmetic on edwards25519, to craft signatures that no library would produce. */
-record EdwardsPoint(BigInteger x, BigInteger y) {
-    static final BigInteger PRIME = TWO.pow(255).subtract(BigInteger.valueOf(19));
-    static final BigInteger ORDER = TWO.pow(252).add(new BigInteger("27742317777372353535851937790883648493"));
+public record EdwardsPoint(BigInteger x, BigInteger y) {
+    public static final BigInteger PRIME = TWO.pow(255).subtract(BigInteger.valueOf(19));
+    public static final BigInteger ORDER = TWO.pow(252).add(new BigInteger("27742317777372353535851937790883648493"));
     private static final BigInteger D = divide(BigInteger.valueOf(-121665), BigInteger.valueOf(121666));
     static final EdwardsPoint IDENTITY = new EdwardsPoint(ZERO, ONE);
-    static final EdwardsPoint BASE =
+    public static final EdwardsPoint BASE =
             findPoint(divide(BigInteger.valueOf(4), BigInteger.valueOf(5))).orElseThrow();
 
     /** Returns the point with this {@code y} and an even x. */
@@ -28,12 +28,16 @@ record EdwardsPoint(BigInteger x, BigInteger y) {
                 : Optional.empty();
     }
 
-    static Bytes encodeLittleEndian(BigInteger value) {
+    public static Bytes encodeLittleEndian(BigInteger value) {
         byte[] bytes = new byte[32];
         for (int i = 0; i < bytes.length; i++) {
             bytes[i] = value.shiftRight(8 * i).byteValue();
         }
         return Bytes.wrap(bytes);
+    }
+
+    public Bytes encode() {
+        return encodeLittleEndian(x.testBit(0) ? y.setBit(255) : y);
     }
 
     EdwardsPoint add(EdwardsPoint other) {
@@ -43,7 +47,7 @@ record EdwardsPoint(BigInteger x, BigInteger y) {
                 divide(y.multiply(other.y).add(x.multiply(other.x)), ONE.subtract(product)));
     }
 
-    EdwardsPoint multiply(BigInteger scalar) {
+    public EdwardsPoint multiply(BigInteger scalar) {
         EdwardsPoint sum = IDENTITY;
         for (int bit = scalar.bitLength() - 1; bit >= 0; bit--) {
             sum = sum.add(sum);

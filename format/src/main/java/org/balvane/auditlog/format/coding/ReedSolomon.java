@@ -92,7 +92,7 @@ public final class ReedSolomon {
             return;
         }
         byte[][] matrix = GaloisField.buildInterpolationMatrix(sourceIndexes, targetIndexes);
-        if (VectorWarmup.isComplete() && sources[0].length() >= VectorKernel.STRIPE_LENGTH) {
+        if (CodingWarmup.isComplete() && sources[0].length() >= VectorKernel.STRIPE_LENGTH) {
             VectorKernel.multiply(matrix, sources, targets);
         } else {
             ScalarKernel.multiply(matrix, sources, targets);

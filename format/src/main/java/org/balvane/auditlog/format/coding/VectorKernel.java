@@ -9,7 +9,7 @@ import org.balvane.auditlog.format.Bytes;
 
 /**
  * Multiplies a matrix by chunks with one in-register table lookup per nibble. Each pass keeps four output rows of two
- * vectors in registers. It is fast only once C2 has compiled it; see {@link VectorWarmup}.
+ * vectors in registers. It is fast only once C2 has compiled it; see {@link CodingWarmup}.
  */
 final class VectorKernel {
     private static final VectorSpecies<Byte> SPECIES = ByteVector.SPECIES_PREFERRED;

@@ -1,0 +1,45 @@
+package org.balvane.auditlog.format;
+
+import java.time.Duration;
+import java.util.concurrent.locks.LockSupport;
+
+/**
+ * Gets a Vector API kernel compiled. Until C2 compiles it, a kernel allocates every vector and is far slower than scalar
+ * code, and on a processor without usable SIMD it stays so. See journal/erasure-coding.md.
+ */
+public final class VectorWarmup {
+    private static final Duration TIMEOUT = Duration.ofMinutes(5);
+    private static final Duration COMPILER_POLL_INTERVAL = Duration.ofMillis(20);
+
+    /** Enough rounds to cross the compilation thresholds; later rounds only poll for the result. */
+    private static final int UNPAUSED_ROUND_COUNT = 60;
+
+    private VectorWarmup() {}
+
+    /**
+     * Blocks until {@code vectorTask} is twice as fast as {@code scalarTask}, or returns false after five minutes.
+     *
+     * @param trainingTask raises the kernel's invocation counter
+     */
+    public static boolean runUntilCompiled(Runnable scalarTask, Runnable vectorTask, Runnable trainingTask) {
+        long startNanos = System.nanoTime();
+        long fastestScalarNanos = Long.MAX_VALUE;
+        for (int round = 0; System.nanoTime() - startNanos < TIMEOUT.toNanos(); round++) {
+            fastestScalarNanos = Math.min(fastestScalarNanos, measureNanos(scalarTask));
+            if (2 * measureNanos(vectorTask) < fastestScalarNanos) {
+                return true;
+            }
+            trainingTask.run();
+            if (round >= UNPAUSED_ROUND_COUNT) {
+                LockSupport.parkNanos(COMPILER_POLL_INTERVAL.toNanos());
+            }
+        }
+        return false;
+    }
+
+    private static long measureNanos(Runnable task) {
+        long startNanos = System.nanoTime();
+        task.run();
+        return System.nanoTime() - startNanos;
+    }
+}
