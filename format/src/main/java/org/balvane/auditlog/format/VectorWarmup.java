@@ -2,6 +2,8 @@ package org.balvane.auditlog.format;
 
 import java.time.Duration;
 import java.util.concurrent.locks.LockSupport;
+import jdk.incubator.vector.ByteVector;
+import jdk.incubator.vector.DoubleVector;
 
 /**
  * Gets a Vector API kernel compiled. Until C2 compiles it, a kernel allocates every vector and is far slower than scalar
@@ -13,6 +15,12 @@ public final class VectorWarmup {
 
     /** Enough rounds to cross the compilation thresholds; later rounds only poll for the result. */
     private static final int UNPAUSED_ROUND_COUNT = 60;
+
+    static {
+        // Loading a second vector type deoptimizes a compiled kernel, so both types load before either kernel is compiled.
+        var _ = ByteVector.zero(ByteVector.SPECIES_PREFERRED);
+        var _ = DoubleVector.zero(DoubleVector.SPECIES_PREFERRED);
+    }
 
     private VectorWarmup() {}
 
