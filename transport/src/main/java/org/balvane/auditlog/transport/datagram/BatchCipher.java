@@ -36,11 +36,13 @@ final class BatchCipher {
         }
     }
 
-    /** Returns the plaintext in a new array. */
+    /** Overwrites {@code ciphertext} with the plaintext, and returns that. */
     Bytes decrypt(int batchNumber, Bytes ciphertext) {
         try {
             initialize(Cipher.DECRYPT_MODE, batchNumber);
-            return Bytes.wrap(cipher.doFinal(ciphertext.array(), ciphertext.offset(), ciphertext.length()));
+            byte[] array = ciphertext.array();
+ int offset = ciphertext.offset();
+ return ciphertext.slice(0, cipher.doFinal(array, offset, ciphertext.length(), array, offset));
         } catch (GeneralSecurityException e) {
             throw new FormatException("batch " + batchNumber + " fails authentication", e);
         }

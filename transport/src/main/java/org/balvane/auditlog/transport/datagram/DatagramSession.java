@@ -177,7 +177,7 @@ public final class DatagramSession {
             tickMessageCount++;
             tickBytes += header.batchLength();
         }
-        Bytes ciphertext = reassembler.addFragment(header, fragment, transport.getScratch());
+        Bytes ciphertext = reassembler.addFragment(header, fragment);
         if (ciphertext != null) {
             readBatch(header.batchNumber(), receiveCipher.decrypt(header.batchNumber(), ciphertext));
         }

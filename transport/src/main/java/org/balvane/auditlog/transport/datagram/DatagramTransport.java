@@ -27,7 +27,7 @@ public final class DatagramTransport {
     private final @Nullable DatagramSession[] sessions;
     private final Runnable flushTask = this::flushSessions;
 
-    /** Holds the batch that is being encrypted or decrypted, and the zeros that pad its last fragment. */
+    /** Holds the batch that is being encrypted, and the zeros that pad its last fragment. */
     private final byte[] scratch = new byte[FragmentHeader.MAX_BATCH_LENGTH + ReedSolomon.MAX_CHUNK_COUNT];
 
     private boolean isFlushScheduled;

@@ -1,5 +1,6 @@
 package org.balvane.auditlog.transport.datagram;
 
+import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.ByteBuf;
 import java.util.ArrayList;
 import java.util.List;
@@ -24,17 +25,12 @@ final class Reassembler {
         return findPartial(header) == null;
     }
 
-    /**
-     * Adds a fragment, and returns the batch once it is complete.
-     *
-     * @param scratch an array that holds the result if the batch has one data fragment
-     */
+    /** Adds a fragment. Once the batch is complete, returns it in an array that the caller may overwrite. */
     @Nullable
-    Bytes addFragment(FragmentHeader header, ByteBuf fragment, byte[] scratch) {
+    Bytes addFragment(FragmentHeader header, ByteBuf fragment) {
         if (header.dataCount() == 1) {
             // With one data fragment, every parity fragment is a copy of it.
-            fragment.readBytes(scratch, 0, header.batchLength());
-            return Bytes.wrap(scratch, 0, header.batchLength());
+            return Bytes.wrap(ByteBufUtil.getBytes(fragment));
         }
         PartialBatch partial = findPartial(header);
         if (partial == null) {

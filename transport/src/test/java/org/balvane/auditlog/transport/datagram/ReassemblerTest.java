@@ -21,8 +21,6 @@ import org.balvane.auditlog.transport.TestNetwork;
 import org.junit.jupiter.api.Test;
 
 class ReassemblerTest {
-    private static final byte[] SCRATCH = new byte[FragmentHeader.MAX_BATCH_LENGTH];
-
     @Property(tries = 100)
     void rebuildsBatchFromAnyDataCountFragments(
             @ForAll @IntRange(min = 17, max = 260_000) int length,
@@ -40,7 +38,7 @@ class ReassemblerTest {
         Reassembler reassembler = new Reassembler(new Counters());
         for (int count = 1; count <= dataCount; count++) {
             ByteBuf datagram = datagrams.get(count - 1);
-            assertThat(reassembler.addFragment(FragmentHeader.readFrom(datagram), datagram, SCRATCH))
+            assertThat(reassembler.addFragment(FragmentHeader.readFrom(datagram), datagram))
                     .isEqualTo(count == dataCount ? batch : null);
         }
     }
@@ -50,7 +48,7 @@ class ReassemblerTest {
         Reassembler reassembler = new Reassembler(new Counters());
         IntFunction<FragmentHeader> createHeader = number -> new FragmentHeader(0, 0, number, 200, 2, 0);
         for (int number = 1; number <= Reassembler.MAX_PARTIAL_COUNT + 1; number++) {
-            reassembler.addFragment(createHeader.apply(number), Unpooled.wrappedBuffer(new byte[100]), SCRATCH);
+            reassembler.addFragment(createHeader.apply(number), Unpooled.wrappedBuffer(new byte[100]));
         }
         assertThat(reassembler.isFirstFragment(createHeader.apply(1))).isTrue();
         assertThat(reassembler.isFirstFragment(createHeader.apply(2))).isFalse();
@@ -68,7 +66,7 @@ class ReassemblerTest {
             ByteBuf datagram = Unpooled.wrappedBuffer(
                     Mutations.mutate(Bytes.wrap(valid), random).toByteArray());
             try {
-                reassembler.addFragment(FragmentHeader.readFrom(datagram), datagram, SCRATCH);
+                reassembler.addFragment(FragmentHeader.readFrom(datagram), datagram);
             } catch (FormatException e) {
                 rejectedCount++;
             }
