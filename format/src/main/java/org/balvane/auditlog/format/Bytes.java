@@ -106,7 +106,11 @@ public final class Bytes implements Encodable {
 
     @Override
     public int hashCode() {
-        return asByteBuffer().hashCode();
+        int hash = 1;
+        for (int index = offset + length - 1; index >= offset; index--) {
+            hash = 31 * hash + array[index];
+        }
+        return hash;
     }
 
     @Override

@@ -1,6 +1,5 @@
 package org.balvane.auditlog.format;
 
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -9,12 +8,16 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads what {@link Encoder} writes. Every malformed or non-canonical input throws {@link FormatException}. */
 public final class Decoder {
-    private final Bytes input;
-    private final ByteBuffer buffer;
+    private final byte[] array;
+    private final int start;
+    private final int end;
+    private int offset;
 
     public Decoder(Bytes input) {
-        this.input = input;
-        this.buffer = input.asByteBuffer();
+        array = input.array();
+        start = input.offset();
+        end = start + input.length();
+        offset = start;
     }
 
     /** Reads one value that must span all of {@code input}. */
@@ -26,17 +29,20 @@ public final class Decoder {
     }
 
     public int readU8() {
-        return Byte.toUnsignedInt(require(1).get());
+        return Byte.toUnsignedInt(array[advance(Byte.BYTES)]);
     }
 
     public int readU16() {
-        return Short.toUnsignedInt(require(2).getShort());
+        return Short.toUnsignedInt((short) BigEndian.SHORT.get(array, advance(Short.BYTES)));
     }
 
     /** Reads an integer below 2^31. */
     public int readU32() {
         return FormatException.checkRange(
-                "u32 value", Integer.toUnsignedLong(require(4).getInt()), 0, Integer.MAX_VALUE);
+                "u32 value",
+                Integer.toUnsignedLong((int) BigEndian.INT.get(array, advance(Integer.BYTES))),
+                0,
+                Integer.MAX_VALUE);
     }
 
     /** Reads a counter below 2^62, so that adding two decoded values cannot overflow. */
@@ -49,7 +55,7 @@ public final class Decoder {
     }
 
     public long readI64() {
-        return require(8).getLong();
+        return (long) BigEndian.LONG.get(array, advance(Long.BYTES));
     }
 
     public boolean readBoolean() {
@@ -62,19 +68,17 @@ public final class Decoder {
     }
 
     public Hash readHash() {
-        return new Hash(readI64(), readI64(), readI64(), readI64());
+        return Hash.readFrom(array, advance(Hash.LENGTH));
     }
 
     /** Returns the next {@code length} bytes as a slice of the input. */
     public Bytes readRaw(int length) {
-        int start = require(length).position();
-        buffer.position(start + length);
-        return input.slice(start, length);
+        return Bytes.wrap(array, advance(length), length);
     }
 
     /** Returns a length-prefixed slice of the input. */
     public Bytes readBytes(String name, int maxLength) {
-        return readRaw(FormatException.checkRange(name + " length", readU32(), 0, maxLength));
+        return readRaw(readSize(name, " length", maxLength));
     }
 
     public String readString(String name, int maxLength) {
@@ -91,7 +95,7 @@ public final class Decoder {
     }
 
     public <T> List<T> readList(String name, int maxCount, Function<Decoder, T> reader) {
-        int count = FormatException.checkRange(name + " count", readU32(), 0, maxCount);
+        int count = readSize(name, " count", maxCount);
         List<T> values = new ArrayList<>(Math.min(count, 64));
         for (int i = 0; i < count; i++) {
             values.add(reader.apply(this));
@@ -100,23 +104,35 @@ public final class Decoder {
     }
 
     public int getPosition() {
-        return buffer.position();
+        return offset - start;
     }
 
     public int getRemainingLength() {
-        return buffer.remaining();
+        return end - offset;
     }
 
-    /** Returns the input from {@code start} to the current position. */
-    public Bytes sliceFrom(int start) {
-        return input.slice(start, buffer.position() - start);
+    /** Returns the input from {@code position} to the current position. */
+    public Bytes sliceFrom(int position) {
+        return Bytes.wrap(array, start, getPosition()).slice(position, getPosition() - position);
     }
 
-    private ByteBuffer require(int byteCount) {
-        if (buffer.remaining() < byteCount) {
-            throw new FormatException("input is truncated at offset " + buffer.position() + ": expected " + byteCount
-                    + " more bytes, found " + buffer.remaining());
+    /** Joins {@code name} and {@code suffix} only for an error, because this runs for every entry. */
+    private int readSize(String name, String suffix, int maxSize) {
+        int size = readU32();
+        return size <= maxSize ? size : FormatException.checkRange(name + suffix, size, 0, maxSize);
+    }
+
+    /** Consumes {@code byteCount} bytes and returns the array index of the first. */
+    private int advance(int byteCount) {
+        if (byteCount < 0 || byteCount > end - offset) {
+            throw createTruncationError(byteCount);
         }
-        return buffer;
+        offset += byteCount;
+        return offset - byteCount;
+    }
+
+    private FormatException createTruncationError(int byteCount) {
+        return new FormatException("input is truncated at offset " + getPosition() + ": expected " + byteCount
+                + " more bytes, found " + getRemainingLength());
     }
 }

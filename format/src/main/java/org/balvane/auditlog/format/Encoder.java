@@ -1,39 +1,47 @@
 package org.balvane.auditlog.format;
 
-import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.Collection;
 import org.jspecify.annotations.Nullable;
 
 /** Writes the canonical encoding: fixed-width big-endian integers, and counts before variable-length values. */
 public final class Encoder {
-    private ByteBuffer buffer;
+    private byte[] array;
+    private int length;
 
     public Encoder() {
         this(256);
     }
 
     public Encoder(int initialCapacity) {
-        buffer = ByteBuffer.allocate(initialCapacity);
+        array = new byte[initialCapacity];
     }
 
     public Encoder writeU8(int value) {
-        reserve(1).put((byte) FormatException.checkRange("u8 value", value, 0, 0xff));
+        FormatException.checkRange("u8 value", value, 0, 0xff);
+        int offset = reserve(Byte.BYTES);
+        array[offset] = (byte) value;
         return this;
     }
 
     public Encoder writeU16(int value) {
-        reserve(2).putShort((short) FormatException.checkRange("u16 value", value, 0, 0xffff));
+        FormatException.checkRange("u16 value", value, 0, 0xffff);
+        int offset = reserve(Short.BYTES);
+        BigEndian.SHORT.set(array, offset, (short) value);
         return this;
     }
 
     public Encoder writeU32(int value) {
-        reserve(4).putInt(FormatException.checkRange("u32 value", value, 0, Integer.MAX_VALUE));
+        FormatException.checkRange("u32 value", value, 0, Integer.MAX_VALUE);
+        int offset = reserve(Integer.BYTES);
+        BigEndian.INT.set(array, offset, value);
         return this;
     }
 
     /** Writes any 64 bits. Counters are read back with {@link Decoder#readU64}, opaque values with {@link Decoder#readI64}. */
     public Encoder writeI64(long value) {
-        reserve(8).putLong(value);
+        int offset = reserve(Long.BYTES);
+        BigEndian.LONG.set(array, offset, value);
         return this;
     }
 
@@ -49,7 +57,8 @@ public final class Encoder {
 
     /** Writes {@code bytes} without a length. */
     public Encoder writeRaw(Bytes bytes) {
-        reserve(bytes.length()).put(bytes.array(), bytes.offset(), bytes.length());
+        int offset = reserve(bytes.length());
+        System.arraycopy(bytes.array(), bytes.offset(), array, offset, bytes.length());
         return this;
     }
 
@@ -74,20 +83,26 @@ public final class Encoder {
     }
 
     public int getLength() {
-        return buffer.position();
+        return length;
     }
 
     /** Returns the bytes written so far, without copying. */
     public Bytes toBytes() {
-        return Bytes.wrap(buffer.array(), 0, buffer.position());
+        return Bytes.wrap(array, 0, length);
     }
 
-    private ByteBuffer reserve(int byteCount) {
-        if (buffer.remaining() < byteCount) {
+    void writeHash(Hash hash) {
+        int offset = reserve(Hash.LENGTH);
+        hash.copyTo(array, offset);
+    }
+
+    /** Appends {@code byteCount} bytes and returns the index of the first. It may replace {@link #array}. */
+    private int reserve(int byteCount) {
+        if (byteCount > array.length - length) {
             // The 128 spare bytes keep a trailer after one large value from doubling the array.
-            int capacity = Math.max(buffer.capacity() * 2, buffer.position() + byteCount + 128);
-            buffer = ByteBuffer.allocate(capacity).put(buffer.flip());
+            array = Arrays.copyOf(array, Math.max(array.length * 2, length + byteCount + 128));
         }
-        return buffer;
+        length += byteCount;
+        return length - byteCount;
     }
 }

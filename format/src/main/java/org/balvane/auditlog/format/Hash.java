@@ -1,8 +1,5 @@
 package org.balvane.auditlog.format;
 
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
-import java.nio.ByteOrder;
 import java.security.DigestException;
 import java.security.GeneralSecurityException;
 import java.security.MessageDigest;
@@ -12,7 +9,6 @@ public record Hash(long word0, long word1, long word2, long word3) implements En
     public static final int LENGTH = 32;
     public static final Hash ZERO = new Hash(0, 0, 0, 0);
 
-    private static final VarHandle WORD = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
     private static final ThreadLocal<MessageDigest> DIGEST = ThreadLocal.withInitial(Hash::createDigest);
 
     public static MessageDigest createDigest() {
@@ -52,17 +48,17 @@ public record Hash(long word0, long word1, long word2, long word3) implements En
 
     public static Hash readFrom(byte[] array, int offset) {
         return new Hash(
-                (long) WORD.get(array, offset),
-                (long) WORD.get(array, offset + 8),
-                (long) WORD.get(array, offset + 16),
-                (long) WORD.get(array, offset + 24));
+                (long) BigEndian.LONG.get(array, offset),
+                (long) BigEndian.LONG.get(array, offset + 8),
+                (long) BigEndian.LONG.get(array, offset + 16),
+                (long) BigEndian.LONG.get(array, offset + 24));
     }
 
     public void copyTo(byte[] array, int offset) {
-        WORD.set(array, offset, word0);
-        WORD.set(array, offset + 8, word1);
-        WORD.set(array, offset + 16, word2);
-        WORD.set(array, offset + 24, word3);
+        BigEndian.LONG.set(array, offset, word0);
+        BigEndian.LONG.set(array, offset + 8, word1);
+        BigEndian.LONG.set(array, offset + 16, word2);
+        BigEndian.LONG.set(array, offset + 24, word3);
     }
 
     public Bytes toBytes() {
@@ -73,7 +69,7 @@ public record Hash(long word0, long word1, long word2, long word3) implements En
 
     @Override
     public void writeTo(Encoder encoder) {
-        encoder.writeI64(word0).writeI64(word1).writeI64(word2).writeI64(word3);
+        encoder.writeHash(this);
     }
 
     @Override

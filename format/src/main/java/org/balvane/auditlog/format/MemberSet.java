@@ -6,7 +6,6 @@ import java.util.Objects;
 import java.util.function.IntPredicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.IntStream;
 
 /** An immutable set of member numbers from 0 to 127. Iteration is in ascending order. */
 public record MemberSet(long low, long high) implements Encodable, Iterable<Integer> {
@@ -24,7 +23,11 @@ public record MemberSet(long low, long high) implements Encodable, Iterable<Inte
 
     /** Returns the members from 0 to {@code memberCount - 1} that satisfy {@code predicate}. */
     public static MemberSet select(int memberCount, IntPredicate predicate) {
-        return of(IntStream.range(0, memberCount).filter(predicate).toArray());
+        MemberSet set = EMPTY;
+        for (int member = 0; member < memberCount; member++) {
+            set = predicate.test(member) ? set.with(member) : set;
+        }
+        return set;
     }
 
     public static MemberSet ofAll(int memberCount) {

@@ -1,5 +1,6 @@
 package org.balvane.auditlog.format;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -17,11 +18,15 @@ public record MemberSignatures(MemberSet signers, List<Signature> signatures) im
     }
 
     public static MemberSignatures of(Map<Integer, Signature> signaturesByMember) {
-        Map<Integer, Signature> sorted = new TreeMap<>(signaturesByMember);
-        return new MemberSignatures(
-                MemberSet.of(
-                        sorted.keySet().stream().mapToInt(Integer::intValue).toArray()),
-                List.copyOf(sorted.values()));
+        MemberSet signers = MemberSet.EMPTY;
+        for (int member : signaturesByMember.keySet()) {
+            signers = signers.with(member);
+        }
+        List<Signature> signatures = new ArrayList<>(signers.size());
+        for (int member : signers.toArray()) {
+            signatures.add(signaturesByMember.get(member));
+        }
+        return new MemberSignatures(signers, signatures);
     }
 
     public static MemberSignatures readFrom(Decoder decoder) {

@@ -17,7 +17,8 @@ public final class VectorWarmup {
     private static final int UNPAUSED_ROUND_COUNT = 60;
 
     static {
-        // Loading a second vector type deoptimizes a compiled kernel, so both types load before either kernel is compiled.
+        // Loading a second vector type deoptimizes a compiled kernel, so both types load before either kernel is
+        // compiled.
         var _ = ByteVector.zero(ByteVector.SPECIES_PREFERRED);
         var _ = DoubleVector.zero(DoubleVector.SPECIES_PREFERRED);
     }

@@ -41,8 +41,8 @@ final class BatchCipher {
         try {
             initialize(Cipher.DECRYPT_MODE, batchNumber);
             byte[] array = ciphertext.array();
- int offset = ciphertext.offset();
- return ciphertext.slice(0, cipher.doFinal(array, offset, ciphertext.length(), array, offset));
+            int offset = ciphertext.offset();
+            return ciphertext.slice(0, cipher.doFinal(array, offset, ciphertext.length(), array, offset));
         } catch (GeneralSecurityException e) {
             throw new FormatException("batch " + batchNumber + " fails authentication", e);
         }

@@ -1,7 +1,7 @@
 package org.balvane.auditlog.transport.datagram;
 
-import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
 import java.util.ArrayList;
 import java.util.List;
 import org.balvane.auditlog.format.Bytes;
