@@ -16,14 +16,12 @@ public final class VectorWarmup {
     /** Enough rounds to cross the compilation thresholds; later rounds only poll for the result. */
     private static final int UNPAUSED_ROUND_COUNT = 60;
 
-    static {
-        // Loading a second vector type deoptimizes a compiled kernel, so both types load before either kernel is
-        // compiled.
-        var _ = ByteVector.zero(ByteVector.SPECIES_PREFERRED);
-        var _ = DoubleVector.zero(DoubleVector.SPECIES_PREFERRED);
-    }
-
     private VectorWarmup() {}
+
+    /** Returns false in a JVM without the Vector API, which is how one without C2 is started. */
+    public static boolean isAvailable() {
+        return ModuleLayer.boot().findModule("jdk.incubator.vector").isPresent();
+    }
 
     /**
      * Blocks until {@code vectorTask} is twice as fast as {@code scalarTask}, or returns false after five minutes.
@@ -31,6 +29,9 @@ public final class VectorWarmup {
      * @param trainingTask raises the kernel's invocation counter
      */
     public static boolean runUntilCompiled(Runnable scalarTask, Runnable vectorTask, Runnable trainingTask) {
+        // Loading a second vector type deoptimizes a compiled kernel, so both load before either kernel is compiled.
+        var _ = ByteVector.zero(ByteVector.SPECIES_PREFERRED);
+        var _ = DoubleVector.zero(DoubleVector.SPECIES_PREFERRED);
         long startNanos = System.nanoTime();
         long fastestScalarNanos = Long.MAX_VALUE;
         for (int round = 0; System.nanoTime() - startNanos < TIMEOUT.toNanos(); round++) {

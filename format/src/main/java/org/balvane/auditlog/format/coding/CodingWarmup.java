@@ -9,7 +9,9 @@ final class CodingWarmup {
     private static volatile boolean complete;
 
     static {
-        Thread.ofPlatform().daemon().name("coding-warmup").start(CodingWarmup::run);
+        if (VectorWarmup.isAvailable()) {
+            Thread.ofPlatform().daemon().name("coding-warmup").start(CodingWarmup::run);
+        }
     }
 
     private CodingWarmup() {}

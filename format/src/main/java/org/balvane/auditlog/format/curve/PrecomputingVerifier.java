@@ -9,11 +9,12 @@ import org.balvane.auditlog.format.Ed25519;
 import org.balvane.auditlog.format.PublicKey;
 import org.balvane.auditlog.format.Signature;
 import org.balvane.auditlog.format.SignatureVerifier;
+import org.balvane.auditlog.format.VectorWarmup;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Gives the verdicts of {@link Ed25519#VERIFIER}, in less than half the time for keys that it sees often. It needs the
- * Vector API. See journal/signature-checks.md.
+ * Gives the verdicts of {@link Ed25519#VERIFIER}, in less than half the time for keys that it sees often.
+ * See journal/signature-checks.md.
  */
 public final class PrecomputingVerifier implements SignatureVerifier {
     /** Building a table takes as long as about 30 checks. */
@@ -38,9 +39,9 @@ public final class PrecomputingVerifier implements SignatureVerifier {
         this.tableBuilder = tableBuilder;
     }
 
-    /** Returns a verifier that builds its tables on a background thread. */
+    /** Returns a verifier that builds its tables on a background thread, or the plain one without the Vector API. */
     public static SignatureVerifier create() {
-        return new PrecomputingVerifier(new TableBuilder());
+        return VectorWarmup.isAvailable() ? new PrecomputingVerifier(new TableBuilder()) : Ed25519.VERIFIER;
     }
 
     @Override
