@@ -92,7 +92,7 @@ public final class DatagramTransport {
         return socket.isWritable();
     }
 
-    /** Makes all sessions send at the end of this turn of the event loop, in one system call. */
+    /** Makes all sessions send at the end of this turn of the event loop, in few system calls. */
     void scheduleFlush() {
         if (!isFlushScheduled) {
             isFlushScheduled = true;

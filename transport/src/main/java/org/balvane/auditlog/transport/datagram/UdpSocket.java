@@ -52,6 +52,9 @@ final class UdpSocket {
     private static final int MAX_MTU = 32_000;
 
     private static final List<Integer> COMMON_MTUS = List.of(1280, 1400, 1500);
+    /** A burst leaves in parts of this size, so that its buffers are reused while they are in the cache. */
+    private static final int MAX_UNFLUSHED_BYTES = 192 * 1024;
+
     private static final int READ_SLOT_COUNT = 16;
     private static final int READ_SLOT_LENGTH = 65536;
 
@@ -59,6 +62,7 @@ final class UdpSocket {
     private final Channel channel = Epoll.isAvailable() ? new EpollDatagramChannel() : new NioDatagramChannel();
     private final Map<InetAddress, List<Integer>> datagramLengths = new HashMap<>();
     private int lastDatagramCount;
+    private int unflushedBytes;
 
     /** Creates a socket that lends each datagram to {@code receiver} for the duration of the call. */
     UdpSocket(EventLoop eventLoop, Consumer<ByteBuf> receiver) {
@@ -128,16 +132,21 @@ final class UdpSocket {
         return channel.alloc().directBuffer(length, length);
     }
 
-    /** Queues {@code packet}, a sequence of datagrams of {@code datagramLength} bytes, until {@link #flush}. */
+    /** Queues {@code packet}, a sequence of datagrams of {@code datagramLength} bytes, at most until {@link #flush}. */
     void write(ByteBuf packet, int datagramLength, InetSocketAddress address) {
+        unflushedBytes += packet.readableBytes();
         channel.write(
                 packet.readableBytes() > datagramLength
                         ? new SegmentedDatagramPacket(packet, datagramLength, address)
                         : new DatagramPacket(packet, address),
                 channel.voidPromise());
+        if (unflushedBytes >= MAX_UNFLUSHED_BYTES) {
+            flush();
+        }
     }
 
     void flush() {
+        unflushedBytes = 0;
         channel.flush();
     }
 
