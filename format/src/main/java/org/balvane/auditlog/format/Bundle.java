@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Bundle implements Encodable {
     private static final int FIXED_LENGTH = 8 + 8 + Hash.LENGTH + 4 + Signature.LENGTH;
+    private static final int TYPICAL_ENTRY_COUNT = 8;
 
     private final ProducerId producer;
     private final ProducerState start;
@@ -44,7 +45,7 @@ public final class Bundle implements Encodable {
     public static Bundle sign(
             Origin origin, ProducerId producer, ProducerState start, List<Entry> entries, Signer signer) {
         FormatException.checkRange("bundle entry count", entries.size(), 1, Limits.MAX_BLOCK_ENTRY_COUNT);
-        Bytes hashes = Leaf.computeChainHashes(producer, start, entries);
+        Bytes hashes = LeafChain.computeHashes(producer, start, entries);
         Hash lastLeafHash = Hash.readFrom(hashes.array(), hashes.length() - Hash.LENGTH);
         return new Bundle(
                 producer, start, List.copyOf(entries), signer.sign(getSignedMessage(origin, lastLeafHash)), hashes);
@@ -80,6 +81,16 @@ public final class Bundle implements Encodable {
                 decoder.readList("entry", Limits.MAX_BLOCK_ENTRY_COUNT, Entry::readFrom),
                 Signature.readFrom(decoder),
                 null);
+    }
+
+    /** Like {@link #readFrom}, but hashes each entry as it reads it, so that a large input leaves memory only once. */
+    static Bundle readAndHash(Decoder decoder) {
+        ProducerId producer = ProducerId.readFrom(decoder);
+        ProducerState start = ProducerState.readFrom(decoder);
+        LeafChain chain = new LeafChain(producer, start, TYPICAL_ENTRY_COUNT);
+        List<Entry> entries =
+                decoder.readList("entry", Limits.MAX_BLOCK_ENTRY_COUNT, input -> chain.append(Entry.readFrom(input)));
+        return new Bundle(producer, start, entries, Signature.readFrom(decoder), chain.getHashes());
     }
 
     public ProducerId getProducer() {
@@ -121,7 +132,7 @@ public final class Bundle implements Encodable {
     public Bytes getLeafHashes() {
         Bytes hashes = leafHashes;
         if (hashes == null) {
-            hashes = Leaf.computeChainHashes(producer, start, entries);
+            hashes = LeafChain.computeHashes(producer, start, entries);
             leafHashes = hashes;
         }
         return hashes;

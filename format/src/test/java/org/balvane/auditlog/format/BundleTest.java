@@ -29,6 +29,19 @@ class BundleTest {
     }
 
     @Test
+    void hashingWhileReadingGivesTheHashOfEachLeaf() {
+        Bundle bundle = sign(sign(ProducerState.INITIAL, "first").getEnd(), "0123456789abcdefghij".split("(?<=.)"));
+
+        Bundle read = Decoder.decode(bundle.encode(), Bundle::readAndHash);
+
+        assertThat(read).isEqualTo(bundle);
+        assertThat(read.getLeafHashes().length()).isEqualTo(20 * Hash.LENGTH);
+        for (int index = 0; index < 20; index++) {
+            assertThat(read.getLeafHash(index)).isEqualTo(bundle.getLeaf(index).computeHash());
+        }
+    }
+
+    @Test
     void continuationKeepsTheSignatureValid() {
         Bundle suffix = sign(ProducerState.INITIAL, "a", "b", "c")
                 .findContinuation(sign(ProducerState.INITIAL, "a").getEnd());

@@ -42,8 +42,8 @@ final class AppendPathWarmup {
         received[0] = null;
         MerkleFrontier frontier = MerkleFrontier.EMPTY;
         for (int round = 0; round < ROUND_COUNT; round++) {
-            Payload payload =
-                    Decoder.decode(ReedSolomon.decode(received, DATA_CHUNK_COUNT, encoded.length()), Payload::readFrom);
+            Payload payload = Decoder.decode(
+                    ReedSolomon.decode(received, DATA_CHUNK_COUNT, encoded.length()), Payload::readAndHash);
             payload.computeHash();
             for (Bundle bundle : payload.bundles()) {
                 frontier = frontier.append(bundle.getLeafHashes());
