@@ -7,9 +7,11 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.balvane.auditlog.format.Block;
 import org.balvane.auditlog.format.Bytes;
+import org.balvane.auditlog.format.Decoder;
 import org.balvane.auditlog.format.FormatException;
 import org.balvane.auditlog.format.Hash;
 import org.balvane.auditlog.format.MemberSet;
+import org.balvane.auditlog.format.Payload;
 import org.balvane.auditlog.format.PayloadDescriptor;
 import org.balvane.auditlog.format.SignedHeader;
 import org.balvane.auditlog.format.VerificationException;
@@ -47,9 +49,13 @@ final class ChunkSet {
     private final int chunkCount;
     private final Map<Integer, Piece> pieces = new TreeMap<>();
 
+    /** Takes each data chunk on arrival, while it is in the cache. Null once a decode task owns it. */
+    private byte @Nullable [] buffer;
+
     ChunkSet(SignedHeader header, int chunkCount) {
         this.header = header;
         this.chunkCount = chunkCount;
+        this.buffer = createBuffer();
     }
 
     /** Returns the index of the chunk that {@code leader} assigns to {@code follower}. */
@@ -64,7 +70,7 @@ final class ChunkSet {
     /** Returns the block if {@code payload} is well-formed and matches {@code header}. */
     static @Nullable Block parseBlock(SignedHeader header, Bytes payload) {
         try {
-            Block block = Block.parse(header, payload);
+            Block block = new Block(header, Decoder.decode(payload, Payload::readAndHash), payload);
             return block.isPayloadIntact() ? block : null;
         } catch (FormatException e) {
             return null;
@@ -72,7 +78,7 @@ final class ChunkSet {
     }
 
     void add(Piece piece) {
-        pieces.putIfAbsent(piece.index(), piece);
+        pieces.computeIfAbsent(piece.index(), _ -> moveToBuffer(piece));
     }
 
     void remove(Piece piece) {
@@ -94,12 +100,15 @@ final class ChunkSet {
     /** Returns a task that decodes the present chunks. */
     Supplier<Outcome> createDecodeTask() {
         List<Piece> inputs = List.copyOf(pieces.values());
+        byte[] filledBuffer = buffer;
+        buffer = null;
         return () -> {
             PayloadDescriptor descriptor = header.header().payload();
             @Nullable Bytes[] chunks = new Bytes[chunkCount];
             inputs.forEach(piece -> chunks[piece.index()] = piece.data());
-            Block block =
-                    parseBlock(header, ReedSolomon.decode(chunks, descriptor.dataChunkCount(), descriptor.length()));
+            byte[] output = filledBuffer != null ? filledBuffer : createBuffer();
+            Block block = parseBlock(
+                    header, ReedSolomon.decodeInto(chunks, descriptor.dataChunkCount(), descriptor.length(), output));
             return new Outcome(
                     block,
                     block != null
@@ -108,5 +117,20 @@ final class ChunkSet {
                                     .filter(piece -> !piece.isProven(descriptor, chunkCount))
                                     .toList());
         };
+    }
+
+    private byte[] createBuffer() {
+        PayloadDescriptor descriptor = header.header().payload();
+        return ReedSolomon.createBuffer(descriptor.length(), descriptor.dataChunkCount());
+    }
+
+    private Piece moveToBuffer(Piece piece) {
+        if (buffer == null || piece.index() >= header.header().payload().dataChunkCount()) {
+            return piece;
+        }
+        Bytes data = piece.data();
+        Bytes target = Bytes.wrap(buffer, piece.index() * data.length(), data.length());
+        System.arraycopy(data.array(), data.offset(), buffer, target.offset(), data.length());
+        return new Piece(piece.sender(), piece.index(), target, piece.proof());
     }
 }

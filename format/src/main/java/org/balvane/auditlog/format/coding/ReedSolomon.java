@@ -53,6 +53,20 @@ public final class ReedSolomon {
      */
     public static Bytes decode(@Nullable Bytes[] chunks, int dataChunkCount, int payloadLength) {
         checkCounts(dataChunkCount, chunks.length);
+        return decodeInto(chunks, dataChunkCount, payloadLength, createBuffer(payloadLength, dataChunkCount));
+    }
+
+    /** Returns an array that holds all data chunks of a payload, padding included. */
+    public static byte[] createBuffer(int payloadLength, int dataChunkCount) {
+        return new byte[dataChunkCount * getChunkLength(payloadLength, dataChunkCount)];
+    }
+
+    /**
+     * Like {@link #decode}, but writes to {@code buffer}, from {@link #createBuffer}. A data chunk that is a slice of
+     * {@code buffer} must lie at its own offset, and is not copied.
+     */
+    public static Bytes decodeInto(@Nullable Bytes[] chunks, int dataChunkCount, int payloadLength, byte[] buffer) {
+        checkCounts(dataChunkCount, chunks.length);
         int chunkLength = getChunkLength(payloadLength, dataChunkCount);
         int[] sourceIndexes = new int[dataChunkCount];
         Bytes[] sources = new Bytes[dataChunkCount];
@@ -74,12 +88,14 @@ public final class ReedSolomon {
                     "%d chunks are present, dataChunkCount is %d".formatted(sourceCount, dataChunkCount));
         }
 
-        Bytes output = Bytes.wrap(new byte[dataChunkCount * chunkLength]);
+        Bytes output = Bytes.wrap(buffer);
         int[] missingIndexes = IntStream.range(0, dataChunkCount)
                 .filter(index -> chunks[index] == null)
                 .toArray();
         for (int source = 0; source < dataChunkCount - missingIndexes.length; source++) {
-            copy(sources[source], output.slice(sourceIndexes[source] * chunkLength, chunkLength));
+            if (sources[source].array() != buffer) {
+                copy(sources[source], output.slice(sourceIndexes[source] * chunkLength, chunkLength));
+            }
         }
         Bytes[] missing = new Bytes[missingIndexes.length];
         Arrays.setAll(missing, row -> output.slice(missingIndexes[row] * chunkLength, chunkLength));

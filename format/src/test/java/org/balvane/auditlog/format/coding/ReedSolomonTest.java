@@ -32,6 +32,17 @@ class ReedSolomonTest {
         indexes.subList(0, parityCount).forEach(index -> chunks[index] = null);
 
         assertThat(ReedSolomon.decode(chunks, dataChunkCount, length)).isEqualTo(payload);
+
+        byte[] buffer = ReedSolomon.createBuffer(length, dataChunkCount);
+        for (int index = 0; index < dataChunkCount; index++) {
+            if (chunks[index] != null && random.nextBoolean()) {
+                int chunkLength = chunks[index].length();
+                chunks[index].asByteBuffer().get(buffer, index * chunkLength, chunkLength);
+                chunks[index] = Bytes.wrap(buffer, index * chunkLength, chunkLength);
+            }
+        }
+        assertThat(ReedSolomon.decodeInto(chunks, dataChunkCount, length, buffer))
+                .isEqualTo(payload);
     }
 
     @Property(tries = 50)

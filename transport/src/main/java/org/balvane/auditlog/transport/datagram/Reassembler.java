@@ -67,7 +67,7 @@ final class Reassembler {
 
         PartialBatch(FragmentHeader first) {
             this.first = first;
-            this.data = new byte[first.dataCount() * first.getFragmentLength()];
+            this.data = ReedSolomon.createBuffer(first.batchLength(), first.dataCount());
             this.fragments = new Bytes[first.dataCount() + FragmentHeader.MAX_PARITY_COUNT];
         }
 
@@ -89,7 +89,7 @@ final class Reassembler {
                 return Bytes.wrap(data, 0, first.batchLength());
             }
             counters.add(Counters.Counter.REPAIRED_BATCHES, 1);
-            return ReedSolomon.decode(fragments, first.dataCount(), first.batchLength());
+            return ReedSolomon.decodeInto(fragments, first.dataCount(), first.batchLength(), data);
         }
     }
 }
