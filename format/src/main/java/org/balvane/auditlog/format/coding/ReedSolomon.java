@@ -65,6 +65,7 @@ public final class ReedSolomon {
      * Like {@link #decode}, but writes to {@code buffer}, from {@link #createBuffer}. A data chunk that is a slice of
      * {@code buffer} must lie at its own offset, and is not copied.
      */
+    @SuppressWarnings("ReferenceEquality")
     public static Bytes decodeInto(@Nullable Bytes[] chunks, int dataChunkCount, int payloadLength, byte[] buffer) {
         checkCounts(dataChunkCount, chunks.length);
         int chunkLength = getChunkLength(payloadLength, dataChunkCount);
