@@ -22,7 +22,7 @@ final class BlockPacer {
      * A shard whose fastest block takes this long spans a wide area. There a burst or a deep queue overflows buffers,
      * and the TCP fallback is too slow to recover (journal/overload-control.md).
      */
-    private static final long WIDE_AREA_BLOCK_MILLIS = 60;
+    private static final long WIDE_AREA_BLOCK_MILLIS = 45;
 
     /** Makes a chunk about 56 KiB, which is one packet for segmentation offload. */
     private static final long WIDE_AREA_BLOCK_BYTES_PER_MEMBER = 36 * 1024;

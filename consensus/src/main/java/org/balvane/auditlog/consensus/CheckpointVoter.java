@@ -4,70 +4,95 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Objects;
 import org.balvane.auditlog.consensus.message.CheckpointVote;
-import org.balvane.auditlog.format.CertifiedHeader;
+import org.balvane.auditlog.consensus.message.Commit;
+import org.balvane.auditlog.consensus.message.TentativeCheckpointVote;
 import org.balvane.auditlog.format.Checkpoint;
 import org.balvane.auditlog.format.Handover;
-import org.balvane.auditlog.format.SignedHeader;
+import org.balvane.auditlog.format.MemberSet;
+import org.balvane.auditlog.format.Signature;
 import org.jspecify.annotations.Nullable;
 
-/** Signs checkpoints of committed, durable blocks, and assembles certified checkpoints from everyone's signatures. */
+/**
+ * Signs the checkpoints of durable blocks: tentatively with the commit vote, which saves a round of votes, and finally
+ * once the block is committed (journal/tentative-checkpoints.md).
+ */
 final class CheckpointVoter {
-    /** When many blocks commit at once, only the newest few are signed: each certifies its ancestors. */
+    /** When many blocks become signable at once, only the newest few are signed: each certifies its ancestors. */
     private static final int MAX_SIGNED_AT_ONCE = 3;
 
     private final Context context;
     private final BlockTree tree;
+    private final VoteJournal votes;
     private final CertifiedHead head;
-    private final HeaderRegistry headers;
-    private final StatusExchange status;
-    private final SignatureTally<Checkpoint> tally;
-    private @Nullable CheckpointVote newestVote;
-    private long certifiedHeight;
+    private final CommitVoter commitVoter;
+    private final CheckpointTally tally;
+    private @Nullable CheckpointVote newestFinalVote;
+    private @Nullable TentativeCheckpointVote newestTentativeVote;
+
+    /** The peers that have sent a tentative vote since they connected. Nodes of release 0.1.0 drop such votes. */
+    private MemberSet tentativeVoters = MemberSet.EMPTY;
 
     CheckpointVoter(
-            Context context, BlockTree tree, CertifiedHead head, HeaderRegistry headers, StatusExchange status) {
+            Context context,
+            BlockTree tree,
+            VoteJournal votes,
+            CertifiedHead head,
+            CommitVoter commitVoter,
+            CheckpointTally tally) {
         this.context = context;
         this.tree = tree;
+        this.votes = votes;
         this.head = head;
-        this.headers = headers;
-        this.status = status;
-        this.tally = new SignatureTally<>(context, Checkpoint::getSignedMessage);
+        this.commitVoter = commitVoter;
+        this.tally = tally;
     }
 
     @Nullable
-    CheckpointVote getNewestVote() {
-        return newestVote;
+    CheckpointVote getNewestFinalVote() {
+        return newestFinalVote;
+    }
+
+    @Nullable
+    TentativeCheckpointVote getNewestTentativeVote() {
+        return newestTentativeVote;
+    }
+
+    /** Returns the greatest height that this node has signed finally, or tentatively in this term; 0 if there is none. */
+    long getSignedHeight() {
+        return Math.max(
+                newestFinalVote == null ? 0 : newestFinalVote.checkpoint().height(),
+                newestTentativeVote == null
+                        ? 0
+                        : newestTentativeVote.checkpoint().height());
+    }
+
+    void onTermChange() {
+        newestTentativeVote = null;
     }
 
     void onEpochChange() {
-        tally.clear();
-        newestVote = null;
+        newestFinalVote = null;
     }
 
-    void onCheckpoint() {
-        tally.removeThrough(head.getHeight());
+    void onPeerConnected(int member) {
+        tentativeVoters = tentativeVoters.without(member);
     }
 
-    void onVote(int sender, CheckpointVote vote) {
-        Checkpoint checkpoint = vote.checkpoint();
-        Peers.Peer peer = context.peers.get(sender);
-        peer.checkpointVoteHeight = checkpoint.height();
-        peer.votedHeight = Math.max(peer.votedHeight, checkpoint.height());
-        peer.committedHeight = Math.max(peer.committedHeight, checkpoint.height() - 1);
-        if (checkpoint.epoch() > context.getEpoch() || checkpoint.height() > head.getHorizon()) {
-            status.probe(sender);
-        } else if (checkpoint.epoch() == context.getEpoch()
-                && checkpoint.origin().equals(context.getOrigin())) {
-            count(sender, vote);
-        }
+    void onTentativeVote(int sender, TentativeCheckpointVote vote) {
+        tentativeVoters = tentativeVoters.with(sender);
+        tally.onTentativeVote(sender, vote);
     }
 
     void advance() {
-        if (!context.canVote()) {
-            return;
+        if (context.canVote()) {
+            signCommittedBlocks();
+            signLockedBlocks();
         }
+    }
+
+    private void signCommittedBlocks() {
         long signedHeight = Math.max(
-                newestVote == null ? 0 : newestVote.checkpoint().height(),
+                newestFinalVote == null ? 0 : newestFinalVote.checkpoint().height(),
                 head.getHeight() - PrepareVoter.MAX_VOTE_LAG_BLOCKS);
         Deque<PendingBlock> unsigned = new ArrayDeque<>();
         for (PendingBlock block : tree.getBlocks().reversed()) {
@@ -84,45 +109,51 @@ final class CheckpointVoter {
         }
         for (PendingBlock block : unsigned) {
             Checkpoint checkpoint = block.getHeader().toCheckpoint();
-            newestVote = new CheckpointVote(checkpoint, context.getSigner().sign(checkpoint.getSignedMessage()));
-            context.broadcast(newestVote);
-            count(context.self, newestVote);
+            Signature signature = block.tentativeSignature;
+            boolean isTentativeVoteCurrent = signature != null && block.isInTerm(context.getEpoch(), votes.getTerm());
+            newestFinalVote = new CheckpointVote(checkpoint, signature != null ? signature : sign(checkpoint));
+            context.send(
+                    isTentativeVoteCurrent ? context.others.subtract(tentativeVoters) : context.others,
+                    newestFinalVote);
+            tally.onFinalVote(context.self, newestFinalVote);
         }
+    }
+
+    /** Signs the blocks for which the newest commit vote counts: its own, and that block's ancestors of the same term. */
+    private void signLockedBlocks() {
+        Commit commit = commitVoter.getNewestVote();
+        long signedHeight = getSignedHeight();
+        if (commit == null || commit.block().height() <= signedHeight) {
+            return;
+        }
+        Deque<PendingBlock> unsigned = new ArrayDeque<>();
+        for (PendingBlock block = tree.find(BlockKey.of(commit.block()));
+                block != null
+                        && block.durable
+                        && block.isInTerm(commit.block().epoch(), commit.block().term())
+                        && block.getHeight() > signedHeight
+                        && unsigned.size() < MAX_SIGNED_AT_ONCE
+                        && !isCarrier(block);
+                block = block.parent) {
+            unsigned.addFirst(block);
+        }
+        for (PendingBlock block : unsigned) {
+            Checkpoint checkpoint = block.getHeader().toCheckpoint();
+            block.tentativeSignature = sign(checkpoint);
+            newestTentativeVote = new TentativeCheckpointVote(
+                    commit.block().term(), tree.getRootHeight(), checkpoint, block.tentativeSignature);
+            context.broadcast(newestTentativeVote);
+            tally.onTentativeVote(context.self, newestTentativeVote);
+        }
+    }
+
+    private Signature sign(Checkpoint checkpoint) {
+        return context.getSigner().sign(checkpoint.getSignedMessage());
     }
 
     /** A block after the last one of its epoch only carries votes for that one, and never enters the log. */
     private static boolean isCarrier(PendingBlock block) {
         return Objects.requireNonNull(block.state).isEpochClosed()
                 && block.getHeader().handover() != Handover.CONFIGURATION;
-    }
-
-    private void count(int voter, CheckpointVote vote) {
-        Checkpoint checkpoint = vote.checkpoint();
-        if (checkpoint.height() <= Math.max(certifiedHeight, head.getHeight())) {
-            return;
-        }
-        SignatureTally.Votes subject = tally.add(voter, checkpoint.height(), checkpoint, vote.signature());
-        if (subject == null
-                || subject.getVoters().size() <= context.getCommittee().getFaultLimit()) {
-            return;
-        }
-        // One of f + 1 signers is honest, so the block is committed.
-        BlockKey key = new BlockKey(checkpoint.height(), checkpoint.headerHash());
-        boolean isNear = key.height() <= tree.getRootHeight() + BlockTree.MAX_PROPOSAL_DEPTH;
-        PendingBlock block = isNear ? tree.trackEndorsed(key, subject.getVoters()) : null;
-        if (block != null && !block.committed) {
-            block.committed = true;
-            context.markChanged();
-        }
-        if (subject.getVoters().size() == context.getQuorum()) {
-            certifiedHeight = key.height();
-            tally.removeThrough(certifiedHeight);
-            SignedHeader header = headers.find(key);
-            if (header != null) {
-                head.accept(new CertifiedHeader(header.header(), subject.toSignatures()));
-            } else if (isNear) {
-                head.attach(key, subject.toSignatures());
-            }
-        }
     }
 }

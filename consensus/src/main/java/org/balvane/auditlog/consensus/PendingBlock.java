@@ -7,6 +7,7 @@ import org.balvane.auditlog.format.BlockId;
 import org.balvane.auditlog.format.MemberSet;
 import org.balvane.auditlog.format.MemberSignatures;
 import org.balvane.auditlog.format.PrepareCertificate;
+import org.balvane.auditlog.format.Signature;
 import org.balvane.auditlog.format.SignedHeader;
 import org.balvane.auditlog.ledger.LedgerState;
 import org.jspecify.annotations.Nullable;
@@ -63,6 +64,10 @@ final class PendingBlock {
 
     @Nullable
     PrepareCertificate prepareCertificate;
+
+    /** This node's signature of the checkpoint, if it has cast a tentative vote. */
+    @Nullable
+    Signature tentativeSignature;
 
     @Nullable
     MemberSignatures checkpointSignatures;

@@ -30,6 +30,7 @@ import org.balvane.auditlog.consensus.message.SnapshotReply;
 import org.balvane.auditlog.consensus.message.SnapshotRequest;
 import org.balvane.auditlog.consensus.message.Status;
 import org.balvane.auditlog.consensus.message.Suspicion;
+import org.balvane.auditlog.consensus.message.TentativeCheckpointVote;
 import org.balvane.auditlog.consensus.message.TermAnnouncement;
 import org.balvane.auditlog.consensus.message.TermProof;
 import org.balvane.auditlog.consensus.message.VoteRequest;
@@ -77,6 +78,7 @@ public final class Replica {
     private final LagMonitor lag;
     private final PrepareVoter prepareVoter;
     private final CommitVoter commitVoter;
+    private final CheckpointTally checkpointTally;
     private final CheckpointVoter checkpointVoter;
     private final TermKeeper terms;
     private final Recovery recovery;
@@ -120,7 +122,8 @@ public final class Replica {
         lag = new LagMonitor(tree, head);
         prepareVoter = new PrepareVoter(context, tree, votes, head, headers, convictions, status);
         commitVoter = new CommitVoter(context, tree, votes, convictions);
-        checkpointVoter = new CheckpointVoter(context, tree, head, headers, status);
+        checkpointTally = new CheckpointTally(context, tree, votes, head, headers, status);
+        checkpointVoter = new CheckpointVoter(context, tree, votes, head, commitVoter, checkpointTally);
         terms = new TermKeeper(context, tree, votes, head, health, status, this::onTermChange);
         recovery = new Recovery(context, tree, votes, head, health, terms, prepareVoter, status);
         elector = new Elector(context, votes, head, terms, convictions, recovery);
@@ -183,7 +186,8 @@ public final class Replica {
             case Chunk chunk -> receiver.onChunk(sender, chunk);
             case Prepare vote -> prepareVoter.onPrepare(sender, vote);
             case Commit vote -> commitVoter.onCommit(sender, vote);
-            case CheckpointVote vote -> checkpointVoter.onVote(sender, vote);
+            case CheckpointVote vote -> checkpointTally.onFinalVote(sender, vote);
+            case TentativeCheckpointVote vote -> checkpointVoter.onTentativeVote(sender, vote);
             case VoteRequest _ -> retransmitter.onVoteRequest(sender);
             case ForwardRequest request -> forwarder.onForwardRequest(sender, request);
             case LockRequest request -> freshness.onRequest(sender, request);
@@ -203,6 +207,7 @@ public final class Replica {
     /** Repeats what {@code member} may have missed while it was disconnected. */
     public void onPeerConnected(int member) {
         recovery.onPeerConnected(member);
+        checkpointVoter.onPeerConnected(member);
         retransmitter.resend(MemberSet.of(member));
     }
 
@@ -375,6 +380,8 @@ public final class Replica {
         timeoutScale.onTermChange(change);
         prepareVoter.onTermChange();
         commitVoter.onTermChange();
+        checkpointVoter.onTermChange();
+        checkpointTally.onTermChange();
         elector.onTermChange();
         proposer.onTermChange(change.handover());
         inclusion.onTermChange();
@@ -387,12 +394,13 @@ public final class Replica {
             activateConfigurations();
             terms.enterEpoch(certified);
             checkpointVoter.onEpochChange();
+            checkpointTally.onEpochChange();
             recovery.onEpochChange();
             freshness.onEpochChange();
         }
         server.onCheckpoint(blocks);
         prepareVoter.onCheckpoint();
-        checkpointVoter.onCheckpoint();
+        checkpointTally.onCheckpoint();
         records.onCheckpoint();
         convictions.onCheckpoint(blocks);
         forwarder.onCheckpoint(isNewEpoch);

@@ -64,7 +64,10 @@ final class Retransmitter {
 
     private void resendVotes(MemberSet recipients) {
         for (Message vote : Arrays.<@Nullable Message>asList(
-                prepareVoter.getNewestVote(), commitVoter.getNewestVote(), checkpointVoter.getNewestVote())) {
+                prepareVoter.getNewestVote(),
+                commitVoter.getNewestVote(),
+                checkpointVoter.getNewestFinalVote(),
+                checkpointVoter.getNewestTentativeVote())) {
             if (vote != null) {
                 context.send(recipients, vote);
             }

@@ -28,6 +28,10 @@ final class SignatureTally<K> {
             return voters;
         }
 
+        Map<Integer, Signature> getSignatures() {
+            return signatures;
+        }
+
         MemberSignatures toSignatures() {
             return MemberSignatures.of(signatures);
         }

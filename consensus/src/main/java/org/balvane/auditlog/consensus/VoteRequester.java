@@ -1,7 +1,6 @@
 package org.balvane.auditlog.consensus;
 
 import java.util.function.Predicate;
-import org.balvane.auditlog.consensus.message.CheckpointVote;
 import org.balvane.auditlog.consensus.message.Commit;
 import org.balvane.auditlog.consensus.message.Prepare;
 import org.balvane.auditlog.consensus.message.VoteRequest;
@@ -27,7 +26,7 @@ final class VoteRequester {
     // This node's votes as of the previous tick: its peers have had time to cast the same.
     private @Nullable Prepare prepare;
     private @Nullable Commit commit;
-    private @Nullable CheckpointVote checkpointVote;
+    private long signedHeight;
 
     VoteRequester(
             Context context,
@@ -50,7 +49,7 @@ final class VoteRequester {
         }
         prepare = prepareVoter.getNewestVote();
         commit = commitVoter.getNewestVote();
-        checkpointVote = checkpointVoter.getNewestVote();
+        signedHeight = checkpointVoter.getSignedHeight();
     }
 
     private MemberSet findAwaitedPeers() {
@@ -65,11 +64,7 @@ final class VoteRequester {
             awaited = awaited.union(findMissingVoters(
                     block.height(), peer -> peer.newestCommit != null && !block.isAfter(peer.newestCommit)));
         }
-        if (checkpointVote != null) {
-            long height = checkpointVote.checkpoint().height();
-            awaited = awaited.union(findMissingVoters(height, peer -> peer.checkpointVoteHeight >= height));
-        }
-        return awaited;
+        return awaited.union(findMissingVoters(signedHeight, peer -> peer.checkpointVoteHeight >= signedHeight));
     }
 
     /** Returns nobody unless the quorum is nearly complete: a larger shortfall is slowness, which requests would worsen. */

@@ -10,6 +10,7 @@ public sealed interface Message extends Encodable
                 Prepare,
                 Commit,
                 CheckpointVote,
+                TentativeCheckpointVote,
                 Forward,
                 ForwardRequest,
                 Escalation,
@@ -62,7 +63,8 @@ public sealed interface Message extends Encodable
             .register(24, HistoryMissing.class, HistoryMissing::readFrom)
             .register(25, SnapshotRequest.class, SnapshotRequest::readFrom)
             .register(26, SnapshotReply.class, SnapshotReply::readFrom)
-            .register(27, VoteRequest.class, decoder -> new VoteRequest());
+            .register(27, VoteRequest.class, decoder -> new VoteRequest())
+            .register(28, TentativeCheckpointVote.class, TentativeCheckpointVote::readFrom);
 
     default Delivery getDelivery() {
         return Delivery.CONTROL;

@@ -13,6 +13,7 @@ import org.balvane.auditlog.consensus.message.Prepare;
 import org.balvane.auditlog.consensus.message.Proposal;
 import org.balvane.auditlog.consensus.message.Status;
 import org.balvane.auditlog.consensus.message.Suspicion;
+import org.balvane.auditlog.consensus.message.TentativeCheckpointVote;
 import org.balvane.auditlog.consensus.message.TermEndCause;
 import org.balvane.auditlog.format.BlockHeader;
 import org.balvane.auditlog.format.BlockId;
@@ -136,6 +137,14 @@ final class Liar {
 
     CheckpointVote signCheckpoint(Checkpoint checkpoint) {
         return new CheckpointVote(checkpoint, signer.sign(checkpoint.getSignedMessage()));
+    }
+
+    TentativeCheckpointVote signAgain(TentativeCheckpointVote vote) {
+        return new TentativeCheckpointVote(
+                vote.term(),
+                vote.committedHeight(),
+                vote.checkpoint(),
+                signCheckpoint(vote.checkpoint()).signature());
     }
 
     Suspicion signSuspicion(Complaint complaint) {

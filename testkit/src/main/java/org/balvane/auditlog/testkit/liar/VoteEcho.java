@@ -5,6 +5,7 @@ import org.balvane.auditlog.consensus.message.Commit;
 import org.balvane.auditlog.consensus.message.Message;
 import org.balvane.auditlog.consensus.message.Prepare;
 import org.balvane.auditlog.consensus.message.Suspicion;
+import org.balvane.auditlog.consensus.message.TentativeCheckpointVote;
 import org.balvane.auditlog.format.MemberSet;
 
 /** See {@link Lie#VOTE_FOR_ALL}. A peer counts one vote per height, so the replica's own votes are dropped. */
@@ -17,7 +18,10 @@ final class VoteEcho implements Behavior {
 
     @Override
     public void send(MemberSet recipients, Message message, Outlet outlet) {
-        boolean isVote = message instanceof Prepare || message instanceof Commit || message instanceof CheckpointVote;
+        boolean isVote = message instanceof Prepare
+                || message instanceof Commit
+                || message instanceof CheckpointVote
+                || message instanceof TentativeCheckpointVote;
         outlet.send(isVote ? recipients.subtract(liar.getHonestMembers()) : recipients, message);
     }
 
@@ -29,6 +33,10 @@ final class VoteEcho implements Behavior {
                 liar.send(sender, new Commit(vote.block()));
             } else if (message instanceof CheckpointVote vote) {
                 liar.send(sender, liar.signCheckpoint(vote.checkpoint()));
+            } else if (message instanceof TentativeCheckpointVote vote) {
+                liar.send(
+                        sender,
+                        liar.random.nextBoolean() ? liar.signAgain(vote) : liar.signCheckpoint(vote.checkpoint()));
             } else if (message instanceof Suspicion suspicion) {
                 liar.send(sender, liar.signSuspicion(suspicion.complaint()));
             }

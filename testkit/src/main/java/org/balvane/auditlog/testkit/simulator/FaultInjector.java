@@ -18,6 +18,7 @@ import org.balvane.auditlog.consensus.message.Commit;
 import org.balvane.auditlog.consensus.message.Message;
 import org.balvane.auditlog.consensus.message.Prepare;
 import org.balvane.auditlog.consensus.message.Proposal;
+import org.balvane.auditlog.consensus.message.TentativeCheckpointVote;
 import org.balvane.auditlog.consensus.message.TermAnnouncement;
 import org.balvane.auditlog.format.Handover;
 import org.balvane.auditlog.format.MemberSet;
@@ -52,7 +53,13 @@ final class FaultInjector {
     }
 
     private static final List<Class<?>> VOTING_TYPES = List.of(
-            Prepare.class, Commit.class, CheckpointVote.class, Ballot.class, Proposal.class, TermAnnouncement.class);
+            Prepare.class,
+            Commit.class,
+            TentativeCheckpointVote.class,
+            CheckpointVote.class,
+            Ballot.class,
+            Proposal.class,
+            TermAnnouncement.class);
 
     /** The voting types appear twice, because losing them leaves nodes with different locks and checkpoints. */
     private static final List<Class<?>> MESSAGE_TYPES = Stream.concat(

@@ -12,7 +12,6 @@ import java.util.stream.Stream;
 import org.balvane.auditlog.consensus.Replica;
 import org.balvane.auditlog.consensus.message.Ballot;
 import org.balvane.auditlog.consensus.message.CheckpointVote;
-import org.balvane.auditlog.consensus.message.Commit;
 import org.balvane.auditlog.consensus.message.Forward;
 import org.balvane.auditlog.consensus.message.HeaderRequest;
 import org.balvane.auditlog.consensus.message.HistoryMissing;
@@ -24,9 +23,9 @@ import org.balvane.auditlog.consensus.message.SnapshotReply;
 import org.balvane.auditlog.consensus.message.SnapshotRequest;
 import org.balvane.auditlog.consensus.message.Status;
 import org.balvane.auditlog.consensus.message.Suspicion;
+import org.balvane.auditlog.consensus.message.TentativeCheckpointVote;
 import org.balvane.auditlog.consensus.message.TermAnnouncement;
 import org.balvane.auditlog.format.BlockHeader;
-import org.balvane.auditlog.format.BlockId;
 import org.balvane.auditlog.format.Evidence;
 import org.balvane.auditlog.format.Handover;
 import org.balvane.auditlog.format.Hash;
@@ -46,8 +45,7 @@ class RegressionTest {
         int liar = scenario.settings.liars.toArray()[0];
         scenario.network.setFilter((sender, recipient, message) -> switch (message) {
             case RecordOffer(Evidence _) -> false;
-            case Commit(BlockId block) -> block.term() > 1;
-            default -> true;
+            default -> !Scenario.isCommitVote(message, 1);
         });
 
         scenario.shard.getNode(scenario.shard.getLeader()).getReplica().submitRecord(createEvidence(scenario, liar));
@@ -149,7 +147,9 @@ class RegressionTest {
                     (sender, recipient, message) -> !(message instanceof RecordOffer
                             || message instanceof Suspicion
                             || (message instanceof CheckpointVote vote
-                                    && vote.checkpoint().height() > forkHeight));
+                                    && vote.checkpoint().height() > forkHeight)
+                            || (message instanceof TentativeCheckpointVote tentative
+                                    && tentative.checkpoint().height() > forkHeight));
             scenario.network.setFilter(
                     (sender, recipient, message) -> stopsCheckpoints.accepts(sender, recipient, message)
                             && !(message instanceof HeaderRequest || message instanceof RangeReply));

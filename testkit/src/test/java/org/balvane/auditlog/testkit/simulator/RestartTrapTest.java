@@ -2,10 +2,8 @@ package org.balvane.auditlog.testkit.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.balvane.auditlog.consensus.message.Commit;
 import org.balvane.auditlog.consensus.message.Proposal;
 import org.balvane.auditlog.format.Block;
-import org.balvane.auditlog.format.BlockId;
 import org.balvane.auditlog.format.Handover;
 import org.balvane.auditlog.format.MemberSet;
 import org.junit.jupiter.api.Test;
@@ -116,8 +114,7 @@ class RestartTrapTest {
     @Test
     void laterTermCarriesTheVotesForAnEpochsLastBlock() {
         Scenario scenario = Scenario.start(4);
-        scenario.network.setFilter(
-                (sender, recipient, message) -> !(message instanceof Commit(BlockId block) && block.term() == 1));
+        scenario.network.setFilter((sender, recipient, message) -> !Scenario.isCommitVote(message, 1));
 
         scenario.simulation.rotateKeys(MemberSet.ofAll(4));
 

@@ -8,6 +8,10 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import org.balvane.auditlog.consensus.ReplicaStatus;
+import org.balvane.auditlog.consensus.message.Commit;
+import org.balvane.auditlog.consensus.message.Message;
+import org.balvane.auditlog.consensus.message.TentativeCheckpointVote;
+import org.balvane.auditlog.format.BlockId;
 import org.balvane.auditlog.format.Handover;
 import org.balvane.auditlog.format.MemberSet;
 import org.balvane.auditlog.ledger.Standing;
@@ -59,6 +63,12 @@ final class Scenario {
     /** Prints a figure for docs/simulator.md. */
     static void printMeasurement(String name, Object value) {
         System.out.println("simulated: " + name + ": " + value);
+    }
+
+    /** Returns whether {@code message} is a vote that helps to commit a block of {@code term}. */
+    static boolean isCommitVote(Message message, long term) {
+        return (message instanceof Commit(BlockId block) && block.term() == term)
+                || (message instanceof TentativeCheckpointVote vote && vote.term() == term);
     }
 
     long getTimeMillis() {

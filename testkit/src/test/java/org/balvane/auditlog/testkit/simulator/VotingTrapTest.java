@@ -12,6 +12,7 @@ import org.balvane.auditlog.consensus.message.Proposal;
 import org.balvane.auditlog.consensus.message.RangeReply;
 import org.balvane.auditlog.consensus.message.Status;
 import org.balvane.auditlog.consensus.message.Suspicion;
+import org.balvane.auditlog.consensus.message.TentativeCheckpointVote;
 import org.balvane.auditlog.format.Block;
 import org.balvane.auditlog.format.BlockHeader;
 import org.balvane.auditlog.format.BlockId;
@@ -29,7 +30,7 @@ class VotingTrapTest {
         int leader = scenario.shard.getLeader();
         long height = scenario.shard.getNewestHeader().height();
         scenario.network.setFilter((sender, recipient, message) -> switch (message) {
-            case CheckpointVote _ -> recipient == leader;
+            case CheckpointVote _, TentativeCheckpointVote _ -> recipient == leader;
             case RangeReply _ -> false;
             default -> true;
         });
@@ -71,7 +72,15 @@ class VotingTrapTest {
     }
 
     @ParameterizedTest
-    @ValueSource(classes = {Proposal.class, Prepare.class, Commit.class, CheckpointVote.class, Forward.class})
+    @ValueSource(
+            classes = {
+                Proposal.class,
+                Prepare.class,
+                Commit.class,
+                TentativeCheckpointVote.class,
+                CheckpointVote.class,
+                Forward.class
+            })
     void briefLossOfOneMessageTypeDoesNotEndTheTermOfABareQuorum(Class<?> type) {
         Scenario scenario = Scenario.start(4);
         scenario.shard.crash(scenario.getFollower());
@@ -146,8 +155,7 @@ class VotingTrapTest {
     void handoverThatTheSuccessorCommitsIsNoStrike() {
         Scenario scenario = Scenario.start(4);
         int leader = scenario.shard.getLeader();
-        scenario.network.setFilter(
-                (sender, recipient, message) -> !(message instanceof Commit(BlockId block) && block.term() == 1));
+        scenario.network.setFilter((sender, recipient, message) -> !Scenario.isCommitVote(message, 1));
 
         scenario.handOver();
 

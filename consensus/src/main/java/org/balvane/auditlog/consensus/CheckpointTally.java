@@ -1,0 +1,141 @@
+package org.balvane.auditlog.consensus;
+
+import java.util.Map;
+import java.util.TreeMap;
+import org.balvane.auditlog.consensus.message.CheckpointVote;
+import org.balvane.auditlog.consensus.message.TentativeCheckpointVote;
+import org.balvane.auditlog.format.CertifiedHeader;
+import org.balvane.auditlog.format.Checkpoint;
+import org.balvane.auditlog.format.MemberSet;
+import org.balvane.auditlog.format.MemberSignatures;
+import org.balvane.auditlog.format.Signature;
+import org.balvane.auditlog.format.SignedHeader;
+
+/**
+ * Assembles certified checkpoints from final and tentative votes. A quorum may mix them: either one honest signer knows
+ * that the block is committed, or the honest signers' commit votes commit it.
+ */
+final class CheckpointTally {
+    private final Context context;
+    private final BlockTree tree;
+    private final VoteJournal votes;
+    private final CertifiedHead head;
+    private final HeaderRegistry headers;
+    private final StatusExchange status;
+    private final SignatureTally<Checkpoint> finalTally;
+
+    /** Only of the current term: in the next one, an honest member may sign another block at the same height. */
+    private final SignatureTally<Checkpoint> tentativeTally;
+
+    private long certifiedHeight;
+
+    CheckpointTally(
+            Context context,
+            BlockTree tree,
+            VoteJournal votes,
+            CertifiedHead head,
+            HeaderRegistry headers,
+            StatusExchange status) {
+        this.context = context;
+        this.tree = tree;
+        this.votes = votes;
+        this.head = head;
+        this.headers = headers;
+        this.status = status;
+        this.finalTally = new SignatureTally<>(context, Checkpoint::getSignedMessage);
+        this.tentativeTally = new SignatureTally<>(context, Checkpoint::getSignedMessage);
+    }
+
+    void onTermChange() {
+        tentativeTally.clear();
+    }
+
+    void onEpochChange() {
+        finalTally.clear();
+    }
+
+    void onCheckpoint() {
+        removeThrough(head.getHeight());
+    }
+
+    /** Counts a vote from {@code voter}, which may be this node. */
+    void onFinalVote(int voter, CheckpointVote vote) {
+        Checkpoint checkpoint = vote.checkpoint();
+        if (!admit(voter, checkpoint, checkpoint.height() - 1)) {
+            return;
+        }
+        SignatureTally.Votes subject = finalTally.add(voter, checkpoint.height(), checkpoint, vote.signature());
+        if (subject != null) {
+            // One of f + 1 signers is honest, so the block is committed.
+            count(
+                    checkpoint,
+                    subject.getVoters().size() > context.getCommittee().getFaultLimit());
+        }
+    }
+
+    /** Counts a vote from {@code voter}, which may be this node. */
+    void onTentativeVote(int voter, TentativeCheckpointVote vote) {
+        Checkpoint checkpoint = vote.checkpoint();
+        if (admit(voter, checkpoint, vote.committedHeight())
+                && votes.isCurrent(checkpoint.epoch(), vote.term())
+                && tentativeTally.add(voter, checkpoint.height(), checkpoint, vote.signature()) != null) {
+            count(checkpoint, false);
+        }
+    }
+
+    /** Records the voter's progress. Returns whether {@code checkpoint} may still need its vote. */
+    private boolean admit(int voter, Checkpoint checkpoint, long committedHeight) {
+        Peers.Peer peer = context.peers.get(voter);
+        peer.checkpointVoteHeight = Math.max(peer.checkpointVoteHeight, checkpoint.height());
+        peer.votedHeight = Math.max(peer.votedHeight, checkpoint.height());
+        peer.committedHeight = Math.max(peer.committedHeight, committedHeight);
+        if (checkpoint.epoch() > context.getEpoch() || checkpoint.height() > head.getHorizon()) {
+            status.probe(voter);
+            return false;
+        }
+        return checkpoint.epoch() == context.getEpoch()
+                && checkpoint.origin().equals(context.getOrigin())
+                && checkpoint.height() > Math.max(certifiedHeight, head.getHeight());
+    }
+
+    private void count(Checkpoint checkpoint, boolean isCommitted) {
+        SignatureTally.Votes finalVotes =
+                finalTally.getSubjects(checkpoint.height()).get(checkpoint);
+        SignatureTally.Votes tentativeVotes =
+                tentativeTally.getSubjects(checkpoint.height()).get(checkpoint);
+        MemberSet signers = (finalVotes == null ? MemberSet.EMPTY : finalVotes.getVoters())
+                .union(tentativeVotes == null ? MemberSet.EMPTY : tentativeVotes.getVoters());
+        if (signers.size() <= context.getCommittee().getFaultLimit()) {
+            return;
+        }
+        BlockKey key = new BlockKey(checkpoint.height(), checkpoint.headerHash());
+        boolean isNear = key.height() <= tree.getRootHeight() + BlockTree.MAX_PROPOSAL_DEPTH;
+        PendingBlock block = isNear ? tree.trackEndorsed(key, signers) : null;
+        if (block != null && isCommitted && !block.committed) {
+            block.committed = true;
+            context.markChanged();
+        }
+        if (signers.size() == context.getQuorum()) {
+            Map<Integer, Signature> signatures = new TreeMap<>();
+            if (finalVotes != null) {
+                signatures.putAll(finalVotes.getSignatures());
+            }
+            if (tentativeVotes != null) {
+                signatures.putAll(tentativeVotes.getSignatures());
+            }
+            certifiedHeight = key.height();
+            removeThrough(certifiedHeight);
+            SignedHeader header = headers.find(key);
+            if (header != null) {
+                head.accept(new CertifiedHeader(header.header(), MemberSignatures.of(signatures)));
+            } else if (isNear) {
+                head.attach(key, MemberSignatures.of(signatures));
+            }
+        }
+    }
+
+    private void removeThrough(long height) {
+        finalTally.removeThrough(height);
+        tentativeTally.removeThrough(height);
+    }
+}
