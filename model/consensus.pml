@@ -295,6 +295,14 @@ inline send_prepare(node, slot, parent) {
 #define COUNTS_FOR(block, ancestor) (EXTENDS(block, ancestor) && TERM_OF(block) == TERM_OF(ancestor))
 #endif
 
+/* A commit vote carries the checkpoint signature, so a quorum of them is also a receipt. */
+#ifdef BUG_TENTATIVE_AS_FINAL
+/* Takes f + 1 signatures, one of them honest, for proof of a commit, which holds only for final checkpoint votes. */
+#define IS_COMMITTED_BY(votes) ((votes) != 0)
+#else
+#define IS_COMMITTED_BY(votes) ((votes) == ALL_NODES)
+#endif
+
 inline commit_block(block) {
     check_property(agreement, (EXTENDS(block, committed) || EXTENDS(committed, block)));
     check_property(validity, IS_CHAIN_VALID(block));
@@ -320,7 +328,7 @@ inline send_commit(node, slot) {
         :: COUNTS_FOR(memory[node].lock, i) ->
             add_vote(commit_votes[i], node);
             if
-            :: commit_votes[i] == ALL_NODES -> commit_block(i)
+            :: IS_COMMITTED_BY(commit_votes[i]) -> commit_block(i)
             :: else
             fi
         :: else

@@ -9,6 +9,8 @@ import org.balvane.auditlog.testkit.liar.Lie;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.balvane.auditlog.consensus.message.Proposal;
 
 /** A claim of a rolled-back disk starts a new term, but neither moves the leadership nor protects a lying leader. */
 class RollbackScenarioTest {
@@ -65,7 +67,14 @@ class RollbackScenarioTest {
         Replica replica = scenario.shard.getNode(leader).getReplica();
         scenario.waitUntil(() -> replica.getCheckpointedState().canRenewTerm());
         replica.requestHandover(Handover.ROLLBACK);
-        scenario.runFor(60);
+        AtomicBoolean isRenewalProposed = new AtomicBoolean();
+        scenario.network.setFilter((_, _, message) -> {
+            if (message instanceof Proposal proposal && proposal.header().header().handover() == Handover.ROLLBACK) {
+                isRenewalProposed.set(true);
+            }
+            return true;
+        });
+        scenario.waitUntil(isRenewalProposed::get);
 
         scenario.handOver();
 
