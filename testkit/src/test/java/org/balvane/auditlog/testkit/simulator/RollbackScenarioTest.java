@@ -3,14 +3,14 @@ package org.balvane.auditlog.testkit.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.balvane.auditlog.consensus.Replica;
+import org.balvane.auditlog.consensus.message.Proposal;
 import org.balvane.auditlog.format.Handover;
 import org.balvane.auditlog.testkit.liar.Lie;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import java.util.concurrent.atomic.AtomicBoolean;
-import org.balvane.auditlog.consensus.message.Proposal;
 
 /** A claim of a rolled-back disk starts a new term, but neither moves the leadership nor protects a lying leader. */
 class RollbackScenarioTest {
@@ -69,7 +69,8 @@ class RollbackScenarioTest {
         replica.requestHandover(Handover.ROLLBACK);
         AtomicBoolean isRenewalProposed = new AtomicBoolean();
         scenario.network.setFilter((_, _, message) -> {
-            if (message instanceof Proposal proposal && proposal.header().header().handover() == Handover.ROLLBACK) {
+            if (message instanceof Proposal proposal
+                    && proposal.header().header().handover() == Handover.ROLLBACK) {
                 isRenewalProposed.set(true);
             }
             return true;

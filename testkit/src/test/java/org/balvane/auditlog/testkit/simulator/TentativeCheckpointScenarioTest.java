@@ -22,7 +22,8 @@ class TentativeCheckpointScenarioTest {
     void tentativeVotesAloneCertifyBlocks() {
         Scenario scenario = Scenario.start(7);
 
-        scenario.network.setFilter((_, _, message) -> !(message instanceof Commit || message instanceof CheckpointVote));
+        scenario.network.setFilter(
+                (_, _, message) -> !(message instanceof Commit || message instanceof CheckpointVote));
 
         scenario.assertStableFor(5000);
         assertThat(scenario.shard.hasNewReceipt()).isTrue();
@@ -54,7 +55,10 @@ class TentativeCheckpointScenarioTest {
         scenario.simulation.healAndVerify();
 
         Set<Hash> logged = new HashSet<>();
-        scenario.shard.getDisk(signer).getCommittedBlocks().forEach(block -> logged.add(block.header().computeHash()));
+        scenario.shard
+                .getDisk(signer)
+                .getCommittedBlocks()
+                .forEach(block -> logged.add(block.header().computeHash()));
         assertThat(signed).noneMatch(checkpoint -> logged.contains(checkpoint.headerHash()));
     }
 
