@@ -1,5 +1,6 @@
 package org.balvane.auditlog.consensus;
 
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.balvane.auditlog.consensus.message.CheckpointVote;
@@ -46,6 +47,13 @@ final class CheckpointTally {
         this.tentativeTally = new SignatureTally<>(context, Checkpoint::getSignedMessage);
     }
 
+    /** Returns nobody once {@code checkpoint} or a higher one is certified. */
+    MemberSet getSigners(Checkpoint checkpoint) {
+        return finalTally
+                .getVoters(checkpoint.height(), checkpoint)
+                .union(tentativeTally.getVoters(checkpoint.height(), checkpoint));
+    }
+
     void onTermChange() {
         tentativeTally.clear();
     }
@@ -86,7 +94,6 @@ final class CheckpointTally {
     /** Records the voter's progress. Returns whether {@code checkpoint} may still need its vote. */
     private boolean admit(int voter, Checkpoint checkpoint, long committedHeight) {
         Peers.Peer peer = context.peers.get(voter);
-        peer.checkpointVoteHeight = Math.max(peer.checkpointVoteHeight, checkpoint.height());
         peer.votedHeight = Math.max(peer.votedHeight, checkpoint.height());
         peer.committedHeight = Math.max(peer.committedHeight, committedHeight);
         if (checkpoint.epoch() > context.getEpoch() || checkpoint.height() > head.getHorizon()) {
@@ -99,12 +106,7 @@ final class CheckpointTally {
     }
 
     private void count(Checkpoint checkpoint, boolean isCommitted) {
-        SignatureTally.Votes finalVotes =
-                finalTally.getSubjects(checkpoint.height()).get(checkpoint);
-        SignatureTally.Votes tentativeVotes =
-                tentativeTally.getSubjects(checkpoint.height()).get(checkpoint);
-        MemberSet signers = (finalVotes == null ? MemberSet.EMPTY : finalVotes.getVoters())
-                .union(tentativeVotes == null ? MemberSet.EMPTY : tentativeVotes.getVoters());
+        MemberSet signers = getSigners(checkpoint);
         if (signers.size() <= context.getCommittee().getFaultLimit()) {
             return;
         }
@@ -117,11 +119,11 @@ final class CheckpointTally {
         }
         if (signers.size() == context.getQuorum()) {
             Map<Integer, Signature> signatures = new TreeMap<>();
-            if (finalVotes != null) {
-                signatures.putAll(finalVotes.getSignatures());
-            }
-            if (tentativeVotes != null) {
-                signatures.putAll(tentativeVotes.getSignatures());
+            for (SignatureTally<Checkpoint> tally : List.of(finalTally, tentativeTally)) {
+                SignatureTally.Votes subject = tally.getSubjects(key.height()).get(checkpoint);
+                if (subject != null) {
+                    signatures.putAll(subject.getSignatures());
+                }
             }
             certifiedHeight = key.height();
             removeThrough(certifiedHeight);

@@ -57,13 +57,14 @@ final class CheckpointVoter {
         return newestTentativeVote;
     }
 
-    /** Returns the greatest height that this node has signed finally, or tentatively in this term; 0 if there is none. */
-    long getSignedHeight() {
-        return Math.max(
-                newestFinalVote == null ? 0 : newestFinalVote.checkpoint().height(),
-                newestTentativeVote == null
-                        ? 0
-                        : newestTentativeVote.checkpoint().height());
+    /** Returns the highest checkpoint that this node has signed finally, or tentatively in this term. */
+    @Nullable
+    Checkpoint getHighestSigned() {
+        Checkpoint signed = newestFinalVote == null ? null : newestFinalVote.checkpoint();
+        return newestTentativeVote != null
+                        && (signed == null || newestTentativeVote.checkpoint().height() > signed.height())
+                ? newestTentativeVote.checkpoint()
+                : signed;
     }
 
     void onTermChange() {
@@ -122,7 +123,8 @@ final class CheckpointVoter {
     /** Signs the blocks for which the newest commit vote counts: its own, and that block's ancestors of the same term. */
     private void signLockedBlocks() {
         Commit commit = commitVoter.getNewestVote();
-        long signedHeight = getSignedHeight();
+        Checkpoint signed = getHighestSigned();
+        long signedHeight = signed == null ? 0 : signed.height();
         if (commit == null || commit.block().height() <= signedHeight) {
             return;
         }

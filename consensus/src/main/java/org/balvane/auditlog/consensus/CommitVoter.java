@@ -5,6 +5,7 @@ import java.util.TreeMap;
 import org.balvane.auditlog.consensus.message.Commit;
 import org.balvane.auditlog.format.BlockHeader;
 import org.balvane.auditlog.format.BlockId;
+import org.balvane.auditlog.format.MemberSet;
 import org.balvane.auditlog.format.PrepareCertificate;
 import org.jspecify.annotations.Nullable;
 
@@ -32,6 +33,11 @@ final class CommitVoter {
         return newestVote;
     }
 
+    MemberSet getVoters(BlockId id) {
+        PendingBlock block = tree.find(BlockKey.of(id));
+        return block == null ? MemberSet.EMPTY : block.commitVoters;
+    }
+
     void onTermChange() {
         unmatchedVotes.clear();
         newestVote = null;
@@ -39,7 +45,6 @@ final class CommitVoter {
 
     void onCommit(int voter, Commit vote) {
         BlockId id = vote.block();
-        context.peers.get(voter).newestCommit = id;
         if (votes.isCurrent(id.epoch(), id.term()) && !tryCount(voter, id)) {
             unmatchedVotes.put(voter, id);
         }

@@ -100,7 +100,7 @@ final class HandoverPolicy {
         }
     }
 
-    /** The quorum finished all three rounds of voting on a block long before this node's disk finished one write. */
+    /** The quorum finished voting on a block long before this node's disk finished one write. */
     private boolean isDiskSlow() {
         return health.getOldestWriteAgeMillis() >= SLOW_WRITE_MILLIS
                 && tree.getBlocks().stream()

@@ -7,7 +7,6 @@ import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.balvane.auditlog.consensus.message.Prepare;
-import org.balvane.auditlog.format.BlockId;
 import org.balvane.auditlog.format.MemberSet;
 import org.jspecify.annotations.Nullable;
 
@@ -33,11 +32,6 @@ final class Peers {
 
         @Nullable
         Prepare newestPrepare;
-
-        @Nullable
-        BlockId newestCommit;
-
-        long checkpointVoteHeight;
 
         /** The highest block for which it has sent a vote of its own. */
         long votedHeight;

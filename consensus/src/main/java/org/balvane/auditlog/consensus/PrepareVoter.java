@@ -50,6 +50,11 @@ final class PrepareVoter {
         return newestVote;
     }
 
+    /** Returns nobody once {@code id} or a higher block has a certificate. */
+    MemberSet getVoters(BlockId id) {
+        return tally.getVoters(id.height(), id);
+    }
+
     /** Adopts a block that this member prepared, or may have prepared, before it restarted. */
     void raisePreparedTip(BlockId id) {
         if (preparedTip == null || id.isAfter(preparedTip)) {
@@ -153,10 +158,8 @@ final class PrepareVoter {
 
     /** The first copy of the leader's vote announces no block if it arrives before the election. */
     private void trackRepeatedLeaderVote(int voter, BlockId id) {
-        SignatureTally.Votes subject = tally.getSubjects(id.height()).get(id);
         if (voter == votes.getLeader()
-                && subject != null
-                && subject.getVoters().contains(voter)
+                && getVoters(id).contains(voter)
                 && id.height() <= tree.getRootHeight() + BlockTree.MAX_PROPOSAL_DEPTH) {
             PendingBlock block = tree.track(BlockKey.of(id));
             if (block != null) {

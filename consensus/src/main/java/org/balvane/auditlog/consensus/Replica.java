@@ -150,7 +150,8 @@ public final class Replica {
         handoverPolicy = new HandoverPolicy(context, tree, votes, health, metrics, proposer);
         retransmitter = new Retransmitter(
                 context, tree, metrics, committer, status, prepareVoter, commitVoter, checkpointVoter, elector);
-        voteRequester = new VoteRequester(context, head, committer, prepareVoter, commitVoter, checkpointVoter);
+        voteRequester = new VoteRequester(
+                context, head, committer, prepareVoter, commitVoter, checkpointVoter, checkpointTally);
         freshness = new FreshnessCheck(context, tree, votes);
     }
 

@@ -72,6 +72,12 @@ final class SignatureTally<K> {
         return votes;
     }
 
+    /** Returns the members whose votes on {@code subject} are held. */
+    MemberSet getVoters(long height, K subject) {
+        Votes votes = getSubjects(height).get(subject);
+        return votes == null ? MemberSet.EMPTY : votes.voters;
+    }
+
     Map<K, Votes> getSubjects(long height) {
         return votesByHeight.getOrDefault(height, Map.of());
     }

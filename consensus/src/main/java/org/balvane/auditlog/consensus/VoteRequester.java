@@ -1,10 +1,9 @@
 package org.balvane.auditlog.consensus;
 
-import java.util.function.Predicate;
 import org.balvane.auditlog.consensus.message.Commit;
 import org.balvane.auditlog.consensus.message.Prepare;
 import org.balvane.auditlog.consensus.message.VoteRequest;
-import org.balvane.auditlog.format.BlockId;
+import org.balvane.auditlog.format.Checkpoint;
 import org.balvane.auditlog.format.MemberSet;
 import org.jspecify.annotations.Nullable;
 
@@ -22,11 +21,12 @@ final class VoteRequester {
     private final PrepareVoter prepareVoter;
     private final CommitVoter commitVoter;
     private final CheckpointVoter checkpointVoter;
+    private final CheckpointTally checkpointTally;
 
     // This node's votes as of the previous tick: its peers have had time to cast the same.
     private @Nullable Prepare prepare;
     private @Nullable Commit commit;
-    private long signedHeight;
+    private @Nullable Checkpoint signed;
 
     VoteRequester(
             Context context,
@@ -34,13 +34,15 @@ final class VoteRequester {
             Committer committer,
             PrepareVoter prepareVoter,
             CommitVoter commitVoter,
-            CheckpointVoter checkpointVoter) {
+            CheckpointVoter checkpointVoter,
+            CheckpointTally checkpointTally) {
         this.context = context;
         this.head = head;
         this.committer = committer;
         this.prepareVoter = prepareVoter;
         this.commitVoter = commitVoter;
         this.checkpointVoter = checkpointVoter;
+        this.checkpointTally = checkpointTally;
     }
 
     void tick() {
@@ -49,32 +51,31 @@ final class VoteRequester {
         }
         prepare = prepareVoter.getNewestVote();
         commit = commitVoter.getNewestVote();
-        signedHeight = checkpointVoter.getSignedHeight();
+        signed = checkpointVoter.getHighestSigned();
     }
 
+    /** Counts only the votes for this node's own blocks: a liar's vote for another block fills no quorum. */
     private MemberSet findAwaitedPeers() {
         MemberSet awaited = MemberSet.EMPTY;
         if (prepare != null) {
-            BlockId block = prepare.block();
-            awaited = findMissingVoters(
-                    block.height(), peer -> peer.newestPrepare != null && !block.isAfter(peer.newestPrepare.block()));
+            awaited = findMissingVoters(prepare.block().height(), prepareVoter.getVoters(prepare.block()));
         }
         if (commit != null) {
-            BlockId block = commit.block();
-            awaited = awaited.union(findMissingVoters(
-                    block.height(), peer -> peer.newestCommit != null && !block.isAfter(peer.newestCommit)));
+            awaited = awaited.union(findMissingVoters(commit.block().height(), commitVoter.getVoters(commit.block())));
         }
-        return awaited.union(findMissingVoters(signedHeight, peer -> peer.checkpointVoteHeight >= signedHeight));
+        if (signed != null) {
+            awaited = awaited.union(findMissingVoters(signed.height(), checkpointTally.getSigners(signed)));
+        }
+        return awaited;
     }
 
     /** Returns nobody unless the quorum is nearly complete: a larger shortfall is slowness, which requests would worsen. */
-    private MemberSet findMissingVoters(long height, Predicate<Peers.Peer> hasVoted) {
-        if (height <= head.getHeight()) {
-            return MemberSet.EMPTY;
-        }
-        MemberSet voters = context.peers.select(hasVoted);
-        int shortfall = context.getQuorum() - 1 - voters.size();
-        return shortfall > 0 && shortfall <= 1 + context.getQuorum() / 10
+    private MemberSet findMissingVoters(long height, MemberSet voters) {
+        int shortfall = context.getQuorum() - voters.size();
+        return height > head.getHeight()
+                        && !voters.isEmpty()
+                        && shortfall > 0
+                        && shortfall <= 1 + context.getQuorum() / 10
                 ? context.peers.getReachable().subtract(voters)
                 : MemberSet.EMPTY;
     }

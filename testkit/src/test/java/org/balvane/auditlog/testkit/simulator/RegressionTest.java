@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.within;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -16,6 +17,7 @@ import org.balvane.auditlog.consensus.message.Forward;
 import org.balvane.auditlog.consensus.message.HeaderRequest;
 import org.balvane.auditlog.consensus.message.HistoryMissing;
 import org.balvane.auditlog.consensus.message.PayloadReply;
+import org.balvane.auditlog.consensus.message.Prepare;
 import org.balvane.auditlog.consensus.message.Proposal;
 import org.balvane.auditlog.consensus.message.RangeReply;
 import org.balvane.auditlog.consensus.message.RecordOffer;
@@ -25,7 +27,9 @@ import org.balvane.auditlog.consensus.message.Status;
 import org.balvane.auditlog.consensus.message.Suspicion;
 import org.balvane.auditlog.consensus.message.TentativeCheckpointVote;
 import org.balvane.auditlog.consensus.message.TermAnnouncement;
+import org.balvane.auditlog.consensus.message.VoteRequest;
 import org.balvane.auditlog.format.BlockHeader;
+import org.balvane.auditlog.format.BlockId;
 import org.balvane.auditlog.format.Evidence;
 import org.balvane.auditlog.format.Handover;
 import org.balvane.auditlog.format.Hash;
@@ -85,6 +89,38 @@ class RegressionTest {
         scenario.shard.setLies(Set.of(Lie.FLOOD));
 
         scenario.waitUntil(replica::isLosingVotes);
+    }
+
+    @Test
+    void votesForUnknownBlocksDoNotHideAShortfall() {
+        Scenario scenario = Scenario.startWithLiars(4, 2);
+        int liar = scenario.settings.liars.toArray()[0];
+        int requester = scenario.shard.getLeader();
+        int voter = scenario.getFollower();
+        scenario.shard.setLies(Set.of(Lie.SILENCE));
+        scenario.runFor(500);
+        BlockId unknown = new BlockId(0, 1, scenario.shard.getNewestHeader().height() + 1000, Hash.ZERO);
+        Signer key = scenario.simulation.getConsortium().getSigningKeys(liar).getFirst();
+        scenario.shard
+                .getNode(requester)
+                .getReplica()
+                .onMessage(
+                        liar,
+                        new Prepare(
+                                unknown,
+                                key.sign(unknown.getPrepareMessage(
+                                        scenario.shard.getNewestHeader().origin()))));
+        Set<Integer> asked = new HashSet<>();
+
+        scenario.network.setFilter((sender, recipient, message) -> {
+            if (sender == requester && message instanceof VoteRequest) {
+                asked.add(recipient);
+            }
+            return !(sender == voter && recipient == requester && message instanceof Prepare);
+        });
+        scenario.runFor(700);
+
+        assertThat(asked).contains(voter);
     }
 
     @Test
