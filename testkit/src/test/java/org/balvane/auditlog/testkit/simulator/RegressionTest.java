@@ -17,6 +17,7 @@ import org.balvane.auditlog.consensus.message.Forward;
 import org.balvane.auditlog.consensus.message.HeaderRequest;
 import org.balvane.auditlog.consensus.message.HistoryMissing;
 import org.balvane.auditlog.consensus.message.PayloadReply;
+import org.balvane.auditlog.consensus.message.PayloadRequest;
 import org.balvane.auditlog.consensus.message.Prepare;
 import org.balvane.auditlog.consensus.message.Proposal;
 import org.balvane.auditlog.consensus.message.RangeReply;
@@ -30,6 +31,7 @@ import org.balvane.auditlog.consensus.message.TermAnnouncement;
 import org.balvane.auditlog.consensus.message.VoteRequest;
 import org.balvane.auditlog.format.BlockHeader;
 import org.balvane.auditlog.format.BlockId;
+import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.Evidence;
 import org.balvane.auditlog.format.Handover;
 import org.balvane.auditlog.format.Hash;
@@ -89,6 +91,31 @@ class RegressionTest {
         scenario.shard.setLies(Set.of(Lie.FLOOD));
 
         scenario.waitUntil(replica::isLosingVotes);
+    }
+
+    @Test
+    void blocksAreNotPulledFromAMutedPeer() {
+        Scenario scenario = Scenario.startWithLiars(7, 2);
+        int liar = scenario.settings.liars.toArray()[0];
+        int starved = scenario.getFollower();
+        Replica replica = scenario.shard.getNode(starved).getReplica();
+        List<Integer> sources = new ArrayList<>();
+        scenario.network.setFilter((sender, recipient, message) -> {
+            if (sender == starved && (message instanceof HeaderRequest || message instanceof PayloadRequest)) {
+                sources.add(recipient);
+            }
+            return !(recipient == starved && message instanceof Proposal);
+        });
+        scenario.shard.getWorkload().addProducer(scenario.shard.getLeader(), 10);
+        scenario.runFor(500);
+
+        BlockId next = new BlockId(0, 1, scenario.shard.getNewestHeader().height() + 50, Hash.ZERO);
+        Signer key = scenario.simulation.getConsortium().getSigningKeys(liar).getFirst();
+        replica.onMessage(liar, new Prepare(next, key.sign(Bytes.EMPTY)));
+        sources.clear();
+        scenario.runFor(1000);
+
+        assertThat(sources).hasSizeGreaterThan(20).doesNotContain(liar);
     }
 
     @Test
