@@ -112,7 +112,7 @@ final class HandoverPolicy {
     private boolean isLinkSlow() {
         long disseminationMillis = metrics.getVoteMillis() - metrics.getCommitMillis();
         return disseminationMillis >= SLOW_DISSEMINATION_MILLIS
-                && disseminationMillis >= 4 * metrics.getCommitMillis()
+                && disseminationMillis >= 8 * metrics.getCommitMillis()
                 && !metrics.isThroughputSufficient();
     }
 }

@@ -53,8 +53,8 @@ final class PipelineMetrics {
      * by sending one node its blocks early.
      */
     void onTermChange() {
-        voteMillis = Math.min(voteMillis, 2 * commitMillis);
-        blockMillis = Math.min(blockMillis, 3 * commitMillis);
+        voteMillis = Math.min(voteMillis, 4 * commitMillis);
+        blockMillis = Math.min(blockMillis, 6 * commitMillis);
     }
 
     /** Returns the time from first seeing a block to its certified checkpoint. */
@@ -77,14 +77,9 @@ final class PipelineMetrics {
         return Math.max(0, getBlockMillis() - fastestBlockMillis);
     }
 
-    /** Returns the time from a prepare certificate to the certified checkpoint, in which the leader has no part. */
+    /** Returns the time from a prepare certificate to the certified checkpoint: one round of votes, in which the leader has no part. */
     long getCommitMillis() {
         return (long) commitMillis;
-    }
-
-    /** Returns the time of one round of votes, of which {@link #getCommitMillis} spans two. */
-    long getHopMillis() {
-        return getCommitMillis() / 2;
     }
 
     /** Returns what to add to a timeout when the quorum's round trips and syncs are slow. Liars can inflate it up to a cap. */
