@@ -20,6 +20,7 @@ import tools.jackson.dataformat.toml.TomlMapper;
 /** One node's process, disk and monitoring port. */
 final class Node {
     private static final int DISK_IMAGE_MIB = 4096;
+    private static final int MAX_REMOUNT_COUNT = 20;
     private static final Duration HTTP_TIMEOUT = Duration.ofSeconds(1);
     private static final Duration STOP_TIMEOUT = Duration.ofSeconds(60);
     private static final HttpClient HTTP =
@@ -105,10 +106,22 @@ final class Node {
         }
     }
 
-    void discardUnsyncedWrites() throws IOException {
+    void discardUnsyncedWrites() throws IOException, InterruptedException {
         DiskImage image = new DiskImage(dataDirectory);
         image.discardUnsyncedWrites();
-        image.remount();
+        for (int attempt = 1; ; attempt++) {
+            try {
+                image.remount();
+                return;
+            } catch (IOException e) {
+                // A child that another thread has just forked keeps the mount busy, until it closes its inherited
+                // descriptors.
+                if (attempt == MAX_REMOUNT_COUNT) {
+                    throw e;
+                }
+                Thread.sleep(Duration.ofMillis(500));
+            }
+        }
     }
 
     /** Replaces the image by an ordinary directory, which outlasts the private mount namespace. */
