@@ -70,9 +70,13 @@ final class BlockTree {
         return getNewestState(term, _ -> true);
     }
 
-    /** Like {@link #getTipState}, among the blocks that a quorum has prepared. They commit without the leader's help. */
+    /**
+     * Like {@link #getTipState}, among the blocks that f + 1 honest nodes have prepared. Every other honest node then
+     * fetches such a block, so it commits without the leader's help.
+     */
     LedgerState getPreparedState(long term) {
-        return getNewestState(term, block -> block.prepareCertificate != null || block.committed);
+        int faultLimit = context.getCommittee().getFaultLimit();
+        return getNewestState(term, block -> block.committed || block.holders.size() > 2 * faultLimit);
     }
 
     long sumPayloadBytes(Predicate<PendingBlock> filter) {

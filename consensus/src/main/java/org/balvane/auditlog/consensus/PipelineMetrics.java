@@ -7,6 +7,8 @@ final class PipelineMetrics {
 
     private static final long MAX_SAMPLE_MILLIS = 2000;
     private static final double SAMPLE_WEIGHT = 0.125;
+    private static final double FALLING_WEIGHT = 0.5;
+    private static final double RISING_WEIGHT = 0.05;
     private static final long USUAL_VOTE_MILLIS = 150;
     private static final long MAX_STRETCH_MILLIS = 3000;
 
@@ -22,6 +24,7 @@ final class PipelineMetrics {
     private double voteMillis;
     private double blockMillis;
     private double commitMillis;
+    private double lowCommitMillis = MAX_SAMPLE_MILLIS;
     private long fastestBlockMillis = MAX_SAMPLE_MILLIS;
     private long treeSize;
     private long treeGrownMillis = Peers.NEVER;
@@ -44,7 +47,12 @@ final class PipelineMetrics {
         if (block.proposed && block.preparedMillis != Peers.NEVER && block.quorumPreparedMillis != Peers.NEVER) {
             blockMillis = update(blockMillis, block.certifiedMillis - block.firstSeenMillis);
             voteMillis = update(voteMillis, block.certifiedMillis - block.preparedMillis);
-            commitMillis = update(commitMillis, block.certifiedMillis - block.quorumPreparedMillis);
+            long commitSampleMillis = block.certifiedMillis - block.quorumPreparedMillis;
+            commitMillis = update(commitMillis, commitSampleMillis);
+            lowCommitMillis = update(
+                    lowCommitMillis,
+                    commitSampleMillis,
+                    commitSampleMillis < lowCommitMillis ? FALLING_WEIGHT : RISING_WEIGHT);
         }
     }
 
@@ -82,6 +90,11 @@ final class PipelineMetrics {
         return (long) commitMillis;
     }
 
+    /** Returns a low estimate of {@link #getCommitMillis}, which leaves out the rounds that lost a vote. */
+    long getHopMillis() {
+        return (long) lowCommitMillis;
+    }
+
     /** Returns what to add to a timeout when the quorum's round trips and syncs are slow. Liars can inflate it up to a cap. */
     long getStretchMillis() {
         return Math.clamp(4 * ((long) voteMillis - USUAL_VOTE_MILLIS), 0, MAX_STRETCH_MILLIS);
@@ -107,6 +120,10 @@ final class PipelineMetrics {
     }
 
     private static double update(double average, long sampleMillis) {
-        return average + SAMPLE_WEIGHT * (Math.clamp(sampleMillis, 0, MAX_SAMPLE_MILLIS) - average);
+        return update(average, sampleMillis, SAMPLE_WEIGHT);
+    }
+
+    private static double update(double average, long sampleMillis, double weight) {
+        return average + weight * (Math.clamp(sampleMillis, 0, MAX_SAMPLE_MILLIS) - average);
     }
 }

@@ -71,6 +71,7 @@ public final class Replica {
     private final StatusExchange status;
     private final BlockValidator validator;
     private final BlockReceiver receiver;
+    private final EarlyBlocks earlyBlocks;
     private final BlockFetcher fetcher;
     private final VoteLossMonitor voteLoss;
     private final Committer committer;
@@ -115,6 +116,7 @@ public final class Replica {
         status = new StatusExchange(context, tree, votes, head, server);
         validator = new BlockValidator(context, tree, health);
         receiver = new BlockReceiver(context, tree, votes, head, headers, validator, status);
+        earlyBlocks = new EarlyBlocks(context, votes, receiver);
         fetcher = new BlockFetcher(context, tree, votes, metrics);
         voteLoss = new VoteLossMonitor(context);
         committer = new Committer(context, tree, head, metrics, voteLoss, this::onCheckpoint);
@@ -184,7 +186,7 @@ public final class Replica {
         }
         // Requests change nothing, and the frequent messages mark a change themselves when they cross a threshold.
         switch (message) {
-            case Chunk chunk -> receiver.onChunk(sender, chunk);
+            case Chunk chunk -> earlyBlocks.onChunk(sender, chunk);
             case Prepare vote -> prepareVoter.onPrepare(sender, vote);
             case Commit vote -> commitVoter.onCommit(sender, vote);
             case CheckpointVote vote -> checkpointTally.onFinalVote(sender, vote);
@@ -307,7 +309,7 @@ public final class Replica {
 
     private void onStateMessage(int sender, Message message) {
         switch (message) {
-            case Proposal proposal -> receiver.onPayload(sender, proposal.header(), proposal.payload());
+            case Proposal proposal -> earlyBlocks.onProposal(sender, proposal);
             case Escalation escalation -> escalations.onEscalation(sender, escalation);
             case RecordOffer offer -> acceptRecord(sender, offer.record());
             case Status peerStatus -> status.onStatus(sender, peerStatus);
@@ -344,6 +346,7 @@ public final class Replica {
     private void advance() {
         head.advance();
         terms.advance();
+        earlyBlocks.advance();
         validator.advance();
         prepareVoter.advance();
         commitVoter.advance();

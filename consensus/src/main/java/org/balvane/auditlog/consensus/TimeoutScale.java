@@ -64,7 +64,7 @@ final class TimeoutScale {
      */
     long limit(long timeoutMillis, int hopCount) {
         return isInStalledRun()
-                ? Math.min(timeoutMillis, SLACK_MILLIS + hopCount * metrics.getCommitMillis())
+                ? Math.min(timeoutMillis, SLACK_MILLIS + hopCount * metrics.getHopMillis())
                 : timeoutMillis;
     }
 

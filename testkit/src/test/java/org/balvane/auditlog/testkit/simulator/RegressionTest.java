@@ -28,6 +28,7 @@ import org.balvane.auditlog.consensus.message.Status;
 import org.balvane.auditlog.consensus.message.Suspicion;
 import org.balvane.auditlog.consensus.message.TentativeCheckpointVote;
 import org.balvane.auditlog.consensus.message.TermAnnouncement;
+import org.balvane.auditlog.consensus.message.TermProof;
 import org.balvane.auditlog.consensus.message.VoteRequest;
 import org.balvane.auditlog.format.BlockHeader;
 import org.balvane.auditlog.format.BlockId;
@@ -172,7 +173,23 @@ class RegressionTest {
 
         long outageMillis = scenario.waitUntil(() -> !scenario.settings.liars.contains(scenario.shard.getLeader()));
         Scenario.printMeasurement("14 liars in a row, the first inflates timeouts, ms", outageMillis);
-        assertThat(outageMillis).isLessThan(30_000);
+        assertThat(outageMillis).isLessThan(15_000);
+    }
+
+    @Test
+    void blocksThatOvertakeTheirElectionAreNotFetchedAgain() {
+        Scenario scenario = Scenario.start(4);
+        int successor = scenario.shard.getNextCandidates(1).toArray()[0];
+        scenario.network.setFilter((_, _, message) ->
+                !(message instanceof TermAnnouncement(TermProof.Elected _) || message instanceof PayloadReply));
+        scenario.handOver();
+        scenario.waitUntil(() -> scenario.getStatus(successor).leader() == successor);
+        scenario.runFor(100);
+
+        scenario.network.setFilter((_, _, message) -> !(message instanceof PayloadReply));
+
+        scenario.waitUntil(() -> scenario.getTerm() > 1);
+        assertThat(scenario.getTerm()).isEqualTo(2);
     }
 
     @Test
