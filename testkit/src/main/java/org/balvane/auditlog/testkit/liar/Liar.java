@@ -109,7 +109,7 @@ final class Liar {
         return signer;
     }
 
-    /** Returns the newest status that the replica sent. */
+    /** Returns the newest status that the replica sent, moved up to its newest vote: a busy replica sends no status. */
     Status getStatus() {
         return status;
     }
@@ -186,6 +186,12 @@ final class Liar {
                     .filter(key -> key.sign(signed).equals(vote.signature()))
                     .findFirst()
                     .orElse(signer);
+        }
+        if (message instanceof Prepare vote
+                && vote.block().height() > status.certifiedHeight()
+                && vote.block().term() >= status.term()) {
+            BlockId block = vote.block();
+            status = new Status(status.bootId(), block.epoch(), block.term(), true, block.height(), block.height());
         }
         observe(message);
     }
