@@ -25,7 +25,7 @@ public final class CacheTraining {
         LibraryPreloader.start();
         Path directory = Files.createTempDirectory("auditlog-training-");
         // It stands in for node 0, and never answers.
-        try (ServerSocket node = new ServerSocket(0, 0, InetAddress.getByName(HostAssignment.LOOPBACK_HOST))) {
+        try (ServerSocket node = new ServerSocket(0, 0, InetAddress.ofLiteral(HostAssignment.LOOPBACK_HOST))) {
             ClusterGenerator.generate(
                     directory, HostAssignment.createLoopback(4, 1), node.getLocalPort(), List.of(), List.of());
             ClusterDirectory cluster = new ClusterDirectory(directory);
