@@ -27,7 +27,8 @@ final class EntrySource {
     /** Returns the next record without consuming it, or null at the end. */
     @Nullable
     Item peek() throws IOException {
-        if (next == null && lines.readLine() instanceof Bytes data) {
+        Bytes data = next == null ? lines.readLine() : null;
+        if (data != null) {
             next = new Item(data, ordinal, lines.getLineNumber(), lines.getPosition());
         }
         return next;

@@ -71,7 +71,11 @@ final class ReceiptReader {
     private static List<Line> readChunk(LineReader lines) throws IOException {
         List<Line> chunk = new ArrayList<>();
         long endPosition = lines.getPosition() + CHUNK_BYTES;
-        while (lines.getPosition() < endPosition && lines.readLine() instanceof Bytes text) {
+        while (lines.getPosition() < endPosition) {
+            Bytes text = lines.readLine();
+            if (text == null) {
+                break;
+            }
             chunk.add(new Line(lines.getLineNumber(), text));
         }
         return chunk;
