@@ -12,6 +12,11 @@ final class BlockFetcher {
     private static final long REQUEST_TIMEOUT_MILLIS = 250;
     private static final long MIN_BYTES_PER_MILLISECOND = 2000;
 
+    /** A whole payload travels over a TCP connection that was idle, and under loss its window opens slowly. */
+    private static final long SLOW_START_BYTES_PER_MILLISECOND = 600;
+
+    private static final long MAX_SLOW_START_MILLIS = 500;
+
     /**
      * Each missing block below it extends a request's timeout by this much. Its reply shares the link with theirs and is
      * not needed before them, so a repeated request would only add traffic.
@@ -116,7 +121,10 @@ final class BlockFetcher {
         }
         block.retryMillis = now
                 + (REQUEST_TIMEOUT_MILLIS << Math.min(block.attemptCount / 4, 3))
-                + block.getPayloadLength() / MIN_BYTES_PER_MILLISECOND;
+                + block.getPayloadLength() / MIN_BYTES_PER_MILLISECOND
+                + (isWholePayload
+                        ? Math.min(block.getPayloadLength() / SLOW_START_BYTES_PER_MILLISECOND, MAX_SLOW_START_MILLIS)
+                        : 0);
         if (block.source < 0) {
             return;
         }

@@ -69,7 +69,10 @@ final class BlockReceiver {
             MemberSet supplied =
                     context.peers.select(peer -> peer.newestPrepare != null && !id.isAfter(peer.newestPrepare.block()));
             context.send(
-                    context.others.without(sender).subtract(supplied),
+                    context.others
+                            .without(sender)
+                            .subtract(supplied)
+                            .subtract(context.peers.getFarBehind(tree.getRootHeight())),
                     new Chunk(registration.signedHeader, chunk.index(), chunk.proof(), chunk.data()));
         }
         if (block != null) {

@@ -20,6 +20,9 @@ final class Peers {
     /** Allows for lost votes and for a distant or busy peer. */
     private static final int MAX_VOTING_LAG_BLOCKS = 8;
 
+    /** At peak load this many blocks about fill a node's buffer for proposals. */
+    private static final int MAX_SUPPLIED_LAG_BLOCKS = 128;
+
     private static final long MUTE_MILLIS = 5000;
     private static final long AVOID_MILLIS = 5000;
     private static final long SERVED_BYTES_PER_MILLISECOND = 32 * 1024;
@@ -106,6 +109,14 @@ final class Peers {
     /** Returns the peers whose own votes have about reached {@code rootHeight}. */
     MemberSet getVoting(long rootHeight) {
         return select(peer -> peer.votedHeight >= rootHeight - MAX_VOTING_LAG_BLOCKS);
+    }
+
+    /**
+     * Returns the peers that are too far below {@code rootHeight} to hold new blocks until they get there. Chunks for
+     * them would only take the bandwidth that their catch-up needs.
+     */
+    MemberSet getFarBehind(long rootHeight) {
+        return select(peer -> Math.max(peer.votedHeight, peer.committedHeight) < rootHeight - MAX_SUPPLIED_LAG_BLOCKS);
     }
 
     boolean isReachable(int member) {

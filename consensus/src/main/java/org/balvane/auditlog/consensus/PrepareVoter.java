@@ -79,7 +79,9 @@ final class PrepareVoter {
         if (votes.isBehind(id.epoch(), id.term()) || id.height() > head.getHorizon()) {
             status.probe(sender);
         } else if (votes.isCurrent(id.epoch(), id.term())
-                && id.height() > Math.max(certifiedHeight, head.getHeight())) {
+                && id.height() > Math.max(certifiedHeight, head.getHeight())
+                // A node that is catching up needs its processor time more than the certificate.
+                && tree.getRootHeight() > head.getHeight() - MAX_VOTE_LAG_BLOCKS) {
             count(sender, vote);
         }
     }

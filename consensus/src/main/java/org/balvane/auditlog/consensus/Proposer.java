@@ -166,7 +166,7 @@ final class Proposer {
         if (result.chunks().isEmpty()) {
             context.broadcast(new Proposal(block.signedHeader(), block.encodedPayload()));
         } else {
-            for (int follower : context.others) {
+            for (int follower : context.others.subtract(context.peers.getFarBehind(tree.getRootHeight()))) {
                 context.send(follower, result.chunks().get(ChunkSet.getChunkIndex(follower, context.self)));
             }
         }

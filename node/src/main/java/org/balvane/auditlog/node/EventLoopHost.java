@@ -22,10 +22,12 @@ final class EventLoopHost implements ReplicaHost, Executor {
     private final Executor computeExecutor;
     private final Mesh mesh;
     private final Consumer<Throwable> onFailure;
+    private final int timerScale;
     private final long startNanos = System.nanoTime();
     private volatile boolean isActive = true;
 
-    EventLoopHost(NodeThreads threads, Mesh mesh, Consumer<Throwable> onFailure) {
+    EventLoopHost(NodeThreads threads, Mesh mesh, int timerScale, Consumer<Throwable> onFailure) {
+        this.timerScale = timerScale;
         this.eventLoop = threads.getEventLoop();
         this.computeExecutor = threads.getComputeExecutor();
         this.mesh = mesh;
@@ -34,7 +36,7 @@ final class EventLoopHost implements ReplicaHost, Executor {
 
     @Override
     public long getTimeMillis() {
-        return TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos);
+        return TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos) / timerScale;
     }
 
     @Override
@@ -59,7 +61,7 @@ final class EventLoopHost implements ReplicaHost, Executor {
     @Override
     @SuppressWarnings("FutureReturnValueIgnored") // runGuarded reports failures.
     public void schedule(long delayMillis, Runnable callback) {
-        eventLoop.schedule(() -> runGuarded(callback), delayMillis, TimeUnit.MILLISECONDS);
+        eventLoop.schedule(() -> runGuarded(callback), delayMillis * timerScale, TimeUnit.MILLISECONDS);
     }
 
     @Override

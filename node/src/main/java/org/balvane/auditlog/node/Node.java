@@ -39,7 +39,8 @@ final class Node implements AutoCloseable {
                 threads.getEventLoop(),
                 files.getSavedConfigurations(),
                 files.getCredentials(),
-                new SecureRandom().nextLong());
+                new SecureRandom().nextLong(),
+                settings.timerScale());
         NodeMetrics metrics = new NodeMetrics(endpoint.getCounters());
         context = new NodeContext(files, threads, endpoint, metrics, new WarningLog(metrics), decorator);
         Identity.Node self = new Identity.Node(settings.member(), settings.shard());

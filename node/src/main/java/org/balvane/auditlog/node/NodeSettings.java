@@ -17,6 +17,8 @@ import org.balvane.auditlog.transport.mesh.MeshSettings;
  * The content of node.toml, which docs/operations.md describes. Paths are relative to that file.
  *
  * @param listenHost empty for the host of the node's address in the configuration
+ * @param timerScale the factor by which all timers between nodes run slower. It is 1 by default, because failures then
+ *     take that much longer to detect; raise it on every node if each core runs many (journal/one-machine.md)
  */
 public record NodeSettings(
         int version,
@@ -32,9 +34,11 @@ public record NodeSettings(
         int segmentBytes,
         int scrubBytesPerSecond,
         boolean useDatagrams,
+        int timerScale,
         Tuning tuning) {
     public static final String ALL_INTERFACES = "0.0.0.0";
     public static final String DEFAULT_DATA_DIRECTORY = "data";
+    public static final int MAX_TIMER_SCALE = 10;
 
     private static final Map<String, ?> DEFAULTS = Map.ofEntries(
             Map.entry("data_directory", DEFAULT_DATA_DIRECTORY),
@@ -43,6 +47,7 @@ public record NodeSettings(
             Map.entry("segment_bytes", Math.toIntExact(LogStore.DEFAULT_SEGMENT_BYTES)),
             Map.entry("scrub_bytes_per_second", HistoryService.DEFAULT_SCRUB_BYTES_PER_SECOND),
             Map.entry("use_datagrams", MeshSettings.DEFAULT.useDatagrams()),
+            Map.entry("timer_scale", 1),
             Map.entry("tuning", Tuning.DEFAULT));
 
     public NodeSettings {
@@ -53,6 +58,7 @@ public record NodeSettings(
         FormatException.checkRange(
                 "segment_bytes", segmentBytes, LogStore.MIN_SEGMENT_BYTES, LogStore.MAX_SEGMENT_BYTES);
         FormatException.checkRange("scrub_bytes_per_second", scrubBytesPerSecond, 1024, Integer.MAX_VALUE);
+        FormatException.checkRange("timer_scale", timerScale, 1, MAX_TIMER_SCALE);
     }
 
     public static NodeSettings read(Path file) throws IOException {

@@ -95,7 +95,11 @@ final class ReplicaSession implements AutoCloseable {
     /** Opens the store, starts a replica and hands it to {@code dispatcher}. Any thread may call {@code onFailure}. */
     static ReplicaSession start(NodeContext context, Dispatcher dispatcher, Consumer<Throwable> onFailure)
             throws IOException {
-        EventLoopHost host = new EventLoopHost(context.threads(), dispatcher.getMesh(), onFailure);
+        EventLoopHost host = new EventLoopHost(
+                context.threads(),
+                dispatcher.getMesh(),
+                context.files().getSettings().timerScale(),
+                onFailure);
         LogStore store = openStore(context, host);
         try {
             return CompletableFuture.supplyAsync(

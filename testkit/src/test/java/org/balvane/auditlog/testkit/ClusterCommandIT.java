@@ -123,6 +123,20 @@ final class ClusterCommandIT {
     }
 
     @Test
+    void denseClusterGetsSlowerTimersAndTakesAppends() throws Exception {
+        ProcessBuilder command = Auditlog.createProcess("cluster", "up", "--directory", directory, "--members", 9);
+        command.environment().put("AUDITLOG_JAVA_OPTIONS", "-XX:ActiveProcessorCount=1");
+
+        assertThat(command.redirectError(ProcessBuilder.Redirect.DISCARD)
+                        .start()
+                        .waitFor())
+                .isZero();
+
+        assertThat(directory.resolve("members/8/shards/0/node.toml")).content().contains("timer_scale = 3");
+        appendEntry(60).expectExitCode(0);
+    }
+
+    @Test
     void busyPortIsNamedAndNoNodeIsLeftRunning() throws Exception {
         int basePort = ClusterGenerator.findFreeBasePort(HostAssignment.createLoopback(4, 1));
         try (ServerSocket occupant = new ServerSocket(basePort + 2, 1, InetAddress.getLoopbackAddress())) {

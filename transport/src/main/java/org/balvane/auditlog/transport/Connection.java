@@ -238,6 +238,10 @@ public final class Connection {
         return handshake;
     }
 
+    boolean isEstablishedWithClient() {
+        return handler != null && getPurpose() == Purpose.CLIENT;
+    }
+
     void advanceTick() {
         if (handler == null) {
             handshake.advanceTick(this);

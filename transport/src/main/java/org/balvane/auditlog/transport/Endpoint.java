@@ -40,6 +40,8 @@ public final class Endpoint implements AutoCloseable {
     private final List<Runnable> closeListeners = new CopyOnWriteArrayList<>();
     private final ReassemblyBudget nodeBudget = new ReassemblyBudget(2L * Connection.MAX_MESSAGE_BYTES + (24 << 20));
     private final Future<?> ticker;
+    private final int timerScale;
+    private long tickCount;
     private volatile ConfigurationChain configurations;
 
     private volatile boolean isClosed;
@@ -51,6 +53,18 @@ public final class Endpoint implements AutoCloseable {
      */
     public Endpoint(EventLoop eventLoop, ConfigurationChain configurations, Credentials credentials, long bootId)
             throws IOException {
+        this(eventLoop, configurations, credentials, bootId, 1);
+    }
+
+    /** @param timerScale the factor by which a tick lasts longer, except on the connections of clients */
+    public Endpoint(
+            EventLoop eventLoop,
+            ConfigurationChain configurations,
+            Credentials credentials,
+            long bootId,
+            int timerScale)
+            throws IOException {
+        this.timerScale = timerScale;
         this.eventLoop = eventLoop;
         this.configurations = configurations;
         this.bootId = bootId;
@@ -195,8 +209,15 @@ public final class Endpoint implements AutoCloseable {
     }
 
     private void advanceTick() {
-        forEachConnection(Connection::advanceTick);
-        tickListeners.forEach(Runnable::run);
+        if (++tickCount % timerScale == 0) {
+            forEachConnection(Connection::advanceTick);
+            tickListeners.forEach(Runnable::run);
+        } else {
+            connections.stream()
+                    .filter(Connection::isEstablishedWithClient)
+                    .toList()
+                    .forEach(Connection::advanceTick);
+        }
     }
 
     private void forEachConnection(Consumer<Connection> action) {

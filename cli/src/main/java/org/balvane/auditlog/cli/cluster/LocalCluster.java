@@ -162,6 +162,7 @@ public final class LocalCluster implements AutoCloseable {
                     reasons.put(node, health.map(Health::reason).orElse("it does not answer"));
                 }
             });
+            probes.keySet().retainAll(reasons.keySet());
             Map<Integer, Long> readyCounts = nodes.stream()
                     .filter(node -> !reasons.containsKey(node))
                     .collect(Collectors.groupingBy(NodeId::shard, Collectors.counting()));

@@ -11,9 +11,6 @@ import java.util.stream.Stream;
 
 /** Builds the java command of a node from this process's JDK and class path, and runs it. */
 final class NodeLauncher {
-    /** With more nodes on each core, idle nodes with the usual JVM options would take all processor time. */
-    private static final int DENSE_NODES_PER_CORE = 8;
-
     private final ClusterDirectory directory;
     private final LaunchHooks hooks;
 
@@ -33,10 +30,9 @@ final class NodeLauncher {
 
         List<String> arguments = new ArrayList<>();
         arguments.add("@" + root.resolve("conf/common.jvm.options"));
-        int coreCount = Runtime.getRuntime().availableProcessors();
-        boolean isDense = hostNodeCount > DENSE_NODES_PER_CORE * coreCount;
-        arguments.add("@" + root.resolve(isDense ? "conf/dense-node.jvm.options" : "conf/node.jvm.options"));
-        arguments.add("-XX:ActiveProcessorCount=" + Math.max(1, coreCount / hostNodeCount));
+        NodeDensity density = NodeDensity.onThisMachine(hostNodeCount);
+        arguments.add("@" + root.resolve(density.isDense() ? "conf/dense-node.jvm.options" : "conf/node.jvm.options"));
+        arguments.add("-XX:ActiveProcessorCount=" + density.getCoresPerNode());
         arguments.addAll(jvmOptions);
         arguments.addAll(hooks.getJvmOptions(node));
         arguments.addAll(List.of("-cp", getClassPath(), hooks.getMainClass(node)));

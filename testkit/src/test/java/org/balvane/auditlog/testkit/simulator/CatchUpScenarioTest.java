@@ -2,7 +2,11 @@ package org.balvane.auditlog.testkit.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
+import java.util.List;
 import org.balvane.auditlog.consensus.Replica;
+import org.balvane.auditlog.consensus.message.Chunk;
+import org.balvane.auditlog.format.Limits;
 import org.junit.jupiter.api.Test;
 
 /** How a node that is behind its shard treats clients, and how its peers treat it. */
@@ -51,6 +55,31 @@ class CatchUpScenarioTest {
 
         assertThat(leader.getStatus().reachablePeers()).contains(follower);
         assertThat(leader.getVotingPeers()).hasSize(5).doesNotContain(follower);
+    }
+
+    @Test
+    void peerFarBehindGetsNoChunksUntilItHasCaughtUp() {
+        Settings settings = Scenario.createSettings(7);
+        settings.bundleIntervalMillis = 20;
+        settings.maxEntryBytes = Limits.MAX_ENTRY_BYTES;
+        Scenario scenario = new Scenario(settings);
+        int follower = scenario.getFollower();
+        scenario.shard.crash(follower);
+        long crashHeight = scenario.shard.getNewestHeader().height();
+        scenario.waitUntil(() -> scenario.shard.getNewestHeader().height() > crashHeight + 200);
+        List<Long> lagsAtChunks = new ArrayList<>();
+        scenario.network.setFilter((_, recipient, message) -> {
+            if (recipient == follower && message instanceof Chunk) {
+                lagsAtChunks.add(scenario.shard.getNewestHeader().height() - getHeight(scenario, follower));
+            }
+            return true;
+        });
+
+        scenario.shard.start(follower);
+        scenario.waitUntil(() -> scenario.getStatus(follower).available());
+        scenario.runFor(1000);
+
+        assertThat(lagsAtChunks).isNotEmpty().allMatch(lag -> lag < 160);
     }
 
     private static long getHeight(Scenario scenario, int member) {
