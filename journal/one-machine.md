@@ -61,5 +61,27 @@ without fewer bytes or passes. Next to try: pooled off-heap payload buffers, whi
 
 ## 540 nodes
 
-`cluster up --members 45 --shards 12` with default options did not finish in 420 s on 128 GiB, and many processes died. Lack of memory is
-the likely cause; it was not confirmed.
+`cluster up --members 45 --shards 12` with the usual options did not finish in 420 s on 128 GiB, and many processes died. The guess was
+memory. Measuring 45 idle nodes showed a nearer limit: each took 180 MiB (95 GiB for 540) and **0.12 core, which is 65 cores for 540**.
+The budget is 0.059. Other jobs shared the machine in all runs below, at a load average of 25 to 70 before ours.
+
+The idle profile is flat: signatures take a quarter, and the rest is about 500 events a second (votes, heartbeats, reports, feedback)
+at over 100 µs each, because every wake-up finds cold caches and code that still collects profiles.
+
+| Change | Nodes | Idle cores per node | Other results |
+|---|---|---|---|
+| None | 45 | 0.12 | 6.0 CPU-seconds to start, 130 to 150 MiB anonymous memory |
+| Empty blocks every 500 ms instead of 250, after 5 s without entries | 15 of 45 | 0.127 | **No gain by itself**, on a busier machine. By the code, datagram feedback that votes used to carry now left alone; it now waits 500 ms too |
+| That, with C1 only | 15 of the same 45 | 0.092 | 5.5 CPU-seconds to start against 7.5; 111 MiB against 116 to 140 |
+| That, with the serial collector | 15 of the same 45 | 0.095 | 5.3 CPU-seconds; 85 MiB |
+| All of these | 540 | Saturated from 200 nodes on | Stopped at 465 nodes after 371 s, with 43 terms and 47 GiB |
+| All of these, and `timer_scale = 5` | 540 | 0.021 to 0.024 | Up in 135 s with 47 GiB; no term ended in 75 s |
+
+The wrong guess was that saturation would be harmless, since a node that is scheduled late handles many messages at once. Instead
+lateness made work. In 25 s one node tripped 30 circuit breakers, sent 1,000 messages over TCP instead, replaced 3 connections, and repeated its
+status and votes to 44 peers, which answered with certified ranges.
+
+Options not built: a protocol-wide dormant mode with a block every 2 s would need every liveness timer, the transport's heartbeats and the
+scores to agree on when it applies, also with nodes of the previous release, to save a tenth of a core that a real member does not miss.
+`timer_scale` slows all of them together with a few lines, and only `auditlog cluster` sets it, for one machine with over 8 nodes per core.
+Its price is that failures take that many times longer to detect. A class cache for nodes was not tried again: memory was not the limit.
