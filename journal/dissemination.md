@@ -43,3 +43,15 @@ At MTU 9000 a 14 KB chunk is two fragments, and its one parity fragment adds hal
 network drops 2% of packets whatever their size. Chunks of up to three jumbo fragments now go without parity, and the block's own
 code covers the 4 to 6% that each hop loses. On 540 nodes that took the bytes from 3.2 to 2.24, and collecting `k` chunks took 34 / 65 ms
 against 35 / 66 before.
+
+## Liars that vote and relay nothing
+
+The code rate follows the peers that vote, so 14 liars that stay in step and relay no chunk leave `k` = 28 with 30 honest relays. In about one block of 40, three
+of those lose their chunk from the leader, and then nobody can decode. Flooding liars do this by accident, once they fall behind. On 45 machines at 12,500/s, three such
+runs delivered 2,319, 2,477 and 9,575 entries/s, with 8, 2 and 4 leader changes: followers pulled chunks from liars that claimed to hold the block, at 250 ms a try.
+
+- A default of `k` = 26 would send 2.4 bytes per entry byte by calculation, over the target of 2.3.
+- Reports of each follower's relay count would need a new message, and liars could relay just enough.
+- Chosen: the leader uses `k` = 24 for a minute after more than `f` peers have asked it for chunks of one block, and while it is losing votes. A follower's second try goes to the leader.
+
+In the simulator, with 11 MB/s and all chunks of the liars dropped, the p50 per second was 163 to 669 ms before, and 131 to 133 ms from the third second on afterwards.

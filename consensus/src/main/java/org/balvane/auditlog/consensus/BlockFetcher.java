@@ -110,8 +110,10 @@ final class BlockFetcher {
         MemberSet holders = block.holders
                 .union(context.peers.select(peer -> block.endorsed && peer.committedHeight >= block.getHeight()))
                 .subtract(block.lackingPeers);
+        // Liars can claim to hold a block and not answer, so after one timeout a new block is pulled from its leader.
+        boolean asksLeader = holders.isEmpty() || (block.proposed && block.attemptCount == 1);
         block.source = context.peers.chooseSource(
-                holders.isEmpty() && block.header != null ? MemberSet.of(block.header.leader()) : holders);
+                asksLeader && block.header != null ? MemberSet.of(block.header.leader()) : holders);
         boolean isWholePayload = block.header != null && block.chunks == null;
         if (block.source >= 0
                 && isWholePayload

@@ -42,14 +42,30 @@ final class BlockPacer {
     /** Sending a block whole saves a hop and all relay messages; it is done when all copies together are this small. */
     private static final int MAX_UNCODED_FAN_OUT_BYTES = 128 * 1024;
 
+    /** The share of the honest followers whose chunks rebuild a payload, while the others may be withholding theirs. */
+    private static final int SHORTAGE_DATA_CHUNK_PERCENT = 80;
+
+    private static final long SHORTAGE_HOLD_MILLIS = 60_000;
+
     private final Context context;
     private final BlockTree tree;
     private final PipelineMetrics metrics;
+    private final VoteLossMonitor voteLoss;
+    private long shortageMillis = Peers.NEVER;
 
-    BlockPacer(Context context, BlockTree tree, PipelineMetrics metrics) {
+    BlockPacer(Context context, BlockTree tree, PipelineMetrics metrics, VoteLossMonitor voteLoss) {
         this.context = context;
         this.tree = tree;
         this.metrics = metrics;
+        this.voteLoss = voteLoss;
+    }
+
+    /** Liars can vote and relay nothing. It shows when more peers than they number need chunks of one block. */
+    void recordChunkRequest(PendingBlock block, int requester) {
+        block.chunkRequesters = block.chunkRequesters.with(requester);
+        if (block.chunkRequesters.size() > context.getCommittee().getFaultLimit()) {
+            shortageMillis = context.getTimeMillis();
+        }
     }
 
     /**
@@ -99,9 +115,13 @@ final class BlockPacer {
                 .getHeard(getIdleIntervalMillis() + IDLE_INTERVAL_MILLIS)
                 .intersect(context.peers.getVoting(tree.getRootHeight()))
                 .size();
+        int honestCount = context.getQuorum() - 1;
+        boolean isShortOfChunks =
+                voteLoss.isLosingVotes() || context.getTimeMillis() - shortageMillis < SHORTAGE_HOLD_MILLIS;
+        int maxCount = isShortOfChunks ? honestCount * SHORTAGE_DATA_CHUNK_PERCENT / 100 : followerCount;
         int dataChunkCount = Math.max(
                 context.getCommittee().getFaultLimit() + 1,
-                Math.max(liveCount, context.getQuorum() - 1) * percent / 100);
+                Math.min(maxCount, Math.max(liveCount, honestCount) * percent / 100));
         return length -> tuning.sendWholeBlocks() || (long) length * followerCount <= MAX_UNCODED_FAN_OUT_BYTES
                 ? 0
                 : dataChunkCount;

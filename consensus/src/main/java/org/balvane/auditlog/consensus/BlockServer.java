@@ -34,10 +34,12 @@ final class BlockServer {
     private final Context context;
     private final BlockTree tree;
     private final HeaderRegistry headers;
+    private final BlockPacer pacer;
     private final Deque<BlockHeader> recentHeaders = new ArrayDeque<>();
     private final int[] readCounts;
 
-    BlockServer(Context context, BlockTree tree, HeaderRegistry headers) {
+    BlockServer(Context context, BlockTree tree, HeaderRegistry headers, BlockPacer pacer) {
+        this.pacer = pacer;
         this.context = context;
         this.tree = tree;
         this.headers = headers;
@@ -106,6 +108,9 @@ final class BlockServer {
         PendingBlock pending = tree.find(new BlockKey(request.height(), request.hash()));
         if (pending != null && pending.block != null) {
             sendPayload(sender, pending.block, request);
+            if (!request.chunkIndexes().isEmpty()) {
+                pacer.recordChunkRequest(pending, sender);
+            }
         } else if (request.height() >= 1
                 && request.height() <= tree.getRootHeight()
                 && context.peers.tryServeBulk(sender, 0)

@@ -74,6 +74,10 @@ final class PendingBlock {
 
     long endorsedMillis = Peers.NEVER;
     long preparedMillis = Peers.NEVER;
+
+    /** The peers that have asked this node for chunks of the block. */
+    MemberSet chunkRequesters = MemberSet.EMPTY;
+
     long quorumPreparedMillis = Peers.NEVER;
     long certifiedMillis = Peers.NEVER;
 

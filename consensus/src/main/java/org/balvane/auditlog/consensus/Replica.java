@@ -112,13 +112,14 @@ public final class Replica {
         records = new RecordPool(context, tree, votes, inclusion);
         convictions = new Convictions(context, tree, votes, records);
         headers = new HeaderRegistry(context, convictions);
-        server = new BlockServer(context, tree, headers);
+        voteLoss = new VoteLossMonitor(context);
+        BlockPacer pacer = new BlockPacer(context, tree, metrics, voteLoss);
+        server = new BlockServer(context, tree, headers, pacer);
         status = new StatusExchange(context, tree, votes, head, server);
         validator = new BlockValidator(context, tree, health);
         receiver = new BlockReceiver(context, tree, votes, head, headers, validator, status);
         earlyBlocks = new EarlyBlocks(context, votes, receiver);
         fetcher = new BlockFetcher(context, tree, votes, metrics);
-        voteLoss = new VoteLossMonitor(context);
         committer = new Committer(context, tree, head, metrics, voteLoss, this::onCheckpoint);
         catchUp = new CatchUp(context, tree, head, committer, health);
         lag = new LagMonitor(tree, head);
@@ -145,8 +146,7 @@ public final class Replica {
                 status);
         pool = new BundlePool(context, tree, votes);
         forwarder = new Forwarder(context, tree, votes, metrics, pool);
-        proposer = new Proposer(
-                context, tree, votes, headers, validator, pool, records, new BlockPacer(context, tree, metrics));
+        proposer = new Proposer(context, tree, votes, headers, validator, pool, records, pacer);
         escalations = new Escalations(context, tree, head, health, metrics, timeoutScale, forwarder, inclusion);
         reporter = new Reporter(context, tree, votes, head, health, metrics, records, forwarder, recovery);
         handoverPolicy = new HandoverPolicy(context, tree, votes, health, metrics, proposer);
