@@ -1,7 +1,5 @@
 package org.balvane.auditlog.testkit.simulator;
 
-import org.balvane.auditlog.consensus.message.Chunk;
-
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
@@ -15,6 +13,7 @@ import java.util.stream.Stream;
 import org.balvane.auditlog.consensus.Replica;
 import org.balvane.auditlog.consensus.message.Ballot;
 import org.balvane.auditlog.consensus.message.CheckpointVote;
+import org.balvane.auditlog.consensus.message.Chunk;
 import org.balvane.auditlog.consensus.message.Forward;
 import org.balvane.auditlog.consensus.message.HeaderRequest;
 import org.balvane.auditlog.consensus.message.HistoryMissing;
@@ -154,22 +153,23 @@ class RegressionTest {
     }
 
     @Test
-void liarsThatVoteAndRelayNothingStopDelayingBlocks() {
-    Settings settings = Scenario.createSettings(45);
-    settings.liars = Scenario.findCandidates(settings, 20, 14);
-    settings.maxEntryBytes = 8192;
-    Scenario scenario = new Scenario(settings);
-    SimulatedProducer producer = scenario.shard.getWorkload().addProducer(scenario.getFollower(), 10);
-    scenario.network.setFilter((sender, _, message) -> !(message instanceof Chunk && settings.liars.contains(sender)));
-    scenario.assertStableFor(4000);
-    List<Long> latenciesMillis = Scenario.recordLatencies(List.of(producer));
+    void liarsThatVoteAndRelayNothingStopDelayingBlocks() {
+        Settings settings = Scenario.createSettings(45);
+        settings.liars = Scenario.findCandidates(settings, 20, 14);
+        settings.maxEntryBytes = 8192;
+        Scenario scenario = new Scenario(settings);
+        SimulatedProducer producer = scenario.shard.getWorkload().addProducer(scenario.getFollower(), 10);
+        scenario.network.setFilter(
+                (sender, _, message) -> !(message instanceof Chunk && settings.liars.contains(sender)));
+        scenario.assertStableFor(4000);
+        List<Long> latenciesMillis = Scenario.recordLatencies(List.of(producer));
 
-    scenario.assertStableFor(4000);
+        scenario.assertStableFor(4000);
 
-    assertThat(Scenario.computePercentile(latenciesMillis, 95)).isLessThan(300);
-}
+        assertThat(Scenario.computePercentile(latenciesMillis, 95)).isLessThan(300);
+    }
 
-@Test
+    @Test
     void bareQuorumRequestsLostVotes() {
         Scenario scenario = Scenario.startWithLiars(45, 2);
         scenario.shard.setLies(Set.of(Lie.SILENCE));
