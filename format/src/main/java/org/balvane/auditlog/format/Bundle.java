@@ -3,6 +3,7 @@ package org.balvane.auditlog.format;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import org.balvane.auditlog.format.merkle.MerkleFrontier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,6 +22,9 @@ public final class Bundle implements Encodable {
 
     /** Computed on first use, so that a reader of stored blocks pays only for the hashes that it needs. */
     private volatile @Nullable Bytes leafHashes;
+
+    /** The last result of {@link #extendTree}: the ledger and then the store ask for the same one. */
+    private volatile MerkleFrontier.@Nullable Extension treeExtension;
 
     private Bundle(
             ProducerId producer,
@@ -136,6 +140,16 @@ public final class Bundle implements Encodable {
             leafHashes = hashes;
         }
         return hashes;
+    }
+
+    /** Appends this bundle's leaves to {@code frontier}. */
+    public MerkleFrontier.Extension extendTree(MerkleFrontier frontier) {
+        MerkleFrontier.Extension extension = treeExtension;
+        if (extension == null || !extension.start().equals(frontier)) {
+            extension = frontier.extend(getLeafHashes());
+            treeExtension = extension;
+        }
+        return extension;
     }
 
     public Hash getLeafHash(int entryIndex) {

@@ -30,6 +30,12 @@ public record Hash(long word0, long word1, long word2, long word3) implements En
         return readFrom(digest.digest(), 0);
     }
 
+    /** Returns the SHA-256 of {@code prefix} followed by {@code data}, without copying the data. */
+    public static Hash compute(byte prefix, Bytes data) {
+        DIGEST.get().update(prefix);
+        return compute(data);
+    }
+
     /** Writes the SHA-256 of an array range into {@code output} without allocating. The ranges may overlap. */
     public static void computeInto(byte[] input, int offset, int length, byte[] output, int outputOffset) {
         MessageDigest digest = DIGEST.get();

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.stream.Stream;
+import org.balvane.auditlog.format.merkle.MerkleFrontier;
 import org.junit.jupiter.api.Test;
 
 class BundleTest {
@@ -38,6 +39,18 @@ class BundleTest {
         assertThat(read.getLeafHashes().length()).isEqualTo(20 * Hash.LENGTH);
         for (int index = 0; index < 20; index++) {
             assertThat(read.getLeafHash(index)).isEqualTo(bundle.getLeaf(index).computeHash());
+        }
+    }
+
+    @Test
+    void extendsEachFrontierItIsGiven() {
+        Bundle bundle = sign(ProducerState.INITIAL, "a", "b", "c");
+        MerkleFrontier first = MerkleFrontier.EMPTY.append(Hash.ZERO.toBytes());
+        MerkleFrontier second =
+                MerkleFrontier.EMPTY.append(bundle.getLeafHash(0).toBytes());
+
+        for (MerkleFrontier frontier : List.of(first, first, second, first)) {
+            assertThat(bundle.extendTree(frontier).end()).isEqualTo(frontier.append(bundle.getLeafHashes()));
         }
     }
 

@@ -9,9 +9,7 @@ import org.balvane.auditlog.format.Bundle;
 import org.balvane.auditlog.format.Committee;
 import org.balvane.auditlog.format.ControlRecord;
 import org.balvane.auditlog.format.Election;
-import org.balvane.auditlog.format.Encoder;
 import org.balvane.auditlog.format.Handover;
-import org.balvane.auditlog.format.Hash;
 import org.balvane.auditlog.format.Leadership;
 import org.balvane.auditlog.format.LedgerSummary;
 import org.balvane.auditlog.format.Limits;
@@ -164,11 +162,11 @@ final class Transition {
     }
 
     private MerkleFrontier appendLeaves() {
-        Encoder leafHashes = new Encoder(entryCount * Hash.LENGTH);
+        MerkleFrontier frontier = parent.getFrontier();
         for (Bundle bundle : bundles) {
-            leafHashes.writeRaw(bundle.getLeafHashes());
+            frontier = bundle.extendTree(frontier).end();
         }
-        return parent.getFrontier().append(leafHashes.toBytes());
+        return frontier;
     }
 
     private void addElection(Election election) throws VerificationException {

@@ -46,7 +46,7 @@ final class AppendPathWarmup {
                     ReedSolomon.decode(received, DATA_CHUNK_COUNT, encoded.length()), Payload::readAndHash);
             payload.computeHash();
             for (Bundle bundle : payload.bundles()) {
-                frontier = frontier.append(bundle.getLeafHashes());
+                frontier = bundle.extendTree(frontier).end();
             }
         }
     }

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Map;
 import org.balvane.auditlog.format.Block;
 import org.balvane.auditlog.format.Bundle;
+import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.CertifiedHeader;
 import org.balvane.auditlog.format.Entry;
 import org.balvane.auditlog.format.Hash;
@@ -61,13 +62,13 @@ final class IndexBuilder {
             for (Entry entry : bundle.getEntries()) {
                 keys.add(IndexTable.createPosting(entry.key(), keys.getAddedCount()));
             }
-            frontier = frontier.append(bundle.getLeafHashes(), (level, index, root) -> {
-                if (level == 0) {
-                    leaves.add(root);
-                } else if (level >= SegmentIndex.MIN_NODE_LEVEL) {
-                    nodes.add(root);
-                }
-            });
+            Bytes leafHashes = bundle.getLeafHashes();
+            for (int position = 0; position < leafHashes.length(); position += Hash.LENGTH) {
+                leaves.add(Hash.readFrom(leafHashes.array(), leafHashes.offset() + position));
+            }
+            MerkleFrontier.Extension extension = bundle.extendTree(frontier);
+            extension.completedRoots().forEach(nodes::add);
+            frontier = extension.end();
         }
     }
 

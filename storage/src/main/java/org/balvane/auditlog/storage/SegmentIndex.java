@@ -33,7 +33,7 @@ record SegmentIndex(
         Map<IndexTable, ? extends LongList> tables,
         boolean sorted) {
     /** Lower subtrees are recomputed from their leaves, which takes at most 7 hashes and saves 30 bytes per entry. */
-    static final int MIN_NODE_LEVEL = 4;
+    private static final int MIN_NODE_LEVEL = MerkleFrontier.MIN_LISTED_LEVEL;
 
     /** A run of one producer's entries. */
     record BundleRow(long firstSequence, long firstIndex, long entryCount) {}

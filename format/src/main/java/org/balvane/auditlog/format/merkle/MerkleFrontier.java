@@ -17,11 +17,15 @@ import org.balvane.auditlog.format.Hash;
 public record MerkleFrontier(long size, List<Hash> subtreeRoots) implements Encodable {
     public static final MerkleFrontier EMPTY = new MerkleFrontier(0, List.of());
 
-    /** Receives each complete subtree that an append creates, leaves included, in post-order. */
-    public interface SubtreeSink {
-        /** The subtree covers the leaves from {@code index << level} to {@code (index + 1) << level}, exclusive. */
-        void accept(int level, long index, Hash root);
-    }
+    /** The level of the smallest subtrees that an {@link Extension} lists, and that a segment's index stores. */
+    public static final int MIN_LISTED_LEVEL = 4;
+
+    /**
+     * The result of appending leaves to {@code start}.
+     *
+     * @param completedRoots the roots of the completed subtrees from {@link #MIN_LISTED_LEVEL} up, in post-order
+     */
+    public record Extension(MerkleFrontier start, MerkleFrontier end, List<Hash> completedRoots) {}
 
     public MerkleFrontier {
         FormatException.checkRange(
@@ -35,23 +39,25 @@ public record MerkleFrontier(long size, List<Hash> subtreeRoots) implements Enco
 
     /** Appends concatenated leaf hashes. */
     public MerkleFrontier append(Bytes leafHashes) {
-        return append(leafHashes, (level, index, root) -> {});
+        return extend(leafHashes).end();
     }
 
-    public MerkleFrontier append(Bytes leafHashes, SubtreeSink sink) {
+    public Extension extend(Bytes leafHashes) {
+        List<Hash> completedRoots = new ArrayList<>();
         List<Hash> stack = new ArrayList<>(subtreeRoots);
         long leafIndex = size;
         for (int offset = 0; offset < leafHashes.length(); offset += Hash.LENGTH) {
             Hash root = Hash.readFrom(leafHashes.array(), leafHashes.offset() + offset);
-            sink.accept(0, leafIndex, root);
             for (int level = 1; level <= Long.numberOfTrailingZeros(~leafIndex); level++) {
                 root = MerkleHashes.hashChildren(stack.removeLast(), root);
-                sink.accept(level, leafIndex >>> level, root);
+                if (level >= MIN_LISTED_LEVEL) {
+                    completedRoots.add(root);
+                }
             }
             stack.add(root);
             leafIndex++;
         }
-        return new MerkleFrontier(leafIndex, stack);
+        return new Extension(this, new MerkleFrontier(leafIndex, stack), completedRoots);
     }
 
     public Hash computeRoot() {

@@ -1,18 +1,18 @@
 package org.balvane.auditlog.format.merkle;
 
 import org.balvane.auditlog.format.Bytes;
-import org.balvane.auditlog.format.Encoder;
 import org.balvane.auditlog.format.Hash;
 
 /** The hash functions of an RFC 6962 tree. */
 public final class MerkleHashes {
     public static final Hash EMPTY_ROOT = Hash.compute(Bytes.EMPTY);
 
+    private static final byte LEAF_PREFIX = 0;
+
     private MerkleHashes() {}
 
     public static Hash hashLeaf(Bytes leaf) {
-        return Hash.compute(
-                new Encoder(1 + leaf.length()).writeU8(0).writeRaw(leaf).toBytes());
+        return Hash.compute(LEAF_PREFIX, leaf);
     }
 
     public static Hash hashChildren(Hash left, Hash right) {
