@@ -10,8 +10,6 @@ import static org.balvane.auditlog.format.EdwardsPoint.encodeLittleEndian;
 import java.math.BigInteger;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.security.GeneralSecurityException;
-import java.security.MessageDigest;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -71,7 +69,7 @@ class Ed25519Test {
     }
 
     @Test
-    void requiresCanonicalScalarAndCofactorlessEquation() throws Exception {
+    void requiresCanonicalScalarAndCofactorlessEquation() {
         EncodedPoint key = listPoints(BigInteger.valueOf(11)).getFirst();
         List<EncodedPoint> commitments = listPoints(BigInteger.valueOf(13));
 
@@ -94,15 +92,7 @@ class Ed25519Test {
 
     /** Lists the prime-order point, 7 of mixed order, all encodings of the 8 of small order, and one off the curve. */
     private static List<EncodedPoint> listPoints(BigInteger scalar) {
-        EdwardsPoint generator = IntStream.range(2, 100)
-                .mapToObj(y -> EdwardsPoint.findPoint(BigInteger.valueOf(y)))
-                .flatMap(point -> point.map(found -> found.multiply(ORDER)).stream())
-                .filter(point -> !point.multiply(BigInteger.valueOf(4)).equals(EdwardsPoint.IDENTITY))
-                .findFirst()
-                .orElseThrow();
-        List<EdwardsPoint> torsion = IntStream.range(0, 8)
-                .mapToObj(i -> generator.multiply(BigInteger.valueOf(i)))
-                .toList();
+        List<EdwardsPoint> torsion = EdwardsPoint.listTorsionPoints();
         List<EncodedPoint> points = new ArrayList<>();
         for (EdwardsPoint point : torsion) {
             EdwardsPoint sum = EdwardsPoint.BASE.multiply(scalar).add(point);
@@ -120,20 +110,9 @@ class Ed25519Test {
     }
 
     /** Returns a signature that satisfies the cofactored equation, with {@code scalarOffset} added to S. */
-    private static Case craftCase(EncodedPoint key, EncodedPoint commitment, String text, BigInteger scalarOffset)
-            throws GeneralSecurityException {
+    private static Case craftCase(EncodedPoint key, EncodedPoint commitment, String text, BigInteger scalarOffset) {
         Bytes message = Bytes.fromUtf8(text);
-        byte[] digest = MessageDigest.getInstance("SHA-512")
-                .digest(new Encoder()
-                        .writeRaw(commitment.encoding())
-                        .writeRaw(key.encoding())
-                        .writeRaw(message)
-                        .toBytes()
-                        .toByteArray());
-        BigInteger challenge = ZERO;
-        for (int i = digest.length - 1; i >= 0; i--) {
-            challenge = challenge.shiftLeft(8).add(BigInteger.valueOf(digest[i] & 0xff));
-        }
+        BigInteger challenge = EdwardsPoint.computeChallenge(commitment.encoding(), key.encoding(), message);
         BigInteger s = commitment
                 .scalar()
                 .add(challenge.multiply(key.scalar()))

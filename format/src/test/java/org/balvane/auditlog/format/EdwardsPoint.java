@@ -5,7 +5,10 @@ import static java.math.BigInteger.TWO;
 import static java.math.BigInteger.ZERO;
 
 import java.math.BigInteger;
+import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
+import org.bouncycastle.util.Arrays;
 
 /** Textbook affine arithmetic on edwards25519, to craft signatures that no library would produce. */
 public record EdwardsPoint(BigInteger x, BigInteger y) {
@@ -17,7 +20,7 @@ public record EdwardsPoint(BigInteger x, BigInteger y) {
             findPoint(divide(BigInteger.valueOf(4), BigInteger.valueOf(5))).orElseThrow();
 
     /** Returns the point with this {@code y} and an even x. */
-    static Optional<EdwardsPoint> findPoint(BigInteger y) {
+    public static Optional<EdwardsPoint> findPoint(BigInteger y) {
         BigInteger square = divide(y.pow(2).subtract(ONE), D.multiply(y.pow(2)).add(ONE));
         BigInteger x = square.modPow(PRIME.add(BigInteger.valueOf(3)).shiftRight(3), PRIME);
         if (!x.pow(2).mod(PRIME).equals(square)) {
@@ -26,6 +29,29 @@ public record EdwardsPoint(BigInteger x, BigInteger y) {
         return x.pow(2).mod(PRIME).equals(square)
                 ? Optional.of(new EdwardsPoint(x.testBit(0) ? PRIME.subtract(x) : x, y))
                 : Optional.empty();
+    }
+
+    /** Returns 0 to 7 times a point of order 8. */
+    public static List<EdwardsPoint> listTorsionPoints() {
+        EdwardsPoint generator = IntStream.range(2, 100)
+                .mapToObj(y -> findPoint(BigInteger.valueOf(y)))
+                .flatMap(point -> point.map(found -> found.multiply(ORDER)).stream())
+                .filter(point -> !point.multiply(BigInteger.valueOf(4)).equals(IDENTITY))
+                .findFirst()
+                .orElseThrow();
+        return IntStream.range(0, 8)
+                .mapToObj(i -> generator.multiply(BigInteger.valueOf(i)))
+                .toList();
+    }
+
+    /** Returns the k of RFC 8032, section 5.1.7, modulo the group order. */
+    public static BigInteger computeChallenge(Bytes commitment, Bytes key, Bytes message) {
+        Bytes input = new Encoder()
+                .writeRaw(commitment)
+                .writeRaw(key)
+                .writeRaw(message)
+                .toBytes();
+        return new BigInteger(1, Arrays.reverse(Hash.createDigest("SHA-512").digest(input.toByteArray()))).mod(ORDER);
     }
 
     public static Bytes encodeLittleEndian(BigInteger value) {
@@ -40,7 +66,7 @@ public record EdwardsPoint(BigInteger x, BigInteger y) {
         return encodeLittleEndian(x.testBit(0) ? y.setBit(255) : y);
     }
 
-    EdwardsPoint add(EdwardsPoint other) {
+    public EdwardsPoint add(EdwardsPoint other) {
         BigInteger product = D.multiply(x).multiply(other.x).multiply(y).multiply(other.y);
         return new EdwardsPoint(
                 divide(x.multiply(other.y).add(other.x.multiply(y)), ONE.add(product)),
