@@ -33,6 +33,7 @@ public abstract class Checker {
         return List.of(
                 new QuorumReceiptChecker(shard),
                 new DurabilityChecker(shard),
+                new PrivateReceiptChecker(shard),
                 new AgreementChecker(shard),
                 new HashChainChecker(shard),
                 new FreshReadChecker(shard),
