@@ -22,6 +22,10 @@ final class Scrubber {
     private final LogStore store;
     private final Pacer pacer;
     private long nextHeight;
+
+    /** A pass ends at the height that the log had at its start: the log may grow faster than it is scrubbed. */
+    private long passEndHeight;
+
     private long sampleNanos = System.nanoTime();
     private long sampleTreeSize;
     private boolean busy;
@@ -31,16 +35,20 @@ final class Scrubber {
         pacer = new Pacer(bytesPerSecond);
         sampleTreeSize = store.getHistory().getTreeSize();
         // A node that restarts more often than a pass takes still reaches every segment.
-        nextHeight = 1 + ThreadLocalRandom.current().nextLong(store.getHistory().getHeight() + 1);
+        passEndHeight = store.getHistory().getHeight();
+        nextHeight = 1 + ThreadLocalRandom.current().nextLong(passEndHeight + 1);
     }
 
     void scrubNextSegment() throws IOException, InterruptedException {
         SegmentRange range = store.getMaintenance().findSealed(nextHeight);
-        if (range == null) {
+        if (range == null || nextHeight > passEndHeight) {
             nextHeight = 1;
             // A segment that was deleted together with its index leaves nothing to scrub.
             store.getMaintenance().noteGap();
-            Thread.sleep(PAUSE_BETWEEN_PASSES);
+            if (range == null) {
+                Thread.sleep(PAUSE_BETWEEN_PASSES);
+            }
+            passEndHeight = store.getHistory().getHeight();
         } else {
             nextHeight = range.lastHeight() + 1;
             store.getMaintenance().scrub(range, this::pace);

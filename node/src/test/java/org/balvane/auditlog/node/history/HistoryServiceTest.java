@@ -107,16 +107,33 @@ class HistoryServiceTest {
     void scrubbingFindsDamageAndPeersRepairIt() throws Exception {
         LogStore store = openWithGap(chain.getHeight(), chain.getHeight());
         waitUntil(() -> store.getMaintenance().findSealed(100) != null);
-        Path segment = SegmentFiles.list(getDirectory(0)).get(2).path();
-        byte[] damaged = Files.readAllBytes(segment);
-        damaged[damaged.length / 2] ^= 1;
-        Files.write(segment, damaged);
+        Path segment = damageSegment(2);
         startPeers(1, 2);
         startService(0);
         waitUntil(() -> !damageReports.isEmpty()
                 && store.getMaintenance().findSuspects().isEmpty());
         assertThat(damageReports).singleElement().asString().contains(segment.toString());
         assertCompleteHistory(store);
+    }
+
+    @Test
+    void scrubbingReturnsToOldSegmentsOfALogThatGrowsFaster() throws Exception {
+        LogStore store = openStore(0);
+        Scrubber scrubber = new Scrubber(store, Integer.MAX_VALUE);
+        commitBlocks(store, 1, 30);
+        waitUntil(() ->
+                store.getHistory().getHeight() == 30 && store.getMaintenance().findSealed(1) != null);
+        scrubber.scrubNextSegment();
+        scrubber.scrubNextSegment();
+        Path segment = damageSegment(0);
+        commitBlocks(store, 31, chain.getHeight());
+        waitUntil(() -> store.getMaintenance().findSealed(100) != null);
+
+        for (int step = 0; step < 5; step++) {
+            scrubber.scrubNextSegment();
+        }
+
+        assertThat(damageReports).singleElement().asString().contains(segment.toString());
     }
 
     @Test
@@ -200,6 +217,14 @@ class HistoryServiceTest {
         store.installSnapshot(chain.createSnapshot(snapshotHeight), () -> {});
         commitBlocks(store, snapshotHeight + 1, chain.getHeight());
         return store;
+    }
+
+    private Path damageSegment(int index) throws IOException {
+        Path segment = SegmentFiles.list(getDirectory(0)).get(index).path();
+        byte[] damaged = Files.readAllBytes(segment);
+        damaged[damaged.length / 2] ^= 1;
+        Files.write(segment, damaged);
+        return segment;
     }
 
     private void startPeers(int... members) throws IOException {
