@@ -103,8 +103,11 @@ final class BlockPacer {
                 Math.min(windowBytes * 2 / 5, getMaxBlockBytes()));
     }
 
-    /** Returns the number of chunks that rebuild a payload, as a function of its length; 0 means uncoded. */
-    IntUnaryOperator getCodeRule() {
+    /**
+     * Returns the number of chunks that rebuild the payload of the block after {@code parent}, as a function of its
+     * length; 0 means uncoded. A term's second block has a deadline, so it does not rely on peers that only seem live.
+     */
+    IntUnaryOperator getCodeRule(LedgerState parent) {
         Tuning tuning = context.config.tuning();
         int followerCount = context.others.size();
         double excessLoad = Math.clamp(metrics.getBytesPerSecond() / LOW_LATENCY_BYTES_PER_SECOND - 1, 0, 0.5);
@@ -116,8 +119,9 @@ final class BlockPacer {
                 .intersect(context.peers.getVoting(tree.getRootHeight()))
                 .size();
         int honestCount = context.getQuorum() - 1;
-        boolean isShortOfChunks =
-                voteLoss.isLosingVotes() || context.getTimeMillis() - shortageMillis < SHORTAGE_HOLD_MILLIS;
+        boolean isShortOfChunks = parent.getHeader().isTermStart()
+                || voteLoss.isLosingVotes()
+                || context.getTimeMillis() - shortageMillis < SHORTAGE_HOLD_MILLIS;
         int maxCount = isShortOfChunks ? honestCount * SHORTAGE_DATA_CHUNK_PERCENT / 100 : followerCount;
         int dataChunkCount = Math.max(
                 context.getCommittee().getFaultLimit() + 1,

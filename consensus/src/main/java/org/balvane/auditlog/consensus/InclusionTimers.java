@@ -108,16 +108,20 @@ final class InclusionTimers {
         // A node that is behind cannot know what the log holds.
         boolean isCurrent = tree.getBlocks().stream().noneMatch(block -> block.checkpointSignatures != null);
         long stretchMillis = metrics.getStretchMillis() + metrics.getBlockMillis();
+        // One offer per tick: all peers offering all escalations at once overflow the leader's link.
+        boolean hasOffered = false;
         for (Timer timer : timers) {
             long offerMillis = Math.max(
                     timer.startedMillis + FIRST_OFFER_MILLIS + (long) (timer.offerRank * OFFER_SPREAD_MILLIS),
                     spreadStartMillis + (long) (timer.offerRank * scale.limit(NEW_LEADER_OFFER_SPREAD_MILLIS, 0)));
-            if (now >= offerMillis
+            if (!hasOffered
+                    && now >= offerMillis
                     && now - timer.lastOfferMillis >= 2 * OFFER_GRACE_MILLIS
                     && timer.claim.isOpen(tip)) {
                 timer.firstOfferMillis = Math.min(timer.firstOfferMillis, now);
                 timer.lastOfferMillis = now;
                 timer.claim.offerToLeader();
+                hasOffered = true;
             }
             expired |= isCurrent
                     && now - timer.startedMillis >= TIMEOUT_MILLIS + stretchMillis

@@ -18,8 +18,8 @@ final class LeaderMonitor {
     /** The proof of the term, the term votes and the election. */
     private static final int ELECTION_HOP_COUNT = 3;
 
-    /** The election, then a forwarded bundle, the block's chunks, their relay and the prepare votes. */
-    private static final int SECOND_BLOCK_HOP_COUNT = ELECTION_HOP_COUNT + 4;
+    /** The block leaves with the election; the relay of its chunks and the prepare votes follow. */
+    private static final int SECOND_BLOCK_HOP_COUNT = ELECTION_HOP_COUNT + 2;
 
     private static final Set<TermEndCause> TIMEOUT_CAUSES = EnumSet.of(
             TermEndCause.NO_ELECTION,

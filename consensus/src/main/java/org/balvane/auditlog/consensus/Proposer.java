@@ -151,7 +151,7 @@ final class Proposer {
                 selectedRecords,
                 runs,
                 handover,
-                pacer.getCodeRule());
+                pacer.getCodeRule(parent));
         context.compute(assembly::assemble, result -> {
             if (votes.isCurrent(leadership.epoch(), leadership.term())) {
                 assembling = false;
