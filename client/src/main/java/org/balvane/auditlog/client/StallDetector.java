@@ -15,7 +15,7 @@ final class StallDetector {
     private static final long POLL_INTERVAL_MILLIS = 750;
 
     /** A status is unproven, so it explains a wait only up to this length. */
-    private static final long MAX_EXPLAINED_MILLIS = 5_000;
+    private static final long MAX_EXPLAINED_MILLIS = 6_500;
 
     /** A node that saves this much is taken to be working through a backlog, and not to be trickling receipts. */
     private static final long SIGNIFICANT_BYTES = 512 << 10;
