@@ -28,10 +28,12 @@ MESSAGE
   exit 2
 }
 
-# The cache applies only to the class path that it was created with, and the JVM expands a wildcard in any order.
+# The cache applies only to the class path that it was created with, and the JVM expands a wildcard in any order. It
+# holds only unsigned classes, so this class path has the crypto provider's unsigned copy, and cannot run a node.
 get_class_path() {
   local LC_ALL=C IFS=:
   local jars=("$LIBRARY_DIRECTORY"/*.jar)
+  jars=("${jars[@]/%\/AmazonCorrettoCryptoProvider-*//unsigned/AmazonCorrettoCryptoProvider.jar}")
   echo "${jars[*]}"
 }
 

@@ -106,7 +106,7 @@
             <configuration>
               <outputDirectory>${project.build.directory}/lib</outputDirectory>
               <includeScope>runtime</includeScope>
-              <excludeGroupIds>org.bouncycastle,software.amazon.cryptools</excludeGroupIds>
+              <excludeGroupIds>org.bouncycastle</excludeGroupIds>
               <stripVersion>true</stripVersion>
               <silent>true</silent>
             </configuration>
@@ -156,9 +156,10 @@
                   <attribute name="classifier"/>
                   <sequential>
                     <copy-unsigned source="${software.amazon.cryptools:AmazonCorrettoCryptoProvider:jar:@{classifier}}"
-                                   name="AmazonCorrettoCryptoProvider-@{classifier}"/>
+                                   name="unsigned/AmazonCorrettoCryptoProvider"/>
                   </sequential>
                 </macrodef>
+                <!-- A node keeps the signed jar: Oracle's JDK takes a Cipher only from a signed provider. -->
                 <copy-provider classifier="${native.classifier}"/>
                 <!-- Commands run without the cache too, so a failure does not fail the build. -->
                 <exec executable="${project.basedir}/../bin/create-cache">

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.jar.JarFile;
 import org.balvane.auditlog.cli.cluster.ClusterGenerator;
 import org.balvane.auditlog.cli.cluster.LaunchHooks;
 import org.balvane.auditlog.cli.cluster.LocalCluster;
@@ -45,6 +46,11 @@ class ReleaseIT {
         assertThat(Commands.runSuccessfully(user, server.resolve("bin/auditlog").toString(), "demo"))
                 .contains("the tampering was detected");
         assertThat(server.resolve("lib")).isDirectoryNotContaining("glob:**testkit*");
+        // Oracle's JDK refuses a node the ciphers of an unsigned provider.
+        try (DirectoryStream<Path> jars = Files.newDirectoryStream(server.resolve("lib"), "AmazonCorretto*.jar");
+                JarFile provider = new JarFile(jars.iterator().next().toFile())) {
+            assertThat(provider.getEntry("META-INF/PROVIDER.SF")).isNotNull();
+        }
         try (LocalCluster cluster = LocalCluster.startNew(root.resolve("cluster"), 4, 1, LaunchHooks.NONE)) {
             assertThat(Commands.runSuccessfully(
                             user.resolve("auditlog-client-" + version),
