@@ -26,19 +26,21 @@ final class BlockFetcher {
     private static final int MAX_OUTSTANDING_COUNT = 64;
 
     /** Payloads are fetched this far above the root, or further if the next checkpoint is. */
-    static final long LOOKAHEAD_BYTES = 24 * 1024 * 1024;
+    static final long LOOKAHEAD_BYTES = 40 * 1024 * 1024;
 
     private final Context context;
     private final BlockTree tree;
     private final VoteJournal votes;
     private final PipelineMetrics metrics;
+    private final CatchUpPacer pacer;
     private final Alarm alarm;
 
-    BlockFetcher(Context context, BlockTree tree, VoteJournal votes, PipelineMetrics metrics) {
+    BlockFetcher(Context context, BlockTree tree, VoteJournal votes, PipelineMetrics metrics, CatchUpPacer pacer) {
         this.context = context;
         this.tree = tree;
         this.votes = votes;
         this.metrics = metrics;
+        this.pacer = pacer;
         this.alarm = new Alarm(context);
     }
 
@@ -103,7 +105,19 @@ final class BlockFetcher {
                 : unendorsedDueMillis;
     }
 
+    private boolean tryRequestPayload(PendingBlock block) {
+        if (!context.peers.tryRequestBulk(block.source, block.getPayloadLength())) {
+            return false;
+        }
+        pacer.recordRequest(block.getPayloadLength());
+        return true;
+    }
+
     private void request(PendingBlock block, long now) {
+        boolean isWholePayload = block.header != null && block.chunks == null;
+        if (isWholePayload && !pacer.hasCapacity()) {
+            return;
+        }
         if (block.source >= 0) {
             context.peers.avoid(block.source);
         }
@@ -114,10 +128,7 @@ final class BlockFetcher {
         boolean asksLeader = holders.isEmpty() || (block.proposed && block.attemptCount == 1);
         block.source = context.peers.chooseSource(
                 asksLeader && block.header != null ? MemberSet.of(block.header.leader()) : holders);
-        boolean isWholePayload = block.header != null && block.chunks == null;
-        if (block.source >= 0
-                && isWholePayload
-                && !context.peers.tryRequestBulk(block.source, block.getPayloadLength())) {
+        if (block.source >= 0 && isWholePayload && !tryRequestPayload(block)) {
             block.source = -1;
             return;
         }

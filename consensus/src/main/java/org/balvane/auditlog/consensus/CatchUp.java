@@ -27,6 +27,9 @@ final class CatchUp {
     /** No honest node leaves more than this between two stored checkpoints. */
     static final long MAX_RANGE_BYTES = 4 * BlockPacer.MAX_WINDOW_BYTES;
 
+    /** Beyond this without a checkpoint, ranges are worth requesting: they let the root advance during the fetch. */
+    private static final long MAX_UNRANGED_BYTES = 8 * 1024 * 1024;
+
     private final Context context;
     private final BlockTree tree;
     private final CertifiedHead head;
@@ -102,6 +105,7 @@ final class CatchUp {
                         tree.trackEndorsed(new BlockKey(header.height(), header.computeHash()), MemberSet.of(sender));
                 if (block != null) {
                     tree.setHeader(block, header);
+                    block.ranged = true;
                 }
             }
             if (!snapshotRequested) {
@@ -199,16 +203,19 @@ final class CatchUp {
                 new HashSet<>(Set.of(BlockKey.of(tree.getRoot().getId())));
         PendingBlock highest = null;
         long uncertifiedBytes = 0;
+        long unrangedBytes = 0;
         for (PendingBlock block : tree.getBlocks()) {
             if (block.header != null && linkedKeys.contains(BlockKey.ofParent(block.header))) {
                 linkedKeys.add(block.key);
                 uncertifiedBytes += block.proposed ? 0 : block.getPayloadLength();
-                if (uncertifiedBytes > MAX_RANGE_BYTES) {
+                unrangedBytes += block.proposed || block.ranged ? 0 : block.getPayloadLength();
+                if (uncertifiedBytes > MAX_RANGE_BYTES || unrangedBytes > MAX_UNRANGED_BYTES) {
                     break;
                 }
                 if (block.checkpointSignatures != null) {
                     highest = block;
                     uncertifiedBytes = 0;
+                    unrangedBytes = 0;
                 }
             }
         }

@@ -55,6 +55,9 @@ final class PendingBlock {
     /** Whether an honest node is known to have validated it or a descendant. Such a block is fetched whatever its term. */
     boolean endorsed;
 
+    /** Whether its header came in a certified range, which ends at the nearest checkpoint that the sender has. */
+    boolean ranged;
+
     boolean committed;
     MemberSet holders = MemberSet.EMPTY;
     /** The peers that answered that they cannot serve it. */

@@ -119,7 +119,7 @@ public final class Replica {
         validator = new BlockValidator(context, tree, health);
         receiver = new BlockReceiver(context, tree, votes, head, headers, validator, status);
         earlyBlocks = new EarlyBlocks(context, votes, receiver);
-        fetcher = new BlockFetcher(context, tree, votes, metrics);
+        fetcher = new BlockFetcher(context, tree, votes, metrics, new CatchUpPacer(context, head, health));
         committer = new Committer(context, tree, head, metrics, voteLoss, this::onCheckpoint);
         catchUp = new CatchUp(context, tree, head, committer, health);
         lag = new LagMonitor(tree, head);

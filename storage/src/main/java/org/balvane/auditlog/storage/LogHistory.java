@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class LogHistory implements SubtreeSource {
     private static final int TARGET_RANGE_BLOCK_COUNT = 256;
-    private static final int TARGET_RANGE_BYTES = 4 * 1024 * 1024;
+    private static final int TARGET_RANGE_BYTES = 8 * 1024 * 1024;
 
     private final SegmentAccess segments;
     private final RecentBlocks recentBlocks;

@@ -212,7 +212,7 @@ class LogStoreTest {
             for (int height = 1; height <= peakLoad.getHeight(); height++) {
                 test.appendTo(height);
             }
-            assertThat(test.history.readHeaders(1).getHeaders()).hasSize(13);
+            assertThat(test.history.readHeaders(1).getHeaders()).hasSize(25);
         }
         assertThat(measureBytes(root.resolve("segments")))
                 .isBetween(1000L * peakLoad.leaves.size(), 1150L * peakLoad.leaves.size());

@@ -4,9 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import org.balvane.auditlog.consensus.Replica;
+import org.balvane.auditlog.consensus.Tuning;
 import org.balvane.auditlog.consensus.message.Chunk;
+import org.balvane.auditlog.consensus.message.PayloadReply;
 import org.balvane.auditlog.format.Limits;
+import org.balvane.auditlog.format.MemberSet;
 import org.junit.jupiter.api.Test;
 
 /** How a node that is behind its shard treats clients, and how its peers treat it. */
@@ -80,6 +84,35 @@ class CatchUpScenarioTest {
         scenario.runFor(1000);
 
         assertThat(lagsAtChunks).isNotEmpty().allMatch(lag -> lag < 160);
+    }
+
+    @Test
+    void nodesThatReturnTogetherShareOneFetchRate() {
+        Settings settings = Scenario.createSettings(16);
+        settings.network = NetworkProfile.LAN;
+        settings.bundleIntervalMillis = 8;
+        settings.maxBundleEntryCount = 1;
+        settings.maxEntryBytes = Limits.MAX_ENTRY_BYTES;
+        settings.tuning = new Tuning(25, 64, false, 10_000);
+        Scenario scenario = new Scenario(settings);
+        MemberSet returning = scenario.getFollowers(5);
+        int observed = returning.toArray()[0];
+        returning.forEach(scenario.shard::crash);
+        scenario.runFor(6000);
+        AtomicLong fetchedBytes = new AtomicLong();
+        scenario.network.setFilter((_, recipient, message) -> {
+            if (recipient == observed && message instanceof PayloadReply reply) {
+                fetchedBytes.addAndGet(reply.payload().length());
+            }
+            return true;
+        });
+
+        returning.forEach(scenario.shard::start);
+        scenario.runFor(500);
+
+        // A fifth of 192 MiB/s for 500 ms, and a burst of 100 ms.
+        assertThat(fetchedBytes.get()).isBetween(8L << 20, 26L << 20);
+        scenario.waitUntil(() -> scenario.getStatus(observed).available());
     }
 
     private static long getHeight(Scenario scenario, int member) {
