@@ -25,7 +25,7 @@ final class Segments {
     private final Map<String, Map<Integer, byte[]>> signaturesByHash = new HashMap<>();
     private @Nullable Header highestCheckpoint;
 
-    /** Reads every segment at any depth below {@code directories}, except those that a node set aside as damaged. */
+    /** Reads every segment at any depth below {@code directories}, except those that a node moved to its directory "damaged". */
     Segments(List<Path> directories) throws IOException {
         for (Path directory : directories) {
             try (Stream<Path> paths = Files.walk(directory)) {

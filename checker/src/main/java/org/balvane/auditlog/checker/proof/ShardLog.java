@@ -43,7 +43,7 @@ public final class ShardLog {
     private final Map<Long, ProducerTail> producerTails = new HashMap<>();
     private final MerkleFrontier frontier = new MerkleFrontier();
 
-    /** Throws a {@link ProofException} if the segments below {@code directories} are not one certified hash chain from genesis */
+    /** Throws a {@link ProofException} if the segments below {@code directories} are not one certified hash chain from genesis. */
     public ShardLog(Epoch genesis, int shard, List<Path> directories) throws IOException {
         this.shard = shard;
         genesisHash = Hashes.computeHash(genesis.message);

@@ -22,7 +22,7 @@ public final class SignedCheckpoint {
     private final byte[] treeRoot;
     private final long height;
 
-    /** Throws unless a quorum of one of the epochs in {@code log} signed {@code note} for that shard */
+    /** Throws unless a quorum of one of the epochs in {@code log} signed {@code note} for that shard. */
     public SignedCheckpoint(String note, ShardLog log) {
         Matcher fields = TEXT.matcher(note);
         ProofException.requireTrue(fields.lookingAt(), "the checkpoint is malformed");
@@ -57,7 +57,7 @@ public final class SignedCheckpoint {
         return height;
     }
 
-    /** Throws unless the proof of {@code receipt} leads from its leaf to this checkpoint's root */
+    /** Throws unless the proof of {@code receipt} leads from its leaf to this checkpoint's root. */
     public void verifyReceipt(JsonNode receipt) {
         ProofException.requireTrue(receipt.required("shard").asInt() == shard, "the receipt names another shard");
         byte[] root = Hashes.computeRoot(

@@ -7,23 +7,19 @@ import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.balvane.auditlog.checker.history.Event;
 import org.balvane.auditlog.checker.history.FaultKind;
 import org.balvane.auditlog.checker.history.HistoryFile;
 import org.balvane.auditlog.testkit.liar.Lie;
-import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.json.JsonMapper;
 
-/** Runs one member's nodes and workload, performs its steps of the plan, and records each fault. */
+/** Performs one member's steps of the plan. */
 public final class MemberRunner {
     private static final long POLL_INTERVAL_MILLIS = 100;
     private static final long WAIT_TIMEOUT_MILLIS = 120_000;
@@ -32,20 +28,22 @@ public final class MemberRunner {
     private final RunDirectory.Settings settings;
     private final List<Step> plan;
     private final long planStartMillis;
-    private final HistoryFile history;
+    private final FaultRecorder faults;
+    private final Firewall firewall;
+    private final WorkloadProcess workload;
     private final List<Node> nodes = new ArrayList<>();
-    private final Set<FaultKind> activeFaults = EnumSet.of(FaultKind.DOWN);
     private final boolean mayLie;
     private long planDelayMillis;
     private boolean isUpgraded;
-    private @Nullable Process workload;
 
     public MemberRunner(MemberHost host, long planStartMillis) throws IOException {
         this.host = host;
         this.planStartMillis = planStartMillis;
         settings = host.run().readSettings();
         plan = host.run().readPlan();
-        history = new HistoryFile(host.getHistoryDirectory());
+        faults = new FaultRecorder(host.member(), host.getHistoryDirectory());
+        firewall = new Firewall(host, settings.hosts(), faults);
+        workload = new WorkloadProcess(host, planStartMillis, faults);
         for (int shard = 0; shard < settings.shardCount(); shard++) {
             nodes.add(new Node(host, shard));
         }
@@ -60,7 +58,7 @@ public final class MemberRunner {
         Thread.sleep(Math.max(0, planStartMillis - System.currentTimeMillis()));
         long bootMillis = System.currentTimeMillis();
         startNodes();
-        startWorkload();
+        workload.start();
         for (Step step : plan) {
             long dueMillis = getDueMillis(step);
             if (dueMillis < bootMillis && step.action() != Step.Action.END) {
@@ -84,7 +82,7 @@ public final class MemberRunner {
     /** Stops the nodes, which seals their segments. */
     public void stopMember() throws IOException, InterruptedException {
         stopNodes("TERM");
-        history.close();
+        faults.close();
         if (host.isVirtual()) {
             forEachNode(Node::removeDiskImage);
         }
@@ -103,22 +101,22 @@ public final class MemberRunner {
             case PAUSE -> setPaused(true);
             case RESUME -> setPaused(false);
             case PARTITION ->
-                blockPeers(IntStream.range(0, settings.hosts().size())
+                firewall.blockPeers(IntStream.range(0, settings.hosts().size())
                         .filter(peer -> peer != host.member() && !step.namesMember(peer))
                         .filter(peer -> step.argument().isEmpty()
                                 || Step.parseMembers(step.argument()).contains(peer))
                         .boxed()
                         .toList());
-            case HEAL -> blockPeers(List.of());
+            case HEAL -> firewall.blockPeers(List.of());
             case BACK_UP -> {
-                boolean wasPaused = activeFaults.contains(FaultKind.PAUSED);
+                boolean wasPaused = faults.isActive(FaultKind.PAUSED);
                 setPaused(true);
                 forEachNode(Node::backUpDisk);
                 setPaused(wasPaused);
             }
             case RESTORE, WIPE -> {
                 changeDisks(step.action() == Step.Action.WIPE ? Node::wipeDisk : Node::restoreDisk);
-                setFault(FaultKind.RECOVERING, true, System.currentTimeMillis());
+                faults.setFault(FaultKind.RECOVERING, true, System.currentTimeMillis());
             }
             case LIE ->
                 setLies(
@@ -128,7 +126,7 @@ public final class MemberRunner {
                                 : List.of(step.argument().split(",", -1)));
             case EQUIVOCATE -> {
                 if (isLeader()) {
-                    setFault(FaultKind.EQUIVOCATED, true, System.currentTimeMillis());
+                    faults.setFault(FaultKind.EQUIVOCATED, true, System.currentTimeMillis());
                     setLies(step, List.of(Lie.EQUIVOCATE.name()));
                 }
             }
@@ -142,14 +140,11 @@ public final class MemberRunner {
                             host.getMemberDirectory().resolve("operator.toml"));
                 }
             }
-            case RESTART_CLIENT -> {
-                stopWorkload();
-                startWorkload();
-            }
+            case RESTART_CLIENT -> workload.restart();
             case PRUNE -> forEachNode(Node::pruneDisk);
             case ROTATE_KEYS -> submitRotation();
             case UPGRADE -> {
-                boolean needsRestart = !isUpgraded && !activeFaults.contains(FaultKind.DOWN);
+                boolean needsRestart = !isUpgraded && !faults.isActive(FaultKind.DOWN);
                 isUpgraded = true;
                 if (needsRestart) {
                     stopNodes("TERM");
@@ -160,7 +155,7 @@ public final class MemberRunner {
                 awaitAnswers();
                 planDelayMillis += System.currentTimeMillis() - getDueMillis(step);
             }
-            case END -> stopWorkload();
+            case END -> workload.stop();
         }
     }
 
@@ -180,9 +175,9 @@ public final class MemberRunner {
     }
 
     private void startNodes() throws IOException, InterruptedException {
-        if (activeFaults.contains(FaultKind.DOWN)) {
-            setFault(FaultKind.STARTING, true, System.currentTimeMillis());
-            setFault(FaultKind.DOWN, false, System.currentTimeMillis());
+        if (faults.isActive(FaultKind.DOWN)) {
+            faults.setFault(FaultKind.STARTING, true, System.currentTimeMillis());
+            faults.setFault(FaultKind.DOWN, false, System.currentTimeMillis());
             Path root = isUpgraded ? Programs.ROOT : Path.of(Objects.requireNonNull(settings.oldRoot()));
             forEachNode(node -> node.startProcess(root, mayLie));
         }
@@ -196,38 +191,18 @@ public final class MemberRunner {
         setPaused(false);
         for (Node node : nodes) {
             if (!node.awaitExit()) {
-                recordDefect("a node did not exit after SIG" + signal);
+                faults.recordDefect("a node did not exit after SIG" + signal);
             }
         }
-        setFault(FaultKind.DOWN, true, startMillis);
+        faults.setFault(FaultKind.DOWN, true, startMillis);
     }
 
     private void setPaused(boolean isPaused) throws IOException, InterruptedException {
-        if (isPaused != activeFaults.contains(FaultKind.PAUSED) && !activeFaults.contains(FaultKind.DOWN)) {
+        if (isPaused != faults.isActive(FaultKind.PAUSED) && !faults.isActive(FaultKind.DOWN)) {
             long startMillis = System.currentTimeMillis();
             forEachNode(node -> node.sendSignal(isPaused ? "STOP" : "CONT"));
-            setFault(FaultKind.PAUSED, isPaused, startMillis);
+            faults.setFault(FaultKind.PAUSED, isPaused, startMillis);
         }
-    }
-
-    private void blockPeers(List<Integer> peers) throws IOException, InterruptedException {
-        if (peers.isEmpty() && !activeFaults.remove(FaultKind.BLOCKED)) {
-            return;
-        }
-        String rules = "add table ip checker; delete table ip checker";
-        if (!peers.isEmpty()) {
-            activeFaults.add(FaultKind.BLOCKED);
-            // Outgoing packets are dropped too, which their sender sees as an error from its firewall.
-            rules += """
-                    ; table ip checker {
-                      chain input { type filter hook input priority 0; ip saddr { %1$s } drop; }
-                      chain output { type filter hook output priority 0; ip daddr { %1$s } drop; }
-                    }""".formatted(peers.stream().map(settings.hosts()::get).collect(Collectors.joining(",")));
-        }
-        long startMillis = System.currentTimeMillis();
-        Programs.runProgram(host.getCommandPrefix(), "nft", rules);
-        history.writeEvent(new Event.Fault(
-                host.member(), FaultKind.BLOCKED, !peers.isEmpty(), peers, startMillis, System.currentTimeMillis()));
     }
 
     private void setLies(Step step, List<String> lies) throws IOException {
@@ -244,7 +219,7 @@ public final class MemberRunner {
                 StandardOpenOption.CREATE,
                 StandardOpenOption.SYNC);
         Files.move(temporaryFile, temporaryFile.resolveSibling("lies.json"), StandardCopyOption.ATOMIC_MOVE);
-        setFault(FaultKind.LYING, !lies.isEmpty(), startMillis);
+        faults.setFault(FaultKind.LYING, !lies.isEmpty(), startMillis);
     }
 
     private void submitRotation() throws IOException {
@@ -270,48 +245,19 @@ public final class MemberRunner {
                 arguments);
     }
 
-    private void startWorkload() throws IOException {
-        setFault(FaultKind.CLIENT_DOWN, true, System.currentTimeMillis());
-        activeFaults.remove(FaultKind.CLIENT_DOWN); // The workload records the end of the fault, once it sends.
-        workload = Programs.startProgram(
-                host.outputDirectory().resolve("workload.log"),
-                Programs.getJavaCommand(host.getCommandPrefix(), Programs.ROOT),
-                "-XX:TieredStopAtLevel=1",
-                "-XX:+UseSerialGC",
-                "-Xmx512m",
-                "-Dauditlog.root=" + Programs.ROOT,
-                "-cp",
-                System.getProperty("java.class.path"),
-                Workload.class.getName(),
-                host.run().path(),
-                host.getHistoryDirectory(),
-                planStartMillis,
-                host.member());
-    }
-
-    private void stopWorkload() throws InterruptedException {
-        setFault(FaultKind.CLIENT_DOWN, true, System.currentTimeMillis());
-        Objects.requireNonNull(workload).destroyForcibly().waitFor();
-        workload = null;
-    }
-
     private void pollProcesses() throws IOException, InterruptedException {
-        if (workload != null && !workload.isAlive()) {
-            recordDefect("the workload exited with " + workload.exitValue());
-            workload = null;
-            startWorkload();
-        }
+        workload.restartIfExited();
         if (!isRunning()) {
             return;
         }
         if (!nodes.stream().allMatch(Node::isAlive)) {
-            recordDefect("a node exited by itself");
-            setFault(FaultKind.DOWN, true, System.currentTimeMillis());
+            faults.recordDefect("a node exited by itself");
+            faults.setFault(FaultKind.DOWN, true, System.currentTimeMillis());
             forEachNode(node -> node.sendSignal("KILL"));
-        } else if (activeFaults.contains(FaultKind.STARTING) && matchesAllNodes(metrics -> !metrics.isEmpty())) {
-            setFault(FaultKind.STARTING, false, System.currentTimeMillis());
-        } else if (activeFaults.contains(FaultKind.RECOVERING) && matchesAllNodes(MemberRunner::isReady)) {
-            setFault(FaultKind.RECOVERING, false, System.currentTimeMillis());
+        } else if (faults.isActive(FaultKind.STARTING) && matchesAllNodes(metrics -> !metrics.isEmpty())) {
+            faults.setFault(FaultKind.STARTING, false, System.currentTimeMillis());
+        } else if (faults.isActive(FaultKind.RECOVERING) && matchesAllNodes(MemberRunner::isReady)) {
+            faults.setFault(FaultKind.RECOVERING, false, System.currentTimeMillis());
         }
     }
 
@@ -320,7 +266,7 @@ public final class MemberRunner {
                 && !mayLie
                 && !matchesAllNodes(
                         metrics -> metrics.getOrDefault("replica_failures_total{cause=\"internal\"}", 0.0) == 0)) {
-            recordDefect("a replica failed with an internal error");
+            faults.recordDefect("a replica failed with an internal error");
         }
     }
 
@@ -339,7 +285,7 @@ public final class MemberRunner {
             pollProcesses();
             Thread.sleep(5 * POLL_INTERVAL_MILLIS);
         }
-        recordDefect("no receipt and read within " + WAIT_TIMEOUT_MILLIS + " ms");
+        faults.recordDefect("no receipt and read within " + WAIT_TIMEOUT_MILLIS + " ms");
     }
 
     /** Waits until each node holds all that its shard has certified since the load ended. */
@@ -351,7 +297,7 @@ public final class MemberRunner {
                 && metrics.getOrDefault("checkpoint_age_seconds", 1.0) < 1
                 && metrics.getOrDefault("certified_height", 0.0) <= metrics.getOrDefault("height", 0.0))) {
             if (System.currentTimeMillis() > deadlineMillis) {
-                recordDefect("a node has not caught up " + WAIT_TIMEOUT_MILLIS + " ms after the load ended");
+                faults.recordDefect("a node has not caught up " + WAIT_TIMEOUT_MILLIS + " ms after the load ended");
                 return;
             }
             pollProcesses();
@@ -364,7 +310,7 @@ public final class MemberRunner {
     }
 
     private boolean isRunning() {
-        return !activeFaults.contains(FaultKind.DOWN) && !activeFaults.contains(FaultKind.PAUSED);
+        return !faults.isActive(FaultKind.DOWN) && !faults.isActive(FaultKind.PAUSED);
     }
 
     private boolean isLeader() throws InterruptedException {
@@ -378,17 +324,5 @@ public final class MemberRunner {
             }
         }
         return true;
-    }
-
-    /** Records a change that took effect between {@code startMillis} and now. */
-    private void setFault(FaultKind kind, boolean isActive, long startMillis) {
-        if (isActive ? activeFaults.add(kind) : activeFaults.remove(kind)) {
-            history.writeEvent(
-                    new Event.Fault(host.member(), kind, isActive, List.of(), startMillis, System.currentTimeMillis()));
-        }
-    }
-
-    private void recordDefect(String detail) {
-        history.writeEvent(new Event.Defect(System.currentTimeMillis(), detail));
     }
 }

@@ -13,7 +13,7 @@ import java.util.stream.Stream;
 import org.balvane.auditlog.testkit.liar.Lie;
 
 /**
- * Draws a plan with overlapping faults. It stays within the fault limit: only f fixed members, the suspects, lie or lose
+ * Draws a plan with overlapping faults. It stays within the fault limit: only f fixed members lie or lose
  * their disks, and f others prune.
  */
 public final class PlanGenerator {
@@ -26,8 +26,8 @@ public final class PlanGenerator {
     private final int memberCount;
     private final int faultLimit;
     private final List<Integer> allMembers;
-    private final List<Integer> suspects;
-    private final List<Integer> others;
+    private final List<Integer> faultyMembers;
+    private final List<Integer> honestMembers;
     private final List<Step> steps = new ArrayList<>();
 
     public PlanGenerator(int memberCount, long seed) {
@@ -35,26 +35,27 @@ public final class PlanGenerator {
         this.memberCount = memberCount;
         faultLimit = (memberCount - 1) / 3;
         allMembers = IntStream.range(0, memberCount).boxed().toList();
-        suspects = drawMembers(allMembers, faultLimit);
-        others =
-                allMembers.stream().filter(member -> !suspects.contains(member)).toList();
+        faultyMembers = drawMembers(allMembers, faultLimit);
+        honestMembers = allMembers.stream()
+                .filter(member -> !faultyMembers.contains(member))
+                .toList();
     }
 
     /** New faults begin for {@code faultSeconds}; the plan is about 45 s longer. */
     public List<Step> generatePlan(double faultSeconds) {
         boolean equivocatesFirst = random.nextBoolean();
         double start = equivocatesFirst ? addEquivocation(WARM_UP_SECONDS) : WARM_UP_SECONDS;
-        addStep(start, Step.Action.BACK_UP, suspects);
+        addStep(start, Step.Action.BACK_UP, faultyMembers);
         double end = start + faultSeconds;
         double faultEnd = Math.max(
                 addEpisodes(start, end, this::addProcessFault),
-                Math.max(addEpisodes(start, end, this::addPartition), addEpisodes(start, end, this::addSuspectFault)));
+                Math.max(addEpisodes(start, end, this::addPartition), addEpisodes(start, end, this::addLieOrDiskLoss)));
         addStep(
                 random.nextDouble(start, end),
                 Step.Action.ROTATE_KEYS,
-                drawMembers(others, 1),
+                drawMembers(honestMembers, 1),
                 joinWithCommas(drawMembers(allMembers, 1 + random.nextInt(Math.min(memberCount, 8)))));
-        List<Integer> pruners = drawMembers(others, faultLimit);
+        List<Integer> pruners = drawMembers(honestMembers, faultLimit);
         for (double time = start + 5; time < end; time += random.nextDouble(5, 20)) {
             addStep(time, Step.Action.RESTART_CLIENT, drawMembers(allMembers, 1 + random.nextInt(faultLimit)));
             addStep(time + 2, Step.Action.PRUNE, drawMembers(pruners, 1));
@@ -101,12 +102,12 @@ public final class PlanGenerator {
         return random.nextInt(3) == 0 ? addPartition(end + 0.1) : end;
     }
 
-    private double addSuspectFault(double time) {
+    private double addLieOrDiskLoss(double time) {
         if (random.nextBoolean()) {
-            List<Integer> members = drawMembers(suspects, 1 + random.nextInt(faultLimit));
+            List<Integer> members = drawMembers(faultyMembers, 1 + random.nextInt(faultLimit));
             addStep(time, random.nextBoolean() ? Step.Action.WIPE : Step.Action.RESTORE, members);
             addStep(time + 0.5, Step.Action.START, members);
-            addStep(time + 8, Step.Action.BACK_UP, drawMembers(suspects, 1));
+            addStep(time + 8, Step.Action.BACK_UP, drawMembers(faultyMembers, 1));
             return time + 8;
         }
         List<Lie> lies = List.of(Lie.values());
@@ -116,21 +117,21 @@ public final class PlanGenerator {
                 .toList();
         double end = time + random.nextDouble(5, 25);
         addHandovers(time, 2);
-        addStep(time, Step.Action.LIE, suspects, joinWithCommas(drawnLies));
-        addStep(end, Step.Action.LIE, suspects);
+        addStep(time, Step.Action.LIE, faultyMembers, joinWithCommas(drawnLies));
+        addStep(end, Step.Action.LIE, faultyMembers);
         return end;
     }
 
     private double addEquivocation(double time) {
         addHandovers(time, 4);
-        addStep(time + 10, Step.Action.EQUIVOCATE, suspects);
-        addStep(time + EQUIVOCATION_SECONDS - 1, Step.Action.LIE, suspects);
+        addStep(time + 10, Step.Action.EQUIVOCATE, faultyMembers);
+        addStep(time + EQUIVOCATION_SECONDS - 1, Step.Action.LIE, faultyMembers);
         return time + EQUIVOCATION_SECONDS;
     }
 
-    /** Passes the leadership on until a suspect has it. */
+    /** Passes the leadership on until a faulty member has it. */
     private void addHandovers(double time, int count) {
-        IntStream.range(0, count).forEach(index -> addStep(time + 2.2 * index, Step.Action.HAND_OVER, others));
+        IntStream.range(0, count).forEach(index -> addStep(time + 2.2 * index, Step.Action.HAND_OVER, honestMembers));
     }
 
     private double drawDuration() {

@@ -170,7 +170,8 @@ public final class Workload {
                             entryHash, timeMillis, failure.getReason().name(), failure.mayBeSaved()));
                     if (failure.getReason() == AppendException.Reason.REJECTED
                             || failure.getReason() == AppendException.Reason.CONFLICT) {
-                        history.writeEvent(new Event.Defect(timeMillis, "a valid append failed for good: " + failure));
+                        history.writeEvent(
+                                new Event.Defect(timeMillis, "a valid append failed permanently: " + failure));
                     }
                 } else {
                     history.writeEvent(new Event.Defect(timeMillis, "an append failed with " + error));
