@@ -35,7 +35,6 @@
     <dependency>
       <groupId>com.tngtech.archunit</groupId>
       <artifactId>archunit</artifactId>
-      <version>1.5.1</version>
       <scope>test</scope>
     </dependency>
     <dependency>
@@ -63,26 +62,12 @@
     <plugins>
       <plugin>
         <artifactId>maven-failsafe-plugin</artifactId>
-        <version>3.6.1</version>
-        <executions>
-          <execution>
-            <goals>
-              <goal>integration-test</goal>
-              <goal>verify</goal>
-            </goals>
-          </execution>
-        </executions>
         <configuration>
           <argLine>${test.jvm.options}</argLine>
           <forkCount>${integration.fork.count}</forkCount>
           <environmentVariables>
             <AUDITLOG_PORT_RANGE>1${surefire.forkNumber}000-1${surefire.forkNumber}999</AUDITLOG_PORT_RANGE>
           </environmentVariables>
-          <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
-          <systemPropertyVariables>
-            <auditlog.root>${maven.multiModuleProjectDirectory}</auditlog.root>
-            <auditlog.samples>${maven.multiModuleProjectDirectory}/../shared/samples</auditlog.samples>
-          </systemPropertyVariables>
         </configuration>
       </plugin>
     </plugins>
