@@ -8,7 +8,6 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -16,6 +15,7 @@ import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.constraints.IntRange;
 import org.balvane.auditlog.format.Limits;
+import org.balvane.auditlog.format.Samples;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -45,7 +45,7 @@ class RecordReaderTest {
 
     @Test
     void splitsTheCsvlogSampleIntoItsRecords() throws IOException {
-        String text = Files.readString(Path.of(System.getProperty("auditlog.samples"), "pgaudit/pg15.csvlog.csv"));
+        String text = Files.readString(Samples.requirePath("pgaudit/pg15.csvlog.csv"));
 
         List<InputRecord> records = readAll(text, RecordFormat.CSV, 4096);
 

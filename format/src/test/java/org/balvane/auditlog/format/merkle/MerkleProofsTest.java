@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
@@ -13,13 +12,13 @@ import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.Encoder;
 import org.balvane.auditlog.format.FormatException;
 import org.balvane.auditlog.format.Hash;
+import org.balvane.auditlog.format.Samples;
 import org.balvane.auditlog.format.VerificationException;
 import org.junit.jupiter.api.Test;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
 class MerkleProofsTest {
-    private static final Path SAMPLES = Path.of(System.getProperty("auditlog.samples"), "merkle");
     private static final List<Hash> LEAVES = IntStream.range(0, 40)
             .mapToObj(i -> MerkleHashes.hashLeaf(Bytes.fromUtf8("leaf " + i)))
             .toList();
@@ -57,7 +56,7 @@ class MerkleProofsTest {
 
     @Test
     void agreesWithSampleRoots() {
-        JsonNode sample = JsonMapper.shared().readTree(SAMPLES.resolve("tree.json"));
+        JsonNode sample = JsonMapper.shared().readTree(Samples.requirePath("merkle/tree.json"));
         List<Hash> leaves = sample.get("leavesHex")
                 .valueStream()
                 .map(leaf -> MerkleHashes.hashLeaf(Bytes.wrap(HexFormat.of().parseHex(leaf.asString()))))
@@ -132,7 +131,7 @@ class MerkleProofsTest {
     }
 
     private static void checkSamples(String fileName, int expectedCount, SampleVerifier verifier) throws Exception {
-        List<String> lines = Files.readAllLines(SAMPLES.resolve(fileName));
+        List<String> lines = Files.readAllLines(Samples.requirePath("merkle/" + fileName));
         assertThat(lines).hasSize(expectedCount);
         for (String line : lines) {
             JsonNode sample = JsonMapper.shared().readTree(line);

@@ -2,7 +2,6 @@ package org.balvane.auditlog.testkit.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.balvane.auditlog.testkit.gateway.GatewayProcess.JSON;
-import static org.balvane.auditlog.testkit.gateway.GatewayProcess.SAMPLES;
 
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -36,6 +35,7 @@ import org.balvane.auditlog.cli.cluster.NodeId;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.ConfigurationChain;
 import org.balvane.auditlog.format.Limits;
+import org.balvane.auditlog.format.Samples;
 import org.balvane.auditlog.format.json.GenesisFile;
 import org.balvane.auditlog.format.receipt.Receipt;
 import org.balvane.auditlog.format.receipt.ReceiptJson;
@@ -74,7 +74,7 @@ class GatewayHttpIT {
     @Test
     void returnsEveryFhirSampleUnchangedWithAStoredReceipt() throws Exception {
         List<Path> samples;
-        try (Stream<Path> files = Files.list(SAMPLES.resolve("fhir"))) {
+        try (Stream<Path> files = Files.list(Samples.requirePath("fhir"))) {
             samples = files.toList();
         }
         assertThat(samples).hasSize(9);
@@ -106,7 +106,7 @@ class GatewayHttpIT {
     @ParameterizedTest
     @CsvSource({"pg15.csvlog.csv, text/csv", "pg15.jsonlog.jsonl, application/x-ndjson; charset=utf-8"})
     void returnsThePgauditSamplesUnchanged(String name, String contentType) throws Exception {
-        String sample = Files.readString(SAMPLES.resolve("pgaudit").resolve(name));
+        String sample = Files.readString(Samples.requirePath("pgaudit/" + name));
 
         HttpResponse<String> response =
                 gateway.post("/v1/batches", sample, "Content-Type", contentType, "Routing-Key", name);

@@ -28,7 +28,6 @@ import tools.jackson.databind.json.JsonMapper;
 
 /** The real gateway process of one member of a local cluster, with an HTTP client for it. */
 final class GatewayProcess implements AutoCloseable {
-    static final Path SAMPLES = Path.of(System.getProperty("auditlog.samples"));
     static final JsonMapper JSON = new JsonMapper();
 
     private static final Duration TIMEOUT = Duration.ofMinutes(2);

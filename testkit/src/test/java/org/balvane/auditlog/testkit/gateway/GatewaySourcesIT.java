@@ -2,7 +2,6 @@ package org.balvane.auditlog.testkit.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.balvane.auditlog.testkit.gateway.GatewayProcess.SAMPLES;
 
 import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContextBuilder;
@@ -28,6 +27,7 @@ import org.balvane.auditlog.cli.cluster.LocalCluster;
 import org.balvane.auditlog.cli.cluster.NodeId;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.Hash;
+import org.balvane.auditlog.format.Samples;
 import org.balvane.auditlog.transport.tls.CertificateAuthority;
 import org.balvane.auditlog.transport.tls.Credentials;
 import org.junit.jupiter.api.AfterAll;
@@ -88,7 +88,7 @@ class GatewaySourcesIT {
 
     @Test
     void takesWindowsCsvAndReportsBadRecordsWithoutLosingThem() throws Exception {
-        String sample = Files.readString(SAMPLES.resolve("pgaudit/pg15.csvlog.csv"));
+        String sample = Files.readString(Samples.requirePath("pgaudit/pg15.csvlog.csv"));
         String oversize = "\"" + "MRN-1\n".repeat(100_000) + "\"";
         appendText(
                 logs.resolve("a.log"),

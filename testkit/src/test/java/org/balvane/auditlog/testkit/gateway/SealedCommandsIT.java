@@ -2,7 +2,6 @@ package org.balvane.auditlog.testkit.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.balvane.auditlog.testkit.gateway.GatewayProcess.JSON;
-import static org.balvane.auditlog.testkit.gateway.GatewayProcess.SAMPLES;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -13,6 +12,7 @@ import java.util.stream.IntStream;
 import org.balvane.auditlog.cli.cluster.LaunchHooks;
 import org.balvane.auditlog.cli.cluster.LocalCluster;
 import org.balvane.auditlog.format.Limits;
+import org.balvane.auditlog.format.Samples;
 import org.balvane.auditlog.testkit.Auditlog;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -47,7 +47,7 @@ class SealedCommandsIT {
         "fhir/audit-event-example-pixQuery.json, whole, 1"
     })
     void returnsASampleUnchanged(String name, String format, int recordCount) throws Exception {
-        append(format, SAMPLES.resolve(name), "--format=" + format);
+        append(format, Samples.requirePath(name), "--format=" + format);
 
         List<String> entries = lookUp(0, format).stream()
                 .map(entry -> GatewayProcess.decodeField(entry, "entry"))
@@ -55,7 +55,7 @@ class SealedCommandsIT {
 
         assertThat(entries).hasSize(recordCount);
         assertThat(String.join("\n", entries) + (format.equals("whole") ? "" : "\n"))
-                .isEqualTo(Files.readString(SAMPLES.resolve(name)));
+                .isEqualTo(Files.readString(Samples.requirePath(name)));
     }
 
     @Test
