@@ -24,7 +24,7 @@ public final class CacheTraining {
     public static void main(String[] arguments) throws IOException {
         LibraryPreloader.start();
         Path directory = Files.createTempDirectory("auditlog-training-");
-        // It stands in for node 0, and never answers.
+        // A stub of node 0, which never responds.
         try (ServerSocket node = new ServerSocket(0, 0, InetAddress.ofLiteral(HostAssignment.LOOPBACK_HOST))) {
             ClusterGenerator.generate(
                     directory, HostAssignment.createLoopback(4, 1), node.getLocalPort(), List.of(), List.of());

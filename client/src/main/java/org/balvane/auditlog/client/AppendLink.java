@@ -14,8 +14,8 @@ final class AppendLink {
     private static final Logger LOG = LoggerFactory.getLogger(AppendLink.class);
     private static final long MAX_RECONNECT_DELAY_MILLIS = 250;
 
-    /** A node's earlier stalls are forgotten only after it has served this long, since a faulty one gives some receipts. */
-    private static final long PROBATION_MILLIS = 30_000;
+    /** A node's stall count is reset only after it has served this long, since a faulty one gives some receipts. */
+    private static final long FAILURE_RESET_MILLIS = 30_000;
 
     private final ShardContext shard;
     private final NodeSelector selector;
@@ -73,7 +73,7 @@ final class AppendLink {
         consecutiveFailureCount = 0;
         progressMillis = Futures.getTimeMillis();
         lastProblem = null;
-        if (connection != null && progressMillis - connectedMillis >= PROBATION_MILLIS) {
+        if (connection != null && progressMillis - connectedMillis >= FAILURE_RESET_MILLIS) {
             selector.recordSuccess(connection.getMember());
         }
     }

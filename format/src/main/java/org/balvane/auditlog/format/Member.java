@@ -32,6 +32,11 @@ public record Member(String name, PublicKey adminKey, PublicKey signingKey, Byte
         addresses = List.copyOf(addresses);
     }
 
+    /** Tests the host of an address without a DNS lookup, since files are generated for other machines too. */
+    public static boolean isLoopbackHost(String host) {
+        return host.equals("localhost") || host.startsWith("127.");
+    }
+
     public static Member readFrom(Decoder decoder) {
         return new Member(
                 decoder.readString("name", 63),

@@ -10,6 +10,7 @@ import java.util.Map;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.Domain;
 import org.balvane.auditlog.format.FormatException;
+import org.balvane.auditlog.format.Member;
 import org.balvane.auditlog.format.json.AtomicFiles;
 import org.balvane.auditlog.format.json.Toml;
 import org.balvane.auditlog.transport.tls.CertificateAuthority;
@@ -36,7 +37,7 @@ public final class GatewaySetup {
         }
         FormatException.checkRange("HTTP port", httpPort, 1, 65535);
         FormatException.checkRange("syslog port", syslogPort, 0, 65535);
-        boolean isLoopback = host.equals("localhost") || host.startsWith("127.");
+        boolean isLoopback = Member.isLoopbackHost(host);
         CertificateAuthority authority = CertificateAuthority.create("gateway");
         authority.issueServer(List.of(host, "localhost")).write(directory.resolve("gateway.pem"));
         authority.issueClient(0).write(directory.resolve("sender.pem"));

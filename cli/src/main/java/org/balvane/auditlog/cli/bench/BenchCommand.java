@@ -29,7 +29,8 @@ import picocli.CommandLine.Option;
 
 @Command(
         name = "bench",
-        description = "Send open-loop load to a test cluster, report latency, and check every receipt against the log.",
+        description =
+                "Sends open-loop load to a test cluster, reports latency, and checks every receipt against the log.",
         subcommands = MergeCommand.class)
 public final class BenchCommand implements Callable<Integer> {
     /** Large, so that a pause of the cluster shows as latency and not as refused entries. */

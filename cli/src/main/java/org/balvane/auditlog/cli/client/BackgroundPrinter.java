@@ -21,7 +21,7 @@ final class BackgroundPrinter {
     }
 
     private final EntryPrinter printer;
-    private @Nullable BackgroundTask<Integer> pending;
+    private @Nullable BackgroundTask<@Nullable Void> pending;
 
     private BackgroundPrinter(Opener opener) {
         printer = new EntryPrinter(new FileOutputStream(FileDescriptor.out), opener);
@@ -47,13 +47,13 @@ final class BackgroundPrinter {
         flush();
         pending = new BackgroundTask<>(() -> {
             printer.print(entries);
-            return entries.size();
+            return null;
         });
     }
 
     /** Waits until the last page is printed. */
     void flush() throws IOException {
-        BackgroundTask<Integer> task = pending;
+        BackgroundTask<@Nullable Void> task = pending;
         pending = null;
         try {
             if (task != null) {

@@ -176,8 +176,8 @@ public final class ClusterGenerator {
             GatewaySetup.create(
                     member.getGatewayDirectory(), member.getClientFile(), "127.0.0.1", gatewayPort, gatewayPort + 1);
         }
-        int timerScale = nodes.stream().allMatch(ClusterGenerator::isLoopback)
-                ? NodeDensity.onThisMachine(nodes.size()).getTimerScale()
+        int timerScale = nodes.stream().map(PlannedNode::host).allMatch(Member::isLoopbackHost)
+                ? NodeDensity.createForLocalMachine(nodes.size()).getTimerScale()
                 : 1;
         for (PlannedNode node : nodes) {
             NodeId id = node.id();
@@ -186,17 +186,13 @@ public final class ClusterGenerator {
             if (timerScale > 1) {
                 overrides.addFirst("timer_scale = " + timerScale);
             }
-            if (!isLoopback(node)) {
+            if (!Member.isLoopbackHost(node.host())) {
                 // On the host itself, its name or public address may resolve to loopback or to no local interface.
                 overrides.addFirst("listen_host = '" + NodeSettings.ALL_INTERFACES + "'");
             }
             member.createNode(genesisFile, id, node.port() + 1, overrides);
             LogStore.initialize(member.getDataDirectory(id.shard()), chain.getOrigin(id.shard()), id.member());
         }
-    }
-
-    private static boolean isLoopback(PlannedNode node) {
-        return node.host().startsWith("127.") || node.host().equals("localhost");
     }
 
     private static List<String> listAddresses(List<PlannedNode> nodes, int member) {

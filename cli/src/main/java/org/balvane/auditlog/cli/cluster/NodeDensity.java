@@ -9,7 +9,7 @@ record NodeDensity(int nodeCount, int coreCount) {
     /** The number of nodes per core that each step of the timer scale allows; idle, they take under half of the core. */
     private static final int NODES_PER_CORE_AND_SCALE = 4;
 
-    static NodeDensity onThisMachine(int nodeCount) {
+    static NodeDensity createForLocalMachine(int nodeCount) {
         return new NodeDensity(nodeCount, Runtime.getRuntime().availableProcessors());
     }
 

@@ -30,7 +30,7 @@ final class NodeLauncher {
 
         List<String> arguments = new ArrayList<>();
         arguments.add("@" + root.resolve("conf/common.jvm.options"));
-        NodeDensity density = NodeDensity.onThisMachine(hostNodeCount);
+        NodeDensity density = NodeDensity.createForLocalMachine(hostNodeCount);
         arguments.add("@" + root.resolve(density.isDense() ? "conf/dense-node.jvm.options" : "conf/node.jvm.options"));
         arguments.add("-XX:ActiveProcessorCount=" + density.getCoresPerNode());
         arguments.addAll(jvmOptions);
