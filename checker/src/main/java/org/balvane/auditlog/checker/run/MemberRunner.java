@@ -61,7 +61,8 @@ public final class MemberRunner {
         workload.start();
         for (Step step : plan) {
             long dueMillis = getDueMillis(step);
-            if (dueMillis < bootMillis && step.action() != Step.Action.END) {
+            // A virtual host never reboots. It starts late on a slow machine, and later steps depend on the first ones.
+            if (!host.isVirtual() && dueMillis < bootMillis && step.action() != Step.Action.END) {
                 continue;
             }
             while (System.currentTimeMillis() < dueMillis) {
