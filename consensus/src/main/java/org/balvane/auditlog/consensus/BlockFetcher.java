@@ -7,8 +7,8 @@ import org.balvane.auditlog.format.MemberSet;
 /** Pulls the headers and payloads that dissemination did not deliver, lowest first and from several peers at once. */
 final class BlockFetcher {
     private static final long HEADER_DELAY_MILLIS = 60;
-    private static final long ENDORSED_DELAY_MILLIS = 40;
-    private static final long UNENDORSED_DELAY_MILLIS = 300;
+    private static final long REQUIRED_DELAY_MILLIS = 40;
+    private static final long UNREQUIRED_DELAY_MILLIS = 300;
     private static final long REQUEST_TIMEOUT_MILLIS = 250;
     private static final long MIN_BYTES_PER_MILLISECOND = 2000;
 
@@ -67,7 +67,7 @@ final class BlockFetcher {
                     getFirstDueMillis(block));
             if (dueMillis <= now) {
                 request(block, now);
-            } else if (block.endorsed && dueMillis < now + HealthClock.TICK_MILLIS) {
+            } else if (isRequired(block) && dueMillis < now + HealthClock.TICK_MILLIS) {
                 alarm.setNoLaterThan(dueMillis);
             }
         }
@@ -83,8 +83,12 @@ final class BlockFetcher {
         }
     }
 
+    private boolean isRequired(PendingBlock block) {
+        return block.isRequired(votes.getTerm());
+    }
+
     private boolean isNeeded(PendingBlock block) {
-        return block.endorsed
+        return isRequired(block)
                 || (block.header == null
                         ? block.attemptCount < 8
                         : block.isInTerm(context.getEpoch(), votes.getTerm()));
@@ -94,15 +98,15 @@ final class BlockFetcher {
     private long getFirstDueMillis(PendingBlock block) {
         long congestionMillis = metrics.getBlockMillis() / 4;
         if (block.header == null) {
-            return block.firstSeenMillis + (block.endorsed ? 0 : HEADER_DELAY_MILLIS) + congestionMillis;
+            return block.firstSeenMillis + (isRequired(block) ? 0 : HEADER_DELAY_MILLIS) + congestionMillis;
         }
-        if (block.chunks == null && (block.endorsed || block.header.payload().dataChunkCount() == 0)) {
+        if (block.chunks == null && (isRequired(block) || block.header.payload().dataChunkCount() == 0)) {
             return Peers.NEVER;
         }
-        long unendorsedDueMillis = block.firstSeenMillis + UNENDORSED_DELAY_MILLIS + 4 * congestionMillis;
-        return block.endorsed
-                ? Math.min(unendorsedDueMillis, block.endorsedMillis + ENDORSED_DELAY_MILLIS + congestionMillis)
-                : unendorsedDueMillis;
+        long unrequiredDueMillis = block.firstSeenMillis + UNREQUIRED_DELAY_MILLIS + 4 * congestionMillis;
+        return isRequired(block)
+                ? Math.min(unrequiredDueMillis, block.requiredMillis + REQUIRED_DELAY_MILLIS + congestionMillis)
+                : unrequiredDueMillis;
     }
 
     private boolean tryRequestPayload(PendingBlock block) {
@@ -122,7 +126,7 @@ final class BlockFetcher {
             context.peers.avoid(block.source);
         }
         MemberSet holders = block.holders
-                .union(context.peers.select(peer -> block.endorsed && peer.committedHeight >= block.getHeight()))
+                .union(context.peers.select(peer -> isRequired(block) && peer.committedHeight >= block.getHeight()))
                 .subtract(block.lackingPeers);
         // Liars can claim to hold a block and not answer, so after one timeout a new block is pulled from its leader.
         boolean asksLeader = holders.isEmpty() || (block.proposed && block.attemptCount == 1);

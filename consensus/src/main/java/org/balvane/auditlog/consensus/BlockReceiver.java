@@ -5,7 +5,6 @@ import java.util.Optional;
 import org.balvane.auditlog.consensus.message.Chunk;
 import org.balvane.auditlog.consensus.message.ChunkReply;
 import org.balvane.auditlog.format.BlockHeader;
-import org.balvane.auditlog.format.BlockId;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.Election;
 import org.balvane.auditlog.format.MemberSet;
@@ -65,9 +64,7 @@ final class BlockReceiver {
         PendingBlock block = admit(registration);
         if (isFromLeader && !registration.relayed) {
             registration.relayed = true;
-            BlockId id = header.computeId();
-            MemberSet supplied =
-                    context.peers.select(peer -> peer.newestPrepare != null && !id.isAfter(peer.newestPrepare.block()));
+            MemberSet supplied = context.peers.selectHolders(header.computeId());
             context.send(
                     context.others
                             .without(sender)
@@ -111,7 +108,7 @@ final class BlockReceiver {
         });
     }
 
-    /** Takes a header that is either the current leader's or that of an endorsed block. Returns its block if it is. */
+    /** Takes a header that is either the current leader's or that of a required block. Returns its block if it is. */
     @Nullable
     PendingBlock acceptHeader(int sender, SignedHeader signedHeader) {
         HeaderRegistry.Registration registration = registerProposal(sender, signedHeader);
@@ -121,7 +118,9 @@ final class BlockReceiver {
         }
         block = tree.find(new BlockKey(
                 signedHeader.header().height(), signedHeader.header().computeHash()));
-        if (block == null || !block.endorsed || signedHeader.header().epoch() != context.getEpoch()) {
+        if (block == null
+                || !block.isRequired(votes.getTerm())
+                || signedHeader.header().epoch() != context.getEpoch()) {
             return null;
         }
         if (block.signedHeader == null) {

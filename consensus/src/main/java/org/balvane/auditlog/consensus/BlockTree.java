@@ -6,6 +6,7 @@ import java.util.TreeMap;
 import java.util.function.Predicate;
 import org.balvane.auditlog.format.Block;
 import org.balvane.auditlog.format.BlockHeader;
+import org.balvane.auditlog.format.BlockId;
 import org.balvane.auditlog.format.CertifiedHeader;
 import org.balvane.auditlog.format.MemberSet;
 import org.balvane.auditlog.format.SignedHeader;
@@ -113,6 +114,33 @@ final class BlockTree {
         return block;
     }
 
+    /** Has a block and its ancestors fetched, from {@code holders} if possible, and fully validated, until {@code term} ends. */
+    @Nullable
+    PendingBlock trackRequired(BlockKey key, MemberSet holders, long term) {
+        PendingBlock block = track(key);
+        for (PendingBlock current = block; current != null && current.state == null; current = current.parent) {
+            current.holders = current.holders.union(holders);
+            if (!current.isRequired(term)) {
+                current.requiredMillis = context.getTimeMillis();
+                context.markChanged();
+            }
+            current.requiredTerm = term;
+        }
+        return block;
+    }
+
+    /**
+     * Returns whether a peer's lock is usable: its block is valid and on disk, or the root has reached it. Otherwise has
+     * it fetched during {@code term}. An honest node holds the block of its own lock, but a liar's may never arrive.
+     */
+    boolean tryObtainLock(BlockId lock, MemberSet holders, long term) {
+        if (!lock.isAfter(root.getId())) {
+            return true;
+        }
+        PendingBlock block = trackRequired(BlockKey.of(lock), holders, term);
+        return block != null && block.durable;
+    }
+
     /** Requires that {@code header} hashes to the block's key. */
     void setHeader(PendingBlock block, BlockHeader header) {
         if (block.header != null) {
@@ -125,6 +153,8 @@ final class BlockTree {
             block.parent.holders = block.parent.holders.union(block.holders).with(header.leader());
             if (block.endorsed) {
                 endorse(block.parent);
+            } else if (block.requiredTerm > block.parent.requiredTerm) {
+                trackRequired(block.parent.key, block.holders, block.requiredTerm);
             }
         }
         context.markChanged();
@@ -187,7 +217,9 @@ final class BlockTree {
     private void endorse(PendingBlock block) {
         for (PendingBlock current = block; current != null && !current.endorsed; current = current.parent) {
             current.endorsed = true;
-            current.endorsedMillis = context.getTimeMillis();
+            if (current.requiredMillis == Peers.NEVER) {
+                current.requiredMillis = context.getTimeMillis();
+            }
             current.holders = current.holders.union(block.holders);
             context.markChanged();
         }

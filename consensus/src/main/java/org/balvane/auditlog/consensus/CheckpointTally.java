@@ -84,6 +84,7 @@ final class CheckpointTally {
     /** Counts a vote from {@code voter}, which may be this node. */
     void onTentativeVote(int voter, TentativeCheckpointVote vote) {
         Checkpoint checkpoint = vote.checkpoint();
+        context.peers.get(voter).readsFastVotes = true;
         if (admit(voter, checkpoint, vote.committedHeight())
                 && votes.isCurrent(checkpoint.epoch(), vote.term())
                 && tentativeTally.add(voter, checkpoint.height(), checkpoint, vote.signature()) != null) {

@@ -8,7 +8,6 @@ import org.balvane.auditlog.consensus.message.Commit;
 import org.balvane.auditlog.consensus.message.TentativeCheckpointVote;
 import org.balvane.auditlog.format.Checkpoint;
 import org.balvane.auditlog.format.Handover;
-import org.balvane.auditlog.format.MemberSet;
 import org.balvane.auditlog.format.Signature;
 import org.jspecify.annotations.Nullable;
 
@@ -28,9 +27,6 @@ final class CheckpointVoter {
     private final CheckpointTally tally;
     private @Nullable CheckpointVote newestFinalVote;
     private @Nullable TentativeCheckpointVote newestTentativeVote;
-
-    /** The peers that have sent a tentative vote since they connected. Nodes of release 0.1.0 drop such votes. */
-    private MemberSet tentativeVoters = MemberSet.EMPTY;
 
     CheckpointVoter(
             Context context,
@@ -75,15 +71,6 @@ final class CheckpointVoter {
         newestFinalVote = null;
     }
 
-    void onPeerConnected(int member) {
-        tentativeVoters = tentativeVoters.without(member);
-    }
-
-    void onTentativeVote(int sender, TentativeCheckpointVote vote) {
-        tentativeVoters = tentativeVoters.with(sender);
-        tally.onTentativeVote(sender, vote);
-    }
-
     void advance() {
         if (context.canVote()) {
             signCommittedBlocks();
@@ -113,9 +100,7 @@ final class CheckpointVoter {
             Signature signature = block.tentativeSignature;
             boolean isTentativeVoteCurrent = signature != null && block.isInTerm(context.getEpoch(), votes.getTerm());
             newestFinalVote = new CheckpointVote(checkpoint, signature != null ? signature : sign(checkpoint));
-            context.send(
-                    isTentativeVoteCurrent ? context.others.subtract(tentativeVoters) : context.others,
-                    newestFinalVote);
+            context.send(isTentativeVoteCurrent ? context.peers.selectLegacy() : context.others, newestFinalVote);
             tally.onFinalVote(context.self, newestFinalVote);
         }
     }

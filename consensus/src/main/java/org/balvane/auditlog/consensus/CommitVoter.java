@@ -45,6 +45,7 @@ final class CommitVoter {
 
     void onCommit(int voter, Commit vote) {
         BlockId id = vote.block();
+        context.peers.get(voter).recordHeld(id);
         if (votes.isCurrent(id.epoch(), id.term()) && !tryCount(voter, id)) {
             unmatchedVotes.put(voter, id);
         }
@@ -92,6 +93,7 @@ final class CommitVoter {
                 block != null && block.isInTerm(id.epoch(), id.term()) && !block.commitVoters.contains(voter);
                 block = block.parent) {
             block.commitVoters = block.commitVoters.with(voter);
+            block.holders = block.holders.with(voter);
             if (block.commitVoters.size() == context.getQuorum()) {
                 tree.trackEndorsed(block.key, block.commitVoters);
                 block.committed = true;

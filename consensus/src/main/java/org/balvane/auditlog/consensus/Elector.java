@@ -1,13 +1,16 @@
 package org.balvane.auditlog.consensus;
 
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.balvane.auditlog.consensus.message.Ballot;
 import org.balvane.auditlog.consensus.message.TermAnnouncement;
 import org.balvane.auditlog.consensus.message.TermProof;
+import org.balvane.auditlog.format.BlockId;
 import org.balvane.auditlog.format.Candidacy;
 import org.balvane.auditlog.format.Election;
+import org.balvane.auditlog.format.MemberSet;
 import org.balvane.auditlog.format.PrepareCertificate;
 import org.balvane.auditlog.format.TermVote;
 import org.balvane.auditlog.format.VerificationException;
@@ -17,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 /** Casts this node's term vote, and assembles an election from the votes that it receives as a candidate. */
 final class Elector {
     private final Context context;
+    private final BlockTree tree;
     private final VoteJournal votes;
     private final CertifiedHead head;
     private final TermKeeper terms;
@@ -24,17 +28,25 @@ final class Elector {
     private final Recovery recovery;
     private final LeaderRing ring;
     private final Map<Integer, TermVote> receivedVotes = new TreeMap<>();
+
+    /** The verified certificates of the received votes' locks, except some that are below {@link #highestLock}. */
+    private final Map<BlockId, PrepareCertificate> certificates = new HashMap<>();
+
+    /** The highest received lock whose block this node holds. A vote with a higher lock does not count yet. */
     private @Nullable PrepareCertificate highestLock;
+
     private @Nullable Ballot ballot;
 
     Elector(
             Context context,
+            BlockTree tree,
             VoteJournal votes,
             CertifiedHead head,
             TermKeeper terms,
             Convictions convictions,
             Recovery recovery) {
         this.context = context;
+        this.tree = tree;
         this.votes = votes;
         this.head = head;
         this.terms = terms;
@@ -56,6 +68,7 @@ final class Elector {
 
     void onTermChange() {
         receivedVotes.clear();
+        certificates.clear();
         highestLock = null;
         ballot = null;
     }
@@ -67,9 +80,18 @@ final class Elector {
         if (ballot == null && !recovery.isInRecoveredTerm()) {
             castVote();
         }
-        if (receivedVotes.size() >= context.getQuorum()) {
-            TermProof proof = new TermProof.Elected(
-                    new Election(getOwnCandidacy(), List.copyOf(receivedVotes.values()), highestLock));
+        for (TermVote vote : receivedVotes.values()) {
+            BlockId lock = vote.lock();
+            if (lock != null
+                    && !isCovered(vote)
+                    && tree.tryObtainLock(lock, MemberSet.of(vote.voter()), votes.getTerm())) {
+                highestLock = certificates.get(lock);
+            }
+        }
+        List<TermVote> coveredVotes =
+                receivedVotes.values().stream().filter(this::isCovered).toList();
+        if (coveredVotes.size() >= context.getQuorum()) {
+            TermProof proof = new TermProof.Elected(new Election(getOwnCandidacy(), coveredVotes, highestLock));
             context.broadcast(new TermAnnouncement(proof));
             terms.adopt(proof);
         }
@@ -88,21 +110,26 @@ final class Elector {
                 || receivedVotes.containsKey(sender)) {
             return;
         }
-        boolean raisesLock =
-                vote.lock() != null && (highestLock == null || vote.lock().isAfter(highestLock.block()));
-        if (context.verify(sender, () -> verifyBallot(sender, received, raisesLock))) {
+        boolean hasNewLock = !isCovered(vote) && !certificates.containsKey(vote.lock());
+        if (context.verify(sender, () -> verifyBallot(sender, received, hasNewLock))) {
             receivedVotes.put(sender, vote);
-            highestLock = raisesLock ? received.lock() : highestLock;
+            if (hasNewLock) {
+                certificates.put(vote.lock(), received.lock());
+            }
             context.markChanged();
         }
     }
 
-    private void verifyBallot(int sender, Ballot received, boolean raisesLock) throws VerificationException {
+    private boolean isCovered(TermVote vote) {
+        return vote.lock() == null || (highestLock != null && !vote.lock().isAfter(highestLock.block()));
+    }
+
+    private void verifyBallot(int sender, Ballot received, boolean hasNewLock) throws VerificationException {
         if (received.vote().voter() != sender
                 || !received.vote().isAuthentic(context.getCommittee(), received.candidacy())) {
             throw new VerificationException("invalid term vote in term " + votes.getTerm());
         }
-        if (raisesLock) {
+        if (hasNewLock) {
             PrepareCertificate lock = received.lock();
             if (lock == null
                     || !lock.block().equals(received.vote().lock())

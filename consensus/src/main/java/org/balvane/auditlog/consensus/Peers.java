@@ -7,6 +7,7 @@ import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.balvane.auditlog.consensus.message.Prepare;
+import org.balvane.auditlog.format.BlockId;
 import org.balvane.auditlog.format.MemberSet;
 import org.jspecify.annotations.Nullable;
 
@@ -36,6 +37,12 @@ final class Peers {
         @Nullable
         Prepare newestPrepare;
 
+        /** The highest block that it claims to hold, by a commit vote or a prepare vote that is not early. */
+        private @Nullable BlockId newestHeld;
+
+        /** Whether it has sent a tentative vote since it connected. Release 0.1.0 drops tentative and early votes. */
+        boolean readsFastVotes;
+
         /** The highest block for which it has sent a vote of its own. */
         long votedHeight;
 
@@ -49,6 +56,12 @@ final class Peers {
         private long bulkRequestedUntilMillis = NEVER;
         private @Nullable Long previousBootId;
         private boolean isBootIdRepeated;
+
+        void recordHeld(BlockId block) {
+            if (newestHeld == null || block.isAfter(newestHeld)) {
+                newestHeld = block;
+            }
+        }
 
         void recordBootId(long reportedBootId) {
             if (!Objects.equals(bootId, reportedBootId)) {
@@ -121,6 +134,16 @@ final class Peers {
 
     boolean isReachable(int member) {
         return peers.get(member).heardMillis >= clock.getAsLong() - SILENCE_MILLIS;
+    }
+
+    /** Returns the peers that claim to hold {@code block} or a later one. */
+    MemberSet selectHolders(BlockId block) {
+        return select(peer -> peer.newestHeld != null && !block.isAfter(peer.newestHeld));
+    }
+
+    /** Returns the peers that may not count an early or a tentative vote. */
+    MemberSet selectLegacy() {
+        return select(peer -> !peer.readsFastVotes);
     }
 
     MemberSet select(Predicate<Peer> predicate) {

@@ -52,11 +52,14 @@ final class PendingBlock {
     /** Whether it came from the leader and counts against the limit on proposed bytes. */
     boolean proposed;
 
-    /** Whether an honest node is known to have validated it or a descendant. Such a block is fetched whatever its term. */
+    /** Whether an honest node is known to have validated it or a descendant. Prepare votes do not show that. */
     boolean endorsed;
 
     /** Whether its header came in a certified range, which ends at the nearest checkpoint that the sender has. */
     boolean ranged;
+
+    /** The term in which it was last needed for a vote or an election. It may be invalid, and nobody may have it. */
+    long requiredTerm = -1;
 
     boolean committed;
     MemberSet holders = MemberSet.EMPTY;
@@ -64,6 +67,10 @@ final class PendingBlock {
     MemberSet lackingPeers = MemberSet.EMPTY;
 
     MemberSet commitVoters = MemberSet.EMPTY;
+
+    /** This node's signature, once it has cast a prepare vote of either kind. */
+    @Nullable
+    Signature prepareSignature;
 
     @Nullable
     PrepareCertificate prepareCertificate;
@@ -75,7 +82,7 @@ final class PendingBlock {
     @Nullable
     MemberSignatures checkpointSignatures;
 
-    long endorsedMillis = Peers.NEVER;
+    long requiredMillis = Peers.NEVER;
     long preparedMillis = Peers.NEVER;
 
     /** The peers that have asked this node for chunks of the block. */
@@ -115,6 +122,11 @@ final class PendingBlock {
 
     boolean isInTerm(int epoch, long term) {
         return header != null && header.epoch() == epoch && header.term() == term;
+    }
+
+    /** Returns whether it is worth pulling from peers during {@code currentTerm}, whatever its own term. */
+    boolean isRequired(long currentTerm) {
+        return endorsed || requiredTerm == currentTerm;
     }
 
     /** Returns whether {@code ancestor} is this block or one of its pending ancestors. */

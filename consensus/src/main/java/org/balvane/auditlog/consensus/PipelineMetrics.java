@@ -47,7 +47,7 @@ final class PipelineMetrics {
         if (block.proposed && block.preparedMillis != Peers.NEVER && block.quorumPreparedMillis != Peers.NEVER) {
             blockMillis = update(blockMillis, block.certifiedMillis - block.firstSeenMillis);
             voteMillis = update(voteMillis, block.certifiedMillis - block.preparedMillis);
-            long commitSampleMillis = block.certifiedMillis - block.quorumPreparedMillis;
+            long commitSampleMillis = block.certifiedMillis - Math.max(block.preparedMillis, block.quorumPreparedMillis);
             commitMillis = update(commitMillis, commitSampleMillis);
             lowCommitMillis = update(
                     lowCommitMillis,
@@ -85,7 +85,7 @@ final class PipelineMetrics {
         return Math.max(0, getBlockMillis() - fastestBlockMillis);
     }
 
-    /** Returns the time from a prepare certificate to the certified checkpoint: one round of votes, in which the leader has no part. */
+    /** Returns the time from holding a block and its prepare certificate to the certified checkpoint: one round of votes, in which the leader has no part. */
     long getCommitMillis() {
         return (long) commitMillis;
     }

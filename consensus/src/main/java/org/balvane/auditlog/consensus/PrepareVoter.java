@@ -1,58 +1,70 @@
 package org.balvane.auditlog.consensus;
 
-import org.balvane.auditlog.consensus.message.HeaderRequest;
+import org.balvane.auditlog.consensus.message.EarlyPrepare;
 import org.balvane.auditlog.consensus.message.Prepare;
 import org.balvane.auditlog.format.BlockId;
-import org.balvane.auditlog.format.MemberSet;
-import org.balvane.auditlog.format.PrepareCertificate;
+import org.balvane.auditlog.format.Signature;
+import org.balvane.auditlog.ledger.LedgerState;
 import org.jspecify.annotations.Nullable;
 
-/** Casts this node's prepare votes, and assembles prepare certificates from everyone's. */
+/**
+ * Casts this node's prepare votes, along one chain per term. The vote for a coded block is early: it needs only the
+ * header, so the votes travel while the chunks are relayed (journal/early-prepare.md).
+ */
 final class PrepareVoter {
     /** A node that is further behind than this does not vote: its votes would be too late to count. */
     static final int MAX_VOTE_LAG_BLOCKS = 64;
+
+    /** An early vote is at most this far above a valid block. It bounds the certified blocks that nobody holds. */
+    private static final int MAX_EARLY_DEPTH_BLOCKS = 4;
 
     private final Context context;
     private final BlockTree tree;
     private final VoteJournal votes;
     private final CertifiedHead head;
-    private final HeaderRegistry headers;
     private final Convictions convictions;
-    private final StatusExchange status;
-    private final SignatureTally<BlockId> tally;
+    private final PrepareTally tally;
 
-    /** The highest block that this member may have prepared. Every vote of that term must be on one chain with it. */
+    /** The highest stored block that this member may have prepared. {@link VoteState#earlyTip} covers the others. */
     private @Nullable BlockId preparedTip;
 
     private @Nullable Prepare newestVote;
-    private long certifiedHeight;
+    private @Nullable EarlyPrepare newestEarlyVote;
 
     PrepareVoter(
             Context context,
             BlockTree tree,
             VoteJournal votes,
             CertifiedHead head,
-            HeaderRegistry headers,
             Convictions convictions,
-            StatusExchange status) {
+            PrepareTally tally) {
         this.context = context;
         this.tree = tree;
         this.votes = votes;
         this.head = head;
-        this.headers = headers;
         this.convictions = convictions;
-        this.status = status;
-        this.tally = new SignatureTally<>(context, id -> id.getPrepareMessage(context.getOrigin()));
+        this.tally = tally;
     }
 
+    /** Returns the newest vote of this term for a block on disk. */
     @Nullable
     Prepare getNewestVote() {
         return newestVote;
     }
 
-    /** Returns nobody once {@code id} or a higher block has a certificate. */
-    MemberSet getVoters(BlockId id) {
-        return tally.getVoters(id.height(), id);
+    /** Returns null unless the vote is above {@link #getNewestVote}. */
+    @Nullable
+    EarlyPrepare getNewestEarlyVote() {
+        return newestEarlyVote != null
+                        && (newestVote == null || newestEarlyVote.block().isAfter(newestVote.block()))
+                ? newestEarlyVote
+                : null;
+    }
+
+    @Nullable
+    BlockId getHighestVoted() {
+        EarlyPrepare earlyVote = getNewestEarlyVote();
+        return earlyVote != null ? earlyVote.block() : newestVote == null ? null : newestVote.block();
     }
 
     /** Adopts a block that this member prepared, or may have prepared, before it restarted. */
@@ -63,27 +75,8 @@ final class PrepareVoter {
     }
 
     void onTermChange() {
-        tally.clear();
-        certifiedHeight = 0;
         newestVote = null;
-    }
-
-    void onPrepare(int sender, Prepare vote) {
-        BlockId id = vote.block();
-        Peers.Peer peer = context.peers.get(sender);
-        peer.votedHeight = Math.max(peer.votedHeight, id.height());
-        if (peer.newestPrepare == null || id.isAfter(peer.newestPrepare.block())) {
-            peer.newestPrepare = vote;
-        }
-        requestContestedHeader(sender, id);
-        if (votes.isBehind(id.epoch(), id.term()) || id.height() > head.getHorizon()) {
-            status.probe(sender);
-        } else if (votes.isCurrent(id.epoch(), id.term())
-                && id.height() > Math.max(certifiedHeight, head.getHeight())
-                // A node that is catching up needs its processor time more than the certificate.
-                && tree.getRootHeight() > head.getHeight() - MAX_VOTE_LAG_BLOCKS) {
-            count(sender, vote);
-        }
+        newestEarlyVote = null;
     }
 
     void advance() {
@@ -91,19 +84,25 @@ final class PrepareVoter {
             return;
         }
         for (PendingBlock block : tree.getBlocks()) {
-            if (block.durable
-                    && block.preparedMillis == Peers.NEVER
-                    && block.isInTerm(context.getEpoch(), votes.getTerm())
-                    && block.getHeight() > head.getHeight() - MAX_VOTE_LAG_BLOCKS
-                    && isOnPreparedChain(block)
-                    && !convictions.isLeaderConvicted(block.getHeader())) {
-                prepare(block);
+            if (block.durable) {
+                if (block.preparedMillis == Peers.NEVER && isVotable(block)) {
+                    prepare(block);
+                }
+            } else if (block.prepareSignature == null && isEarlyCandidate(block) && isVotable(block)) {
+                prepareEarly(block);
             }
         }
     }
 
-    private boolean isOnPreparedChain(PendingBlock block) {
-        BlockId tip = preparedTip;
+    private boolean isVotable(PendingBlock block) {
+        return block.isInTerm(context.getEpoch(), votes.getTerm())
+                && block.getHeight() > head.getHeight() - MAX_VOTE_LAG_BLOCKS
+                && isOnOneChain(block, preparedTip)
+                && isOnOneChain(block, votes.get().earlyTip())
+                && !convictions.isLeaderConvicted(block.getHeader());
+    }
+
+    private boolean isOnOneChain(PendingBlock block, @Nullable BlockId tip) {
         if (tip == null || !votes.isCurrent(tip.epoch(), tip.term()) || tip.height() <= tree.getRootHeight()) {
             return true;
         }
@@ -111,73 +110,56 @@ final class PrepareVoter {
         return block.descendsFrom(BlockKey.of(tip)) || (tipBlock != null && tipBlock.descendsFrom(block.key));
     }
 
+    /**
+     * The leader's headers must link the block to a valid one of the same term. So a term-start block, whose election is
+     * in its payload, is always validated first, together with everything that it inherits.
+     */
+    private boolean isEarlyCandidate(PendingBlock block) {
+        if (block.chunks == null) {
+            return false;
+        }
+        PendingBlock current = block;
+        for (int depth = 1; depth <= MAX_EARLY_DEPTH_BLOCKS; depth++) {
+            if (current == null || current.invalid || !current.isInTerm(context.getEpoch(), votes.getTerm())) {
+                return false;
+            }
+            LedgerState parent = tree.findState(BlockKey.ofParent(current.getHeader()));
+            if (parent != null) {
+                return votes.isCurrent(
+                        parent.getHeader().epoch(), parent.getHeader().term());
+            }
+            current = current.parent;
+        }
+        return false;
+    }
+
     private void prepare(PendingBlock block) {
-        BlockId id = block.getId();
-        Prepare vote = new Prepare(id, context.getSigner().sign(id.getPrepareMessage(context.getOrigin())));
+        Signature earlySignature = block.prepareSignature;
+        newestVote = new Prepare(block.getId(), earlySignature != null ? earlySignature : sign(block));
         block.preparedMillis = context.getTimeMillis();
-        raisePreparedTip(id);
-        newestVote = vote;
-        context.broadcast(vote);
-        tally.getSubjects(id.height())
-                .forEach((other, otherVotes) ->
-                        requestContestedHeader(otherVotes.getVoters().toArray()[0], other));
-        if (id.height() > certifiedHeight) {
-            count(context.self, vote);
+        raisePreparedTip(block.getId());
+        context.send(earlySignature != null ? context.peers.selectLegacy() : context.others, newestVote);
+        tally.onOwnVote(newestVote);
+    }
+
+    /** Syncs the block's id first: no stored block would keep this node on that chain after a restart. */
+    private void prepareEarly(PendingBlock block) {
+        BlockId id = block.getId();
+        if (isCovered(id, votes.getDurable().earlyTip())) {
+            newestEarlyVote = new EarlyPrepare(id, sign(block));
+            context.broadcast(newestEarlyVote);
+            tally.onOwnVote(new Prepare(id, newestEarlyVote.signature()));
+        } else if (!isCovered(id, votes.get().earlyTip())) {
+            votes.update(votes.get().withEarlyTip(id));
         }
     }
 
-    private void count(int voter, Prepare vote) {
-        BlockId id = vote.block();
-        SignatureTally.Votes subject = tally.add(voter, id.height(), id, vote.signature());
-        if (subject == null) {
-            trackRepeatedLeaderVote(voter, id);
-            return;
-        }
-        MemberSet voters = subject.getVoters();
-        BlockKey key = BlockKey.of(id);
-        PendingBlock block;
-        if (id.height() > tree.getRootHeight() + BlockTree.MAX_PROPOSAL_DEPTH) {
-            block = null;
-        } else if (voters.size() > context.getCommittee().getFaultLimit()) {
-            block = tree.trackEndorsed(key, voters);
-        } else {
-            // The leader's vote announces a block whose chunks may all have been lost.
-            block = voter == votes.getLeader() ? tree.track(key) : tree.find(key);
-        }
-        if (block != null) {
-            block.holders = block.holders.union(voters);
-        }
-        if (voters.size() == context.getQuorum()) {
-            if (block != null) {
-                block.prepareCertificate = new PrepareCertificate(id, subject.toSignatures());
-                block.quorumPreparedMillis = context.getTimeMillis();
-            }
-            certifiedHeight = id.height();
-            tally.removeThrough(certifiedHeight);
-            context.markChanged();
-        }
+    private static boolean isCovered(BlockId id, @Nullable BlockId tip) {
+        return tip != null && !id.isAfter(tip);
     }
 
-    /** The first copy of the leader's vote announces no block if it arrives before the election. */
-    private void trackRepeatedLeaderVote(int voter, BlockId id) {
-        if (voter == votes.getLeader()
-                && getVoters(id).contains(voter)
-                && id.height() <= tree.getRootHeight() + BlockTree.MAX_PROPOSAL_DEPTH) {
-            PendingBlock block = tree.track(BlockKey.of(id));
-            if (block != null) {
-                block.holders = block.holders.with(voter);
-            }
-        }
-    }
-
-    void onCheckpoint() {
-        tally.removeThrough(head.getHeight());
-    }
-
-    /** A vote for another block at a known term and height leads to evidence, even after that term has ended. */
-    private void requestContestedHeader(int voter, BlockId id) {
-        if (headers.isContested(id) && context.peers.tryServe(voter, 0)) {
-            context.send(voter, new HeaderRequest(id.height(), id.hash(), Math.max(0, id.height() - 1)));
-        }
+    private Signature sign(PendingBlock block) {
+        block.prepareSignature = context.getSigner().sign(block.getId().getPrepareMessage(context.getOrigin()));
+        return block.prepareSignature;
     }
 }

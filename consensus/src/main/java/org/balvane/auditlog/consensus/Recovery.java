@@ -27,6 +27,7 @@ final class Recovery {
     private final TermKeeper terms;
     private final PrepareVoter prepareVoter;
     private final StatusExchange status;
+    private final RecoveryLocks locks;
 
     /** The blocks that the disk held at start, and its checkpoint. */
     private final Set<BlockId> storedBlocks = new HashSet<>();
@@ -59,6 +60,7 @@ final class Recovery {
         this.terms = terms;
         this.prepareVoter = prepareVoter;
         this.status = status;
+        this.locks = new RecoveryLocks(context, tree, votes);
         this.storedRoot = tree.getRoot().getId();
     }
 
@@ -97,6 +99,7 @@ final class Recovery {
         answered = MemberSet.EMPTY;
         intactAnswered = MemberSet.EMPTY;
         quorumMillis = Long.MAX_VALUE;
+        locks.clear();
     }
 
     void onPeerConnected(int member) {
@@ -129,14 +132,14 @@ final class Recovery {
         status.recordStatus(sender, reply.status());
         // A reply from a later epoch cannot be verified yet. It is requested again after catching up.
         if (context.isRecovered()
-                || intactAnswered.contains(sender)
+                || getCountedPeers().contains(sender)
                 || reply.status().epoch() > context.getEpoch()
                 || (reply.proof() != null && !terms.onProof(sender, reply.proof()))
-                || !context.verify(sender, () -> adopt(reply))) {
+                || !context.verify(sender, () -> adopt(sender, reply))) {
             return;
         }
         answered = answered.with(sender);
-        intactAnswered = reply.intact() ? intactAnswered.with(sender) : intactAnswered;
+        intactAnswered = reply.intact() ? intactAnswered.with(sender) : intactAnswered.without(sender);
     }
 
     void advance() {
@@ -144,12 +147,15 @@ final class Recovery {
             return;
         }
         long now = context.getTimeMillis();
+        locks.advance();
         if (quorumMillis == Long.MAX_VALUE) {
-            if (intactAnswered.size() + (votes.isIntact() ? 1 : 0) >= context.getQuorum()) {
+            if (getCountedPeers().size() + (votes.isIntact() ? 1 : 0) >= context.getQuorum()) {
                 quorumMillis = now;
             } else if (now - requestedMillis >= StatusExchange.INTERVAL_MILLIS) {
                 requestedMillis = now;
-                context.send(context.others.subtract(intactAnswered), new RecoveryRequest(context.config.bootId()));
+                // While this node is catching up, its own lag explains a pending lock.
+                MemberSet skipped = tree.getRootHeight() < targetHeight ? intactAnswered : getCountedPeers();
+                context.send(context.others.subtract(skipped), new RecoveryRequest(context.config.bootId()));
             }
         }
         if (quorumMillis <= now
@@ -161,24 +167,24 @@ final class Recovery {
                 recoveredTerm = votes.getTerm();
                 recoveredHealthMillis = health.getMillis();
                 storedBlocks.clear();
+                locks.clear();
                 context.markRecovered();
             }
         }
     }
 
-    private boolean isCaughtUp() {
-        PrepareCertificate lock = votes.get().lock();
-        if (lock != null && lock.block().isAfter(tree.getRoot().getId())) {
-            PendingBlock block = tree.trackEndorsed(
-                    BlockKey.of(lock.block()), lock.signatures().signers());
-            if (block == null || !block.durable) {
-                return false;
-            }
-        }
-        return tree.getRootHeight() >= targetHeight;
+    private MemberSet getCountedPeers() {
+        return intactAnswered.subtract(locks.getPendingPeers());
     }
 
-    private void adopt(RecoveryReply reply) throws VerificationException {
+    private boolean isCaughtUp() {
+        PrepareCertificate lock = votes.get().lock();
+        return (lock == null
+                        || tree.tryObtainLock(lock.block(), lock.signatures().signers(), votes.getTerm()))
+                && tree.getRootHeight() >= targetHeight;
+    }
+
+    private void adopt(int sender, RecoveryReply reply) throws VerificationException {
         Committee committee = context.getCommittee();
         CertifiedHeader checkpoint = reply.checkpoint();
         if (checkpoint != null
@@ -187,20 +193,21 @@ final class Recovery {
             checkpoint.verify(committee);
             head.accept(checkpoint);
         }
-        targetHeight = head.getHeight();
-        PrepareCertificate lock = reply.lock();
-        if (lock != null && lock.block().epoch() == context.getEpoch() && votes.isAboveLock(lock.block())) {
-            lock.verify(committee);
-            votes.raiseLock(lock);
+        if (!intactAnswered.contains(sender)) {
+            targetHeight = head.getHeight();
         }
+        locks.add(sender, reply.lock());
         Prepare vote = reply.requesterVote();
         if (vote != null
                 && vote.block().epoch() == context.getEpoch()
                 && committee.isSignedBy(
                         context.self, vote.block().getPrepareMessage(committee.origin()), vote.signature())) {
             prepareVoter.raisePreparedTip(vote.block());
-            if (vote.block().isAfter(storedRoot) && !storedBlocks.contains(vote.block())) {
-                tree.trackEndorsed(BlockKey.of(vote.block()), MemberSet.EMPTY);
+            BlockId earlyTip = votes.get().earlyTip();
+            if (vote.block().isAfter(storedRoot)
+                    && !storedBlocks.contains(vote.block())
+                    && (earlyTip == null || vote.block().isAfter(earlyTip))) {
+                tree.trackRequired(BlockKey.of(vote.block()), MemberSet.EMPTY, votes.getTerm());
                 markRolledBack("a peer holds this node's vote at height "
                         + vote.block().height() + ", whose block the disk lacks");
             }

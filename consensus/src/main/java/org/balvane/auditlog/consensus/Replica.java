@@ -8,6 +8,7 @@ import org.balvane.auditlog.consensus.message.CheckpointVote;
 import org.balvane.auditlog.consensus.message.Chunk;
 import org.balvane.auditlog.consensus.message.ChunkReply;
 import org.balvane.auditlog.consensus.message.Commit;
+import org.balvane.auditlog.consensus.message.EarlyPrepare;
 import org.balvane.auditlog.consensus.message.Escalation;
 import org.balvane.auditlog.consensus.message.Forward;
 import org.balvane.auditlog.consensus.message.ForwardRequest;
@@ -77,6 +78,7 @@ public final class Replica {
     private final Committer committer;
     private final CatchUp catchUp;
     private final LagMonitor lag;
+    private final PrepareTally prepareTally;
     private final PrepareVoter prepareVoter;
     private final CommitVoter commitVoter;
     private final CheckpointTally checkpointTally;
@@ -123,13 +125,14 @@ public final class Replica {
         committer = new Committer(context, tree, head, metrics, voteLoss, this::onCheckpoint);
         catchUp = new CatchUp(context, tree, head, committer, health);
         lag = new LagMonitor(tree, head);
-        prepareVoter = new PrepareVoter(context, tree, votes, head, headers, convictions, status);
+        prepareTally = new PrepareTally(context, tree, votes, head, headers, status);
+        prepareVoter = new PrepareVoter(context, tree, votes, head, convictions, prepareTally);
         commitVoter = new CommitVoter(context, tree, votes, convictions);
         checkpointTally = new CheckpointTally(context, tree, votes, head, headers, status);
         checkpointVoter = new CheckpointVoter(context, tree, votes, head, commitVoter, checkpointTally);
         terms = new TermKeeper(context, tree, votes, head, health, status, this::onTermChange);
         recovery = new Recovery(context, tree, votes, head, health, terms, prepareVoter, status);
-        elector = new Elector(context, votes, head, terms, convictions, recovery);
+        elector = new Elector(context, tree, votes, head, terms, convictions, recovery);
         monitor = new LeaderMonitor(
                 context,
                 tree,
@@ -153,7 +156,7 @@ public final class Replica {
         retransmitter = new Retransmitter(
                 context, tree, metrics, committer, status, prepareVoter, commitVoter, checkpointVoter, elector);
         voteRequester = new VoteRequester(
-                context, head, committer, prepareVoter, commitVoter, checkpointVoter, checkpointTally);
+                context, head, committer, prepareVoter, prepareTally, commitVoter, checkpointVoter, checkpointTally);
         freshness = new FreshnessCheck(context, tree, votes);
     }
 
@@ -187,10 +190,11 @@ public final class Replica {
         // Requests change nothing, and the frequent messages mark a change themselves when they cross a threshold.
         switch (message) {
             case Chunk chunk -> earlyBlocks.onChunk(sender, chunk);
-            case Prepare vote -> prepareVoter.onPrepare(sender, vote);
+            case Prepare vote -> prepareTally.onVote(sender, vote, true);
+            case EarlyPrepare vote -> prepareTally.onVote(sender, new Prepare(vote.block(), vote.signature()), false);
             case Commit vote -> commitVoter.onCommit(sender, vote);
             case CheckpointVote vote -> checkpointTally.onFinalVote(sender, vote);
-            case TentativeCheckpointVote vote -> checkpointVoter.onTentativeVote(sender, vote);
+            case TentativeCheckpointVote vote -> checkpointTally.onTentativeVote(sender, vote);
             case VoteRequest _ -> retransmitter.onVoteRequest(sender);
             case ForwardRequest request -> forwarder.onForwardRequest(sender, request);
             case LockRequest request -> freshness.onRequest(sender, request);
@@ -210,7 +214,7 @@ public final class Replica {
     /** Repeats what {@code member} may have missed while it was disconnected. */
     public void onPeerConnected(int member) {
         recovery.onPeerConnected(member);
-        checkpointVoter.onPeerConnected(member);
+        context.peers.get(member).readsFastVotes = false;
         retransmitter.resend(MemberSet.of(member));
     }
 
@@ -383,6 +387,7 @@ public final class Replica {
         TermChange change = terms.getHistory().getLast();
         timeoutScale.onTermChange(change);
         prepareVoter.onTermChange();
+        prepareTally.onTermChange();
         commitVoter.onTermChange();
         checkpointVoter.onTermChange();
         checkpointTally.onTermChange();
@@ -403,7 +408,7 @@ public final class Replica {
             freshness.onEpochChange();
         }
         server.onCheckpoint(blocks);
-        prepareVoter.onCheckpoint();
+        prepareTally.onCheckpoint();
         checkpointTally.onCheckpoint();
         records.onCheckpoint();
         convictions.onCheckpoint(blocks);

@@ -65,6 +65,7 @@ final class Retransmitter {
     private void resendVotes(MemberSet recipients) {
         for (Message vote : Arrays.<@Nullable Message>asList(
                 prepareVoter.getNewestVote(),
+                prepareVoter.getNewestEarlyVote(),
                 commitVoter.getNewestVote(),
                 checkpointVoter.getNewestFinalVote(),
                 checkpointVoter.getNewestTentativeVote())) {

@@ -1,8 +1,8 @@
 package org.balvane.auditlog.consensus;
 
 import org.balvane.auditlog.consensus.message.Commit;
-import org.balvane.auditlog.consensus.message.Prepare;
 import org.balvane.auditlog.consensus.message.VoteRequest;
+import org.balvane.auditlog.format.BlockId;
 import org.balvane.auditlog.format.Checkpoint;
 import org.balvane.auditlog.format.MemberSet;
 import org.jspecify.annotations.Nullable;
@@ -19,12 +19,13 @@ final class VoteRequester {
     private final CertifiedHead head;
     private final Committer committer;
     private final PrepareVoter prepareVoter;
+    private final PrepareTally prepareTally;
     private final CommitVoter commitVoter;
     private final CheckpointVoter checkpointVoter;
     private final CheckpointTally checkpointTally;
 
     // This node's votes as of the previous tick: its peers have had time to cast the same.
-    private @Nullable Prepare prepare;
+    private @Nullable BlockId prepared;
     private @Nullable Commit commit;
     private @Nullable Checkpoint signed;
 
@@ -33,6 +34,7 @@ final class VoteRequester {
             CertifiedHead head,
             Committer committer,
             PrepareVoter prepareVoter,
+            PrepareTally prepareTally,
             CommitVoter commitVoter,
             CheckpointVoter checkpointVoter,
             CheckpointTally checkpointTally) {
@@ -40,6 +42,7 @@ final class VoteRequester {
         this.head = head;
         this.committer = committer;
         this.prepareVoter = prepareVoter;
+        this.prepareTally = prepareTally;
         this.commitVoter = commitVoter;
         this.checkpointVoter = checkpointVoter;
         this.checkpointTally = checkpointTally;
@@ -49,7 +52,7 @@ final class VoteRequester {
         if (context.getTimeMillis() - committer.getCommittedMillis() >= MIN_STALL_MILLIS) {
             context.send(findAwaitedPeers(), new VoteRequest());
         }
-        prepare = prepareVoter.getNewestVote();
+        prepared = prepareVoter.getHighestVoted();
         commit = commitVoter.getNewestVote();
         signed = checkpointVoter.getHighestSigned();
     }
@@ -57,8 +60,8 @@ final class VoteRequester {
     /** Counts only the votes for this node's own blocks: a liar's vote for another block fills no quorum. */
     private MemberSet findAwaitedPeers() {
         MemberSet awaited = MemberSet.EMPTY;
-        if (prepare != null) {
-            awaited = findMissingVoters(prepare.block().height(), prepareVoter.getVoters(prepare.block()));
+        if (prepared != null) {
+            awaited = findMissingVoters(prepared.height(), prepareTally.getVoters(prepared));
         }
         if (commit != null) {
             awaited = awaited.union(findMissingVoters(commit.block().height(), commitVoter.getVoters(commit.block())));

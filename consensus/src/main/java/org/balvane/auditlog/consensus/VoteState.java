@@ -3,6 +3,7 @@ package org.balvane.auditlog.consensus;
 import java.util.List;
 import java.util.stream.Stream;
 import org.balvane.auditlog.consensus.message.TermProof;
+import org.balvane.auditlog.format.BlockId;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.CertifiedHeader;
 import org.balvane.auditlog.format.Decoder;
@@ -20,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param proof null in the first term of an epoch, until it has an election
  * @param lock null if the node has no lock in this epoch
+ * @param earlyTip the highest block that this node may have prepared without storing it, in any term; or null
  * @param epochEnds the checkpoints that closed the latest epochs; the store need not have synced them
  */
 public record VoteState(
@@ -27,12 +29,15 @@ public record VoteState(
         long term,
         @Nullable TermProof proof,
         @Nullable PrepareCertificate lock,
+        @Nullable BlockId earlyTip,
         List<Evidence> evidence,
         List<CertifiedHeader> epochEnds)
         implements Encodable {
-    static final VoteState INITIAL = new VoteState(0, 0, null, null, List.of(), List.of());
+    static final VoteState INITIAL = new VoteState(0, 0, null, null, null, List.of(), List.of());
 
-    private static final int VERSION = 1;
+    /** Version 1 lacks {@code earlyTip}. */
+    private static final int VERSION = 2;
+
     private static final int MAX_EPOCH_END_COUNT = 2;
 
     public static VoteState decode(Bytes encoded) {
@@ -40,26 +45,31 @@ public record VoteState(
     }
 
     private static VoteState readFrom(Decoder decoder) {
-        FormatException.checkRange("vote state version", decoder.readU8(), VERSION, VERSION);
+        int version = FormatException.checkRange("vote state version", decoder.readU8(), 1, VERSION);
         return new VoteState(
                 decoder.readU32(),
                 decoder.readU64(),
                 decoder.readNullable(TermProof.CODEC::readFrom),
                 decoder.readNullable(PrepareCertificate::readFrom),
+                version == 1 ? null : decoder.readNullable(BlockId::readFrom),
                 decoder.readList("evidence", Limits.MAX_MEMBER_COUNT, Evidence::readFrom),
                 decoder.readList("epoch end", MAX_EPOCH_END_COUNT, CertifiedHeader::readFrom));
     }
 
     VoteState withProof(TermProof newProof) {
-        return new VoteState(epoch, newProof.getTerm(), newProof, lock, evidence, epochEnds);
+        return new VoteState(epoch, newProof.getTerm(), newProof, lock, earlyTip, evidence, epochEnds);
     }
 
     public VoteState withLock(@Nullable PrepareCertificate newLock) {
-        return new VoteState(epoch, term, proof, newLock, evidence, epochEnds);
+        return new VoteState(epoch, term, proof, newLock, earlyTip, evidence, epochEnds);
+    }
+
+    VoteState withEarlyTip(BlockId newTip) {
+        return new VoteState(epoch, term, proof, lock, newTip, evidence, epochEnds);
     }
 
     VoteState withEvidence(List<Evidence> newEvidence) {
-        return new VoteState(epoch, term, proof, lock, newEvidence, epochEnds);
+        return new VoteState(epoch, term, proof, lock, earlyTip, newEvidence, epochEnds);
     }
 
     /** Returns the state in {@code newEpoch}, which {@code checkpoint} either opens or belongs to. */
@@ -75,6 +85,7 @@ public record VoteState(
                 isEpochEnd ? checkpoint.header().term() + 1 : 0,
                 null,
                 null,
+                earlyTip,
                 evidence,
                 isEpochEnd ? ends : List.of());
     }
@@ -86,6 +97,7 @@ public record VoteState(
                 .writeI64(term)
                 .writeNullable(proof == null ? null : TermProof.CODEC.tag(proof))
                 .writeNullable(lock)
+                .writeNullable(earlyTip)
                 .writeList(evidence)
                 .writeList(epochEnds);
     }

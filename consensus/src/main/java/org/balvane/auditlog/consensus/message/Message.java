@@ -8,6 +8,7 @@ public sealed interface Message extends Encodable
         permits Chunk,
                 Proposal,
                 Prepare,
+                EarlyPrepare,
                 Commit,
                 CheckpointVote,
                 TentativeCheckpointVote,
@@ -64,7 +65,8 @@ public sealed interface Message extends Encodable
             .register(25, SnapshotRequest.class, SnapshotRequest::readFrom)
             .register(26, SnapshotReply.class, SnapshotReply::readFrom)
             .register(27, VoteRequest.class, decoder -> new VoteRequest())
-            .register(28, TentativeCheckpointVote.class, TentativeCheckpointVote::readFrom);
+            .register(28, TentativeCheckpointVote.class, TentativeCheckpointVote::readFrom)
+            .register(29, EarlyPrepare.class, EarlyPrepare::readFrom);
 
     default Delivery getDelivery() {
         return Delivery.CONTROL;

@@ -7,12 +7,7 @@ import org.balvane.auditlog.consensus.message.Message;
 import org.balvane.auditlog.format.Block;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.MemberSet;
-import org.balvane.auditlog.format.PayloadDescriptor;
-import org.balvane.auditlog.format.SignedHeader;
 import org.balvane.auditlog.format.coding.ReedSolomon;
-import org.balvane.auditlog.format.merkle.MemoryTree;
-import org.balvane.auditlog.format.merkle.MerkleHashes;
-import org.balvane.auditlog.format.merkle.MerkleProofs;
 
 /** See {@link Lie#BAD_CODING}. */
 final class BadCoding extends BlockReplacement {
@@ -44,25 +39,7 @@ final class BadCoding extends BlockReplacement {
             int index = liar.random.nextInt(followers.length);
             chunks.set(index, liar.corrupt(chunks.get(index)));
         }
-        MemoryTree tree =
-                new MemoryTree(chunks.stream().map(MerkleHashes::hashLeaf).toList());
-        PayloadDescriptor payload = block.header().payload();
-        SignedHeader header = signWithPayload(
-                block.header(),
-                new PayloadDescriptor(
-                        payload.hash(),
-                        payload.length(),
-                        dataChunkCount,
-                        MerkleProofs.computeRoot(tree, chunks.size())));
-        for (int index = 0; index < followers.length; index++) {
-            outlet.send(
-                    MemberSet.of(followers[index]),
-                    new Chunk(
-                            header,
-                            index,
-                            MerkleProofs.buildInclusionProof(tree, index, chunks.size()),
-                            chunks.get(index)));
-        }
+        sendChunks(block.header(), block.header().payload(), dataChunkCount, chunks, liar.others, outlet);
         return true;
     }
 }

@@ -1,6 +1,7 @@
 package org.balvane.auditlog.testkit.liar;
 
 import java.util.Arrays;
+import java.util.List;
 import java.util.Objects;
 import org.balvane.auditlog.consensus.message.Chunk;
 import org.balvane.auditlog.consensus.message.HeaderReply;
@@ -9,12 +10,18 @@ import org.balvane.auditlog.consensus.message.PayloadReply;
 import org.balvane.auditlog.consensus.message.Proposal;
 import org.balvane.auditlog.format.Block;
 import org.balvane.auditlog.format.BlockHeader;
+import org.balvane.auditlog.format.BlockId;
+import org.balvane.auditlog.format.Bundle;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.FormatException;
 import org.balvane.auditlog.format.MemberSet;
+import org.balvane.auditlog.format.Payload;
 import org.balvane.auditlog.format.PayloadDescriptor;
 import org.balvane.auditlog.format.SignedHeader;
 import org.balvane.auditlog.format.coding.ReedSolomon;
+import org.balvane.auditlog.format.merkle.MemoryTree;
+import org.balvane.auditlog.format.merkle.MerkleHashes;
+import org.balvane.auditlog.format.merkle.MerkleProofs;
 import org.jspecify.annotations.Nullable;
 
 /** Replaces one block of each of this member's terms, and then hides the rest of that term, so as not to equivocate. */
@@ -61,6 +68,50 @@ abstract class BlockReplacement implements Behavior {
                         header.summary(),
                         header.handover()),
                 liar.getSigner());
+    }
+
+    /** Signs {@code header} for {@code payload} and these chunks, sends each recipient its own, and returns the new block's id. */
+    final BlockId sendChunks(
+            BlockHeader header,
+            PayloadDescriptor payload,
+            int dataChunkCount,
+            List<Bytes> pieces,
+            MemberSet recipients,
+            Outlet outlet) {
+        MemoryTree tree =
+                new MemoryTree(pieces.stream().map(MerkleHashes::hashLeaf).toList());
+        SignedHeader signed = signWithPayload(
+                header,
+                new PayloadDescriptor(
+                        payload.hash(),
+                        payload.length(),
+                        dataChunkCount,
+                        MerkleProofs.computeRoot(tree, pieces.size())));
+        int[] followers = liar.others.toArray();
+        for (int index = 0; index < followers.length; index++) {
+            outlet.send(
+                    recipients.intersect(MemberSet.of(followers[index])),
+                    new Chunk(
+                            signed,
+                            index,
+                            MerkleProofs.buildInclusionProof(tree, index, pieces.size()),
+                            pieces.get(index)));
+        }
+        return signed.header().computeId();
+    }
+
+    /** Re-signs the bundles, which leaves the summary right: only the signature check can reject the block. */
+    final Payload forgeBundles(Payload payload) {
+        return new Payload(
+                payload.records(),
+                payload.bundles().stream()
+                        .map(bundle -> Bundle.sign(
+                                liar.origin,
+                                bundle.getProducer(),
+                                bundle.getStart(),
+                                bundle.getEntries(),
+                                liar.getSigner()))
+                        .toList());
     }
 
     /** Returns the block when {@code message} completes it, unless an earlier behavior has corrupted it. */

@@ -59,22 +59,12 @@ final class BundleForgery extends BlockReplacement {
         }
     }
 
-    /** Re-signs the bundles, which leaves the summary right: only the signature check can reject the block. */
     @Override
     boolean tryReplace(Block block, Outlet outlet) {
         if (block.payload().bundles().isEmpty()) {
             return false;
         }
-        Payload forged = new Payload(
-                block.payload().records(),
-                block.payload().bundles().stream()
-                        .map(bundle -> Bundle.sign(
-                                liar.origin,
-                                bundle.getProducer(),
-                                bundle.getStart(),
-                                bundle.getEntries(),
-                                liar.getSigner()))
-                        .toList());
+        Payload forged = forgeBundles(block.payload());
         Bytes encoded = forged.encode();
         SignedHeader header = signWithPayload(
                 block.header(), new PayloadDescriptor(forged.computeHash(), encoded.length(), 0, Hash.ZERO));

@@ -8,6 +8,7 @@ import org.balvane.auditlog.consensus.message.Ballot;
 import org.balvane.auditlog.consensus.message.CheckpointVote;
 import org.balvane.auditlog.consensus.message.Chunk;
 import org.balvane.auditlog.consensus.message.Complaint;
+import org.balvane.auditlog.consensus.message.EarlyPrepare;
 import org.balvane.auditlog.consensus.message.Message;
 import org.balvane.auditlog.consensus.message.Prepare;
 import org.balvane.auditlog.consensus.message.Proposal;
@@ -133,6 +134,10 @@ final class Liar {
 
     Prepare signPrepare(BlockId id) {
         return new Prepare(id, signer.sign(id.getPrepareMessage(origin)));
+    }
+
+    EarlyPrepare signEarlyPrepare(BlockId id) {
+        return new EarlyPrepare(id, signPrepare(id).signature());
     }
 
     CheckpointVote signCheckpoint(Checkpoint checkpoint) {

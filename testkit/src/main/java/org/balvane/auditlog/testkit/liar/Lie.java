@@ -6,6 +6,15 @@ public enum Lie {
     EQUIVOCATE,
     /** As leader, sends chunks that verify and decode to garbage; as follower, relays corrupted chunks. */
     BAD_CODING,
+    /**
+     * As leader, gets early prepare votes for a block that nobody can decode. Presents their certificate as its lock in
+     * elections and to recovering nodes.
+     */
+    CERTIFY_UNOBTAINABLE,
+
+    /** Likewise, for a block with bundles that their producer did not sign. */
+    CERTIFY_INVALID,
+
     /** Proposes, forwards and escalates bundles that their producer did not sign. */
     FORGE_BUNDLES,
     /** Sends every peer a prepare, commit and checkpoint vote for whatever that peer voted for. */
@@ -51,6 +60,8 @@ public enum Lie {
         return switch (this) {
             case EQUIVOCATE -> new Equivocation(liar);
             case BAD_CODING -> new BadCoding(liar);
+            case CERTIFY_UNOBTAINABLE -> new UnusableCertificates(liar, false);
+            case CERTIFY_INVALID -> new UnusableCertificates(liar, true);
             case FORGE_BUNDLES -> new BundleForgery(liar);
             case VOTE_FOR_ALL -> new VoteEcho(liar);
             case HIDE_LOCKS -> new LockHiding(liar);

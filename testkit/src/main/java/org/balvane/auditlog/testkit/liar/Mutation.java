@@ -3,6 +3,7 @@ package org.balvane.auditlog.testkit.liar;
 import org.balvane.auditlog.consensus.message.Ballot;
 import org.balvane.auditlog.consensus.message.CheckpointVote;
 import org.balvane.auditlog.consensus.message.Delivery;
+import org.balvane.auditlog.consensus.message.EarlyPrepare;
 import org.balvane.auditlog.consensus.message.Message;
 import org.balvane.auditlog.consensus.message.Prepare;
 import org.balvane.auditlog.consensus.message.RecordOffer;
@@ -69,6 +70,7 @@ final class Mutation implements Behavior {
         }
         return switch (mutant) {
             case Prepare vote -> liar.signPrepare(vote.block());
+            case EarlyPrepare vote -> liar.signEarlyPrepare(vote.block());
             case CheckpointVote vote -> liar.signCheckpoint(vote.checkpoint());
             case TentativeCheckpointVote vote -> liar.signAgain(vote);
             case Suspicion suspicion -> liar.signSuspicion(suspicion.complaint());

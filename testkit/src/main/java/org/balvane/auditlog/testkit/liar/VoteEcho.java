@@ -2,6 +2,7 @@ package org.balvane.auditlog.testkit.liar;
 
 import org.balvane.auditlog.consensus.message.CheckpointVote;
 import org.balvane.auditlog.consensus.message.Commit;
+import org.balvane.auditlog.consensus.message.EarlyPrepare;
 import org.balvane.auditlog.consensus.message.Message;
 import org.balvane.auditlog.consensus.message.Prepare;
 import org.balvane.auditlog.consensus.message.Suspicion;
@@ -19,6 +20,7 @@ final class VoteEcho implements Behavior {
     @Override
     public void send(MemberSet recipients, Message message, Outlet outlet) {
         boolean isVote = message instanceof Prepare
+                || message instanceof EarlyPrepare
                 || message instanceof Commit
                 || message instanceof CheckpointVote
                 || message instanceof TentativeCheckpointVote;
@@ -29,6 +31,9 @@ final class VoteEcho implements Behavior {
     public boolean onMessage(int sender, Message message) {
         if (liar.getHonestMembers().contains(sender)) {
             if (message instanceof Prepare vote) {
+                liar.send(sender, liar.signPrepare(vote.block()));
+                liar.send(sender, new Commit(vote.block()));
+            } else if (message instanceof EarlyPrepare vote) {
                 liar.send(sender, liar.signPrepare(vote.block()));
                 liar.send(sender, new Commit(vote.block()));
             } else if (message instanceof CheckpointVote vote) {

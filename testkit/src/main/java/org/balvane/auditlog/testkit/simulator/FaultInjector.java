@@ -15,6 +15,7 @@ import java.util.stream.Stream;
 import org.balvane.auditlog.consensus.message.Ballot;
 import org.balvane.auditlog.consensus.message.CheckpointVote;
 import org.balvane.auditlog.consensus.message.Commit;
+import org.balvane.auditlog.consensus.message.EarlyPrepare;
 import org.balvane.auditlog.consensus.message.Message;
 import org.balvane.auditlog.consensus.message.Prepare;
 import org.balvane.auditlog.consensus.message.Proposal;
@@ -54,6 +55,7 @@ final class FaultInjector {
 
     private static final List<Class<?>> VOTING_TYPES = List.of(
             Prepare.class,
+            EarlyPrepare.class,
             Commit.class,
             TentativeCheckpointVote.class,
             CheckpointVote.class,

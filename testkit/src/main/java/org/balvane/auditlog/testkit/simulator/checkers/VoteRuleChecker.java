@@ -7,6 +7,7 @@ import java.util.stream.Stream;
 import org.balvane.auditlog.consensus.message.Ballot;
 import org.balvane.auditlog.consensus.message.CheckpointVote;
 import org.balvane.auditlog.consensus.message.Commit;
+import org.balvane.auditlog.consensus.message.EarlyPrepare;
 import org.balvane.auditlog.consensus.message.LockReply;
 import org.balvane.auditlog.consensus.message.Message;
 import org.balvane.auditlog.consensus.message.Prepare;
@@ -66,12 +67,8 @@ final class VoteRuleChecker extends Checker {
 
     private void check(SimulatedNode node, Votes votes, Message message) {
         switch (message) {
-            case Prepare(BlockId block, Signature _) -> {
-                checkTerm(node, votes, block);
-                require(
-                        recordUnique(votes.preparedHashes, block, block.hash()),
-                        () -> node + " prepares a second block in the slot of " + block);
-            }
+            case Prepare(BlockId block, Signature _) -> checkPrepare(node, votes, block);
+            case EarlyPrepare(BlockId block, Signature _) -> checkPrepare(node, votes, block);
             case Commit(BlockId block) -> {
                 checkTerm(node, votes, block);
                 if (votes.highestCommit == null || block.isAfter(votes.highestCommit)) {
@@ -96,6 +93,13 @@ final class VoteRuleChecker extends Checker {
             case LockReply reply -> checkLock(node, votes, reply.lock());
             default -> {}
         }
+    }
+
+    private void checkPrepare(SimulatedNode node, Votes votes, BlockId block) {
+        checkTerm(node, votes, block);
+        require(
+                recordUnique(votes.preparedHashes, block, block.hash()),
+                () -> node + " prepares a second block in the slot of " + block);
     }
 
     /** A commit vote of the same term must cover the signed block. */
