@@ -68,7 +68,7 @@ VoteState memory[HONEST_COUNT];
 VoteState disk[HONEST_COUNT];
 
 int chain[BLOCK_COUNT];          /* the block and its ancestors; 0 until it is proposed */
-int invalid_blocks;              /* an invalid election or payload, or a payload that the leader withholds for ever */
+int invalid_blocks;              /* an invalid payload, or one that the leader withholds for ever */
 byte prepare_votes[BLOCK_COUNT]; /* a set that reaches a quorum becomes ALL_NODES, which merges equivalent states */
 byte commit_votes[BLOCK_COUNT];
 byte term_votes[TERM_COUNT * HONEST_COUNT] = NONE; /* the rank of the vote's lock */
@@ -145,7 +145,7 @@ inline erase_unreachable_votes() {
             commit_votes[i] = 0;
 #endif
             if
-            :: !IS_CERTIFIED(i) -> prepare_votes[i] = 0; chain[i] = 0
+            :: !IS_CERTIFIED(i) -> prepare_votes[i] = 0; chain[i] = 0; invalid_blocks = invalid_blocks & ~BIT(i)
             :: else
             fi
         :: else
@@ -216,6 +216,10 @@ inline enter_term(node, new_term) {
 inline send_term_vote(node, new_term) {
     enter_term(node, new_term);
     sync_vote_state(node);
+#ifndef BUG_TRUSTED_ANCESTORS
+    /* A candidate can fetch and validate the lock of every honest vote, so those votes always make an election. */
+    check_property(availability, IS_CHAIN_VALID(memory[node].lock));
+#endif
     if
     :: RANK(memory[node].lock) < TERM_VOTE(new_term, node) -> TERM_VOTE(new_term, node) = RANK(memory[node].lock)
     :: else
@@ -228,19 +232,28 @@ inline send_term_vote(node, new_term) {
 #define HAS_ELECTION(term, parent) (IS_CERTIFIED(parent) && HONEST_QUORUM <= \
     IS_COVERED(term, 0, parent) + IS_COVERED(term, 1, parent) + IS_COVERED(term, 2, parent) + IS_COVERED(term, 3, parent))
 
-/* The leader proposes a block just before its first honest vote. Only a block that can get that vote is created. */
+#ifdef BUG_TRUSTED_ANCESTORS
+/* Skips the validation of ancestors from earlier terms, because the election holds a certificate for them. */
+#define HAS_VALIDATED(block, term) ((chain[block] & invalid_blocks) >> BLOCK(term, 0) == 0)
+#else
+#define HAS_VALIDATED(block, term) IS_CHAIN_VALID(block)
+#endif
+
+/*
+ * The leader proposes a block just before its first honest vote. Only a block that can get that vote is created: a
+ * term-start block is validated first, together with its ancestors, and any other block is prepared on its header.
+ */
 inline propose_block(term, slot, parent) {
     if
     :: slot < 2 -> select (parent : GENESIS .. BLOCK(term, 0) - 1)
     :: else -> parent = BLOCK(term, 0)
     fi;
     if
-    :: slot >= 2 || HAS_ELECTION(term, parent) -> chain[BLOCK(term, slot)] = chain[parent] | BIT(BLOCK(term, slot))
-#ifdef EARLY_PREPARE
-    :: slot >= 2 || IS_CERTIFIED(parent) ->
+    :: slot >= 2 || (HAS_ELECTION(term, parent) && HAS_VALIDATED(parent, term)) ->
+        chain[BLOCK(term, slot)] = chain[parent] | BIT(BLOCK(term, slot))
+    :: slot >= 2 ->
         chain[BLOCK(term, slot)] = chain[parent] | BIT(BLOCK(term, slot));
         invalid_blocks = invalid_blocks | BIT(BLOCK(term, slot))
-#endif
     :: else
     fi;
     parent = 0
@@ -262,11 +275,7 @@ inline send_prepare(node, slot, parent) {
         :: chain[OWN_BLOCK(node, slot)] != 0 ->
             memory[node].prepared = OWN_BLOCK(node, slot);
             sync_vote_state(node);
-            add_vote(prepare_votes[memory[node].prepared], node);
-#if !defined(EARLY_PREPARE) || defined(BUG_FETCH_ANY_CERTIFICATE)
-            /* A leader or a recovering node that waits for the chain of any certificate gets it. */
-            check_property(availability, (!IS_CERTIFIED(memory[node].prepared) || IS_CHAIN_VALID(memory[node].prepared)))
-#endif
+            add_vote(prepare_votes[memory[node].prepared], node)
         :: else
         fi
     }
@@ -278,15 +287,8 @@ inline send_prepare(node, slot, parent) {
 #define CAN_LOCK(node, block) (RANK(block) >= RANK(memory[node].lock))
 #endif
 
-#ifdef BUG_TRUSTED_ANCESTORS
-/* Skips the validation of ancestors from earlier terms, because the election holds a certificate for them. */
-#define HAS_VALIDATED(block) ((chain[block] & invalid_blocks) >> BLOCK(TERM_OF(block), 0) == 0)
-#else
-#define HAS_VALIDATED(block) IS_CHAIN_VALID(block)
-#endif
-
 #define CAN_COMMIT(node, slot) (slot < SLOT_COUNT && memory[node].current_term > 0 && IS_CERTIFIED(OWN_BLOCK(node, slot)) && \
-    CAN_LOCK(node, OWN_BLOCK(node, slot)) && HAS_VALIDATED(OWN_BLOCK(node, slot)) && \
+    CAN_LOCK(node, OWN_BLOCK(node, slot)) && HAS_VALIDATED(OWN_BLOCK(node, slot), memory[node].current_term) && \
     (memory[node].lock != OWN_BLOCK(node, slot) || !CONTAINS(commit_votes[OWN_BLOCK(node, slot)], node)))
 
 #ifdef BUG_MIXED_COMMIT_TERMS
@@ -340,7 +342,7 @@ inline send_commit(node, slot) {
 
 /*
  * Loads the disk, then adopts the highest term and lock among a quorum of answers, its own included. Liars answer with
- * genesis. No peer returns the node's own votes, which is the worst case.
+ * genesis; an answer whose lock cannot be validated does not count. No peer returns the node's own votes, which is the worst case.
  */
 inline recover(node, peers) {
     do
@@ -364,6 +366,14 @@ inline recover(node, peers) {
             if
             :: CONTAINS(peers, j) && RANK(disk[j].lock) > RANK(memory[node].lock) ->
                 memory[node].lock = disk[j].lock
+            :: else
+            fi
+        }
+#endif
+#ifdef BUG_ADOPT_ANY_CERTIFICATE
+        for (j : 1 .. BLOCK_COUNT - 1) {
+            if
+            :: IS_CERTIFIED(j) && RANK(j) > RANK(memory[node].lock) -> memory[node].lock = j
             :: else
             fi
         }

@@ -39,8 +39,6 @@ final class BlockPacer {
     /** A fifth above the peak load. Beyond it, processor time and bandwidth matter more than latency. */
     private static final double LOW_LATENCY_BYTES_PER_SECOND = 16e6;
 
-    /** Sending a block whole saves a hop and all relay messages; it is done when all copies together are this small. */
-    private static final int MAX_UNCODED_FAN_OUT_BYTES = 128 * 1024;
 
     /** The share of the honest followers whose chunks rebuild a payload, while the others may be withholding theirs. */
     private static final int SHORTAGE_DATA_CHUNK_PERCENT = 80;
@@ -126,7 +124,7 @@ final class BlockPacer {
         int dataChunkCount = Math.max(
                 context.getCommittee().getFaultLimit() + 1,
                 Math.min(maxCount, Math.max(liveCount, honestCount) * percent / 100));
-        return length -> tuning.sendWholeBlocks() || (long) length * followerCount <= MAX_UNCODED_FAN_OUT_BYTES
+        return length -> tuning.sendWholeBlocks() || (long) length * followerCount <= tuning.maxUncodedFanOutBytes()
                 ? 0
                 : dataChunkCount;
     }

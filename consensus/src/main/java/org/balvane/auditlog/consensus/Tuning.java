@@ -10,14 +10,22 @@ import org.balvane.auditlog.format.FormatException;
  *     waits for slower peers
  * @param sendWholeBlocks makes the leader send every block uncoded. It saves one hop, and is off because the leader then
  *     sends n - 1 bytes per entry byte; turn it on only to compare (journal/dissemination.md)
+ * @param maxUncodedFanOutBytes a block is sent whole if all its copies together are this small, which saves all relay
+ *     messages and a sync
  * @param snapshotLagBlocks how far behind a node must be to continue from a snapshot
  */
-public record Tuning(int blockIntervalMillis, int dataChunkPercent, boolean sendWholeBlocks, int snapshotLagBlocks) {
-    public static final Tuning DEFAULT = new Tuning(0, 64, false, 10_000);
+public record Tuning(
+        int blockIntervalMillis,
+        int dataChunkPercent,
+        boolean sendWholeBlocks,
+        int maxUncodedFanOutBytes,
+        int snapshotLagBlocks) {
+    public static final Tuning DEFAULT = new Tuning(0, 64, false, 128 * 1024, 10_000);
 
     public Tuning {
         FormatException.checkRange("blockIntervalMillis", blockIntervalMillis, 0, 250);
         FormatException.checkRange("dataChunkPercent", dataChunkPercent, 1, 100);
+        FormatException.checkRange("maxUncodedFanOutBytes", maxUncodedFanOutBytes, 0, Integer.MAX_VALUE);
         FormatException.checkRange("snapshotLagBlocks", snapshotLagBlocks, 1, Integer.MAX_VALUE);
     }
 }

@@ -40,6 +40,8 @@ public final class RandomRun {
                 0,
                 Tuning.DEFAULT.dataChunkPercent(),
                 false,
+                // Few of the simulated blocks are large enough to be coded, and only those are prepared early.
+                seed % 2 == 0 ? 0 : Tuning.DEFAULT.maxUncodedFanOutBytes(),
                 RandomChoices.choose(random, List.of(10, Tuning.DEFAULT.snapshotLagBlocks())));
         settings.producerCount = random.nextInt(1, 4);
         settings.bundleIntervalMillis = RandomChoices.choose(random, List.of(60, 250, 500, 500));

@@ -27,7 +27,16 @@ class LieTest {
 
     @ParameterizedTest
     @EnumSource(
-            names = {"EQUIVOCATE", "BAD_CODING", "FORGE_BUNDLES", "CENSOR", "STALL_AFTER_TERM_START", "SILENCE", "DELAY"
+            names = {
+                "EQUIVOCATE",
+                "BAD_CODING",
+                "CERTIFY_UNOBTAINABLE",
+                "CERTIFY_INVALID",
+                "FORGE_BUNDLES",
+                "CENSOR",
+                "STALL_AFTER_TERM_START",
+                "SILENCE",
+                "DELAY"
             })
     void lyingLeadersAreReplacedByAnHonestOne(Lie lie) {
         Scenario scenario = Scenario.startWithLiars(7, 1);

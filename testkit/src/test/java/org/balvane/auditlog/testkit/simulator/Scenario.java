@@ -8,6 +8,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import org.balvane.auditlog.consensus.ReplicaStatus;
+import org.balvane.auditlog.consensus.Tuning;
 import org.balvane.auditlog.consensus.message.Commit;
 import org.balvane.auditlog.consensus.message.Message;
 import org.balvane.auditlog.consensus.message.TentativeCheckpointVote;
@@ -18,6 +19,9 @@ import org.balvane.auditlog.ledger.Standing;
 
 /** A scripted run. The checkers watch it throughout, so a test states only what is particular to it. */
 final class Scenario {
+    static final Tuning CODING_EVERY_BLOCK =
+            new Tuning(0, Tuning.DEFAULT.dataChunkPercent(), false, 0, Tuning.DEFAULT.snapshotLagBlocks());
+
     private static final int TIMEOUT_MILLIS = 60_000;
 
     final Settings settings;

@@ -6,6 +6,7 @@ import java.util.HashSet;
 import java.util.Set;
 import org.balvane.auditlog.consensus.message.CheckpointVote;
 import org.balvane.auditlog.consensus.message.Commit;
+import org.balvane.auditlog.consensus.message.EarlyPrepare;
 import org.balvane.auditlog.consensus.message.Prepare;
 import org.balvane.auditlog.consensus.message.TentativeCheckpointVote;
 import org.balvane.auditlog.format.Checkpoint;
@@ -62,15 +63,18 @@ class TentativeCheckpointScenarioTest {
         assertThat(signed).noneMatch(checkpoint -> logged.contains(checkpoint.headerHash()));
     }
 
-    /** A node of release 0.1.0 neither sends nor reads tentative votes. Exactly a quorum is up, so every vote counts. */
+    /** A node of release 0.1.0 neither sends nor reads tentative and early votes. Exactly a quorum is up, so every vote counts. */
     @ParameterizedTest
     @ValueSource(ints = {1, 3, 4})
     void nodesWithoutTentativeVotesCertifyTogetherWithTheOthers(int legacyCount) {
-        Scenario scenario = Scenario.start(7);
+        Settings settings = Scenario.createSettings(7);
+        settings.tuning = Scenario.CODING_EVERY_BLOCK;
+        Scenario scenario = new Scenario(settings);
         MemberSet down = scenario.getFollowers(2);
         MemberSet legacy = scenario.getFollowers(2 + legacyCount).subtract(down);
-        scenario.network.setFilter((sender, recipient, message) -> !(message instanceof TentativeCheckpointVote
-                && (legacy.contains(sender) || legacy.contains(recipient))));
+        scenario.network.setFilter((sender, recipient, message) ->
+                !((message instanceof TentativeCheckpointVote || message instanceof EarlyPrepare)
+                        && (legacy.contains(sender) || legacy.contains(recipient))));
         for (int member : legacy) {
             scenario.shard.crash(member);
             scenario.shard.start(member);

@@ -1,0 +1,207 @@
+package org.balvane.auditlog.testkit.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Set;
+import org.balvane.auditlog.consensus.message.Ballot;
+import org.balvane.auditlog.consensus.message.Chunk;
+import org.balvane.auditlog.consensus.message.EarlyPrepare;
+import org.balvane.auditlog.consensus.message.HeaderRequest;
+import org.balvane.auditlog.consensus.message.Message;
+import org.balvane.auditlog.consensus.message.PayloadRequest;
+import org.balvane.auditlog.consensus.message.Prepare;
+import org.balvane.auditlog.consensus.message.RecoveryReply;
+import org.balvane.auditlog.consensus.message.Suspicion;
+import org.balvane.auditlog.consensus.message.TermAnnouncement;
+import org.balvane.auditlog.consensus.message.TermProof;
+import org.balvane.auditlog.format.BlockHeader;
+import org.balvane.auditlog.format.BlockId;
+import org.balvane.auditlog.format.Election;
+import org.balvane.auditlog.format.Handover;
+import org.balvane.auditlog.format.SignedHeader;
+import org.balvane.auditlog.testkit.liar.Lie;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Prepare votes on the header alone, and certificates for blocks that are invalid or that nobody can obtain. */
+class EarlyPrepareScenarioTest {
+    @ParameterizedTest
+    @EnumSource(names = {"CERTIFY_UNOBTAINABLE", "CERTIFY_INVALID"})
+    void honestCandidateSkipsTheVotesWithAnUnusableLock(Lie lie) {
+        Scenario scenario = start(7, 2);
+        List<Message> sent = recordMessages(scenario);
+
+        scenario.shard.setLies(Set.of(lie));
+        scenario.waitUntil(() -> !scenario.settings.liars.contains(scenario.shard.getLeader()));
+
+        BlockHeader unusable = findUnusableHeader(sent);
+        assertThat(sent)
+                .filteredOn(Ballot.class::isInstance)
+                .as("the liars' votes for the first honest candidate")
+                .anyMatch(message -> message instanceof Ballot ballot
+                        && ballot.candidacy().term() == 3
+                        && unusable.computeId().equals(ballot.vote().lock()));
+        assertThat(sent)
+                .as("the second liar's election")
+                .anyMatch(message -> message instanceof TermAnnouncement(TermProof.Elected(Election election))
+                        && election.highestLock() != null
+                        && election.highestLock().block().equals(unusable.computeId()));
+        assertThat(scenario.getTerm()).isEqualTo(3);
+        assertNeverStored(scenario, unusable);
+        scenario.simulation.healAndVerify();
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"CERTIFY_UNOBTAINABLE", "CERTIFY_INVALID"})
+    void recoveringNodeDoesNotWaitForAnUnusableLock(Lie lie) {
+        Scenario scenario = start(7, 2);
+        List<Message> sent = new ArrayList<>();
+        scenario.network.setFilter((_, _, message) -> sent.add(message) && !(message instanceof Suspicion));
+        scenario.shard.setLies(Set.of(lie));
+        scenario.runFor(1000);
+        BlockHeader unusable = findUnusableHeader(sent);
+        int restarted = scenario.getFollower();
+
+        scenario.shard.crash(restarted);
+        scenario.shard.start(restarted);
+
+        assertThat(scenario.waitUntil(() -> scenario.getStatus(restarted).recovered()))
+                .isLessThan(1000);
+        assertThat(sent)
+                .anyMatch(message -> message instanceof RecoveryReply reply
+                        && reply.lock() != null
+                        && reply.lock().block().equals(unusable.computeId()));
+        assertNeverStored(scenario, unusable);
+        scenario.simulation.healAndVerify();
+    }
+
+    /** The liars withhold their term votes, so the candidate needs the vote of the only node that has the block. */
+    @Test
+    void candidateFetchesALockFromItsOnlyHolder() {
+        Scenario scenario = start(4, 1);
+        int liar = scenario.shard.getLeader();
+        int holder = scenario.getFollowers(3)
+                .subtract(scenario.shard.getNextCandidates(1))
+                .toArray()[0];
+        List<BlockId> locks = new ArrayList<>();
+        scenario.network.setFilter((sender, recipient, message) -> switch (message) {
+            case Chunk _ -> sender == liar || recipient == holder;
+            case PayloadRequest _ -> scenario.getStatus(sender).term() > 1 && recipient == holder;
+            case Ballot ballot ->
+                sender != liar && (sender != holder || locks.add(ballot.vote().lock()));
+            default -> true;
+        });
+        scenario.runFor(400);
+        long stalledHeight = scenario.shard.getNewestHeader().height();
+
+        scenario.waitUntil(() -> scenario.getTerm() > 1);
+
+        assertThat(scenario.getTerm()).isEqualTo(2);
+        assertThat(locks.getFirst().height()).isGreaterThan(stalledHeight);
+        assertThat(scenario.shard.getDisk(holder).getCommittedBlocks())
+                .extracting(block -> block.header().computeId())
+                .contains(locks.getFirst());
+    }
+
+    /** The checker of vote rules fails the run on a second vote in the slot, and that of honest bans on a rollback warning. */
+    @Test
+    void restartedNodeKeepsToTheChainOfItsEarlyVote() {
+        Scenario scenario = start(4, 1);
+        int liar = scenario.shard.getLeader();
+        int voter = scenario.getFollower();
+        List<Chunk> chunks = new ArrayList<>();
+        List<BlockId> earlyVotes = new ArrayList<>();
+        scenario.network.setFilter((sender, recipient, message) -> switch (message) {
+            case Chunk chunk -> sender == liar && recipient == voter && chunks.isEmpty() && chunks.add(chunk);
+            case EarlyPrepare vote when sender == voter -> earlyVotes.add(vote.block());
+            case Prepare _, HeaderRequest _, PayloadRequest _, Suspicion _ -> chunks.isEmpty();
+            default -> true;
+        });
+        scenario.waitUntil(() -> !chunks.isEmpty());
+        Chunk chunk = chunks.getFirst();
+        BlockHeader header = chunk.header().header();
+        scenario.waitUntil(() -> earlyVotes.contains(header.computeId()));
+        scenario.shard.crash(voter);
+        scenario.shard.start(voter);
+        scenario.waitUntil(() -> scenario.getStatus(voter).recovered());
+        earlyVotes.clear();
+        SignedHeader conflicting = SignedHeader.sign(
+                new BlockHeader(
+                        header.origin(),
+                        header.leadership(),
+                        header.height(),
+                        header.parentHash(),
+                        header.payload(),
+                        header.summary(),
+                        Handover.OPERATOR),
+                scenario.simulation.getConsortium().getSigningKeys(liar).getFirst());
+
+        scenario.shard
+                .getNode(voter)
+                .getReplica()
+                .onMessage(liar, new Chunk(conflicting, chunk.index(), chunk.proof(), chunk.data()));
+        scenario.runFor(200);
+
+        assertThat(earlyVotes).isEmpty();
+    }
+
+    /** A node of release 0.1.0 takes f + 1 prepare votes for proof that a block is valid. */
+    @Test
+    void earlyVoteIsNeverSentAsAnOrdinaryOne() {
+        Scenario scenario = start(7, 2);
+        List<Message> sent = new ArrayList<>();
+        List<BlockId> prepared = new ArrayList<>();
+        scenario.network.setFilter((sender, _, message) -> {
+            if (message instanceof Prepare vote && !scenario.settings.liars.contains(sender)) {
+                prepared.add(vote.block());
+            }
+            return sent.add(message) && !(message instanceof Suspicion);
+        });
+
+        scenario.shard.setLies(Set.of(Lie.CERTIFY_INVALID));
+        scenario.runFor(2000);
+
+        assertThat(prepared)
+                .isNotEmpty()
+                .doesNotContain(findUnusableHeader(sent).computeId());
+    }
+
+    /** Starts a cluster that codes every block, and whose first {@code liarCount} candidates are liars. */
+    private static Scenario start(int memberCount, int liarCount) {
+        Settings settings = Scenario.createSettings(memberCount);
+        settings.network = NetworkProfile.WAN.withLossRate(0);
+        settings.tuning = Scenario.CODING_EVERY_BLOCK;
+        settings.snapshotIntervalBlocks = 1000;
+        settings.liars = Scenario.findCandidates(settings, 1, liarCount);
+        return new Scenario(settings);
+    }
+
+    private static List<Message> recordMessages(Scenario scenario) {
+        List<Message> sent = new ArrayList<>();
+        scenario.network.setFilter((_, _, message) -> sent.add(message));
+        return sent;
+    }
+
+    /** Returns the highest coded header of the first term, after which its lying leader sent none. */
+    private static BlockHeader findUnusableHeader(List<Message> sent) {
+        BlockHeader header = sent.stream()
+                .filter(Chunk.class::isInstance)
+                .map(message -> ((Chunk) message).header().header())
+                .filter(other -> other.term() == 1)
+                .max(Comparator.comparingLong(BlockHeader::height))
+                .orElseThrow();
+        assertThat(sent)
+                .anyMatch(message ->
+                        message instanceof EarlyPrepare vote && vote.block().equals(header.computeId()));
+        return header;
+    }
+
+    private static void assertNeverStored(Scenario scenario, BlockHeader header) {
+        assertThat(scenario.shard.getHonestNodes())
+                .noneMatch(node -> node.getDisk().holdsDurably(header));
+    }
+}
