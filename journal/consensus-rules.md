@@ -18,9 +18,7 @@ order in which votes, headers and payloads arrive. The first 26,000 simulated ru
 A node may lose an unsynced commit that closed an epoch and keep a synced vote state of the next one. If all nodes did, none could
 vote in either epoch, so the vote state holds the closing checkpoints.
 
-**Not built: preparing on a node's own chunk.** It would save about 18 ms of 204. The model shows it safe only if the header is synced
-before the vote and certificates stop implying validity ([early-prepare-model.md](early-prepare-model.md)); its progress is not
-model-checked. It has therefore not been measured.
+Two later changes removed a message delay each: [early-prepare.md](early-prepare.md) and [tentative-checkpoints.md](tentative-checkpoints.md).
 
 **Not built: leaving checkpoint signatures to the client.** A node could count authenticated checkpoint votes without verifying them, and save 30 of
 its roughly 105 checks per block, an estimated 0.08 core. But then one liar's bad signature would reach receipts and the disk, and every

@@ -1,5 +1,7 @@
 # Is it safe to prepare on the header alone?
 
+This was written before the variant was built. [early-prepare.md](early-prepare.md) has the result, which is now the model's only protocol.
+
 **Problem.** A follower that sends `Prepare` when its own chunk arrives, before it has rebuilt the payload, overlaps the
 relay with the prepare round and saves one message delay. But a prepare certificate then no longer says that any honest
 node holds the block, or that the block is valid. The `EARLY_PREPARE` variant of `model/consensus.pml` lets the leader get

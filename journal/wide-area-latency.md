@@ -67,7 +67,7 @@ warm-up of the append path at start, so its own gain was not measured. Trips in 
 
 ## Not tried
 
-- **Preparing on a node's own chunk** is the one large item left: 18 ms of propagation and 6 ms of decoding and validation, enough to meet
-  the p50. It is safe ([early-prepare-model.md](early-prepare-model.md)), but changes elections and recovery, and was not built.
+- Preparing on a node's own chunk, and signing the checkpoint with the commit vote, came later: [early-prepare.md](early-prepare.md),
+  [tentative-checkpoints.md](tentative-checkpoints.md).
 - A code rate of 57%, which would exceed 2.3 bytes; the client's batching interval of 4 ms, which costs 2 ms on average.
 - Checking votes off the event loop, and a block's bundle signatures in parallel, which could save about 2 ms at the leader and at followers.

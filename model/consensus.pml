@@ -108,6 +108,10 @@ inline add_vote(votes, node) {
 }
 
 inline sync_vote_state(node) {
+#ifndef BUG_TRUSTED_ANCESTORS
+    /* A candidate or a recovering node can fetch and validate every honest lock, so honest answers always suffice. */
+    check_property(availability, IS_CHAIN_VALID(memory[node].lock));
+#endif
     disk[node].current_term = memory[node].current_term;
 #ifndef BUG_UNSYNCED_PREPARE
     disk[node].prepared = memory[node].prepared;
@@ -216,10 +220,6 @@ inline enter_term(node, new_term) {
 inline send_term_vote(node, new_term) {
     enter_term(node, new_term);
     sync_vote_state(node);
-#ifndef BUG_TRUSTED_ANCESTORS
-    /* A candidate can fetch and validate the lock of every honest vote, so those votes always make an election. */
-    check_property(availability, IS_CHAIN_VALID(memory[node].lock));
-#endif
     if
     :: RANK(memory[node].lock) < TERM_VOTE(new_term, node) -> TERM_VOTE(new_term, node) = RANK(memory[node].lock)
     :: else
@@ -251,7 +251,7 @@ inline propose_block(term, slot, parent) {
     if
     :: slot >= 2 || (HAS_ELECTION(term, parent) && HAS_VALIDATED(parent, term)) ->
         chain[BLOCK(term, slot)] = chain[parent] | BIT(BLOCK(term, slot))
-    :: slot >= 2 ->
+    :: slot == 3 -> /* Slots 2 and 3 are symmetric, and an invalid block has no child. */
         chain[BLOCK(term, slot)] = chain[parent] | BIT(BLOCK(term, slot));
         invalid_blocks = invalid_blocks | BIT(BLOCK(term, slot))
     :: else

@@ -2,6 +2,8 @@ package org.balvane.auditlog.consensus;
 
 import org.balvane.auditlog.consensus.message.HeaderRequest;
 import org.balvane.auditlog.consensus.message.PayloadRequest;
+import org.balvane.auditlog.format.BlockId;
+import org.balvane.auditlog.format.Election;
 import org.balvane.auditlog.format.MemberSet;
 
 /** Pulls the headers and payloads that dissemination did not deliver, lowest first and from several peers at once. */
@@ -45,6 +47,10 @@ final class BlockFetcher {
     }
 
     void advance() {
+        Election election = votes.getElection();
+        if (election != null && election.highestLock() != null) {
+            requestFromLockHolder(election.highestLock().block(), votes.getLeader());
+        }
         long now = context.getTimeMillis();
         long precedingBytes = 0;
         boolean passedCheckpoint = false;
@@ -70,6 +76,24 @@ final class BlockFetcher {
             } else if (isRequired(block) && dueMillis < now + HealthClock.TICK_MILLIS) {
                 alarm.setNoLaterThan(dueMillis);
             }
+        }
+    }
+
+    /**
+     * Asks {@code holder} at once for the blocks of its lock that may have only early votes. One honest node may be alone
+     * in holding them, and f liars can claim to, so asking one peer after another would outlast the term.
+     */
+    void requestFromLockHolder(BlockId lock, int holder) {
+        PendingBlock block = tree.find(BlockKey.of(lock));
+        for (int depth = 0; depth < PrepareVoter.MAX_EARLY_DEPTH_BLOCKS && block != null && !block.committed; depth++) {
+            if (block.block == null
+                    && !block.busy
+                    && !block.askedLockHolders.contains(holder)
+                    && block.askedLockHolders.size() <= context.getCommittee().getFaultLimit()) {
+                block.askedLockHolders = block.askedLockHolders.with(holder);
+                context.send(holder, new PayloadRequest(block.getHeight(), block.key.hash(), MemberSet.EMPTY));
+            }
+            block = block.parent;
         }
     }
 

@@ -39,7 +39,6 @@ final class BlockPacer {
     /** A fifth above the peak load. Beyond it, processor time and bandwidth matter more than latency. */
     private static final double LOW_LATENCY_BYTES_PER_SECOND = 16e6;
 
-
     /** The share of the honest followers whose chunks rebuild a payload, while the others may be withholding theirs. */
     private static final int SHORTAGE_DATA_CHUNK_PERCENT = 80;
 

@@ -72,7 +72,7 @@ final class BlockTree {
     }
 
     /**
-     * Like {@link #getTipState}, among the blocks that f + 1 honest nodes have prepared. Every other honest node then
+     * Like {@link #getTipState}, among the blocks that f + 1 honest nodes hold. Every other honest node then
      * fetches such a block, so it commits without the leader's help.
      */
     LedgerState getPreparedState(long term) {
@@ -124,7 +124,10 @@ final class BlockTree {
                 current.requiredMillis = context.getTimeMillis();
                 context.markChanged();
             }
-            current.requiredTerm = term;
+            if (current.requiredTerm != term) {
+                current.requiredTerm = term;
+                current.askedLockHolders = MemberSet.EMPTY;
+            }
         }
         return block;
     }

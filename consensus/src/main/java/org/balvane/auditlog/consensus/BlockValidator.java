@@ -57,7 +57,8 @@ final class BlockValidator {
     }
 
     private void validate(PendingBlock pending, Block block, LedgerState parent) {
-        // An honest node has checked the signatures inside an endorsed block.
+        // An honest node has checked the signatures inside an endorsed block, but not inside one that only has prepare
+        // votes.
         Validation validation = pending.endorsed ? Validation.TRUSTED : Validation.FULL;
         pending.busy = true;
         context.compute(() -> apply(parent, block, validation), verdict -> {

@@ -3,6 +3,7 @@ package org.balvane.auditlog.consensus;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import org.balvane.auditlog.consensus.message.Ballot;
 import org.balvane.auditlog.consensus.message.TermAnnouncement;
@@ -10,7 +11,6 @@ import org.balvane.auditlog.consensus.message.TermProof;
 import org.balvane.auditlog.format.BlockId;
 import org.balvane.auditlog.format.Candidacy;
 import org.balvane.auditlog.format.Election;
-import org.balvane.auditlog.format.MemberSet;
 import org.balvane.auditlog.format.PrepareCertificate;
 import org.balvane.auditlog.format.TermVote;
 import org.balvane.auditlog.format.VerificationException;
@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 final class Elector {
     private final Context context;
     private final BlockTree tree;
+    private final BlockFetcher fetcher;
     private final VoteJournal votes;
     private final CertifiedHead head;
     private final TermKeeper terms;
@@ -40,6 +41,7 @@ final class Elector {
     Elector(
             Context context,
             BlockTree tree,
+            BlockFetcher fetcher,
             VoteJournal votes,
             CertifiedHead head,
             TermKeeper terms,
@@ -47,6 +49,7 @@ final class Elector {
             Recovery recovery) {
         this.context = context;
         this.tree = tree;
+        this.fetcher = fetcher;
         this.votes = votes;
         this.head = head;
         this.terms = terms;
@@ -80,14 +83,7 @@ final class Elector {
         if (ballot == null && !recovery.isInRecoveredTerm()) {
             castVote();
         }
-        for (TermVote vote : receivedVotes.values()) {
-            BlockId lock = vote.lock();
-            if (lock != null
-                    && !isCovered(vote)
-                    && tree.tryObtainLock(lock, MemberSet.of(vote.voter()), votes.getTerm())) {
-                highestLock = certificates.get(lock);
-            }
-        }
+        receivedVotes.values().forEach(this::obtainLock);
         List<TermVote> coveredVotes =
                 receivedVotes.values().stream().filter(this::isCovered).toList();
         if (coveredVotes.size() >= context.getQuorum()) {
@@ -117,6 +113,18 @@ final class Elector {
                 certificates.put(vote.lock(), received.lock());
             }
             context.markChanged();
+        }
+    }
+
+    private void obtainLock(TermVote vote) {
+        if (isCovered(vote)) {
+            return;
+        }
+        PrepareCertificate lock = Objects.requireNonNull(certificates.get(vote.lock()));
+        if (tree.tryObtainLock(lock.block(), lock.signatures().signers(), votes.getTerm())) {
+            highestLock = lock;
+        } else {
+            fetcher.requestFromLockHolder(lock.block(), vote.voter());
         }
     }
 

@@ -62,9 +62,13 @@ final class PendingBlock {
     long requiredTerm = -1;
 
     boolean committed;
+    /** The peers that claim to hold it. An early vote is no such claim. */
     MemberSet holders = MemberSet.EMPTY;
     /** The peers that answered that they cannot serve it. */
     MemberSet lackingPeers = MemberSet.EMPTY;
+
+    /** The peers that were asked for it in {@link #requiredTerm} because their lock covers it. */
+    MemberSet askedLockHolders = MemberSet.EMPTY;
 
     MemberSet commitVoters = MemberSet.EMPTY;
 

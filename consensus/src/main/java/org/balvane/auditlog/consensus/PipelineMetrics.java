@@ -47,7 +47,8 @@ final class PipelineMetrics {
         if (block.proposed && block.preparedMillis != Peers.NEVER && block.quorumPreparedMillis != Peers.NEVER) {
             blockMillis = update(blockMillis, block.certifiedMillis - block.firstSeenMillis);
             voteMillis = update(voteMillis, block.certifiedMillis - block.preparedMillis);
-            long commitSampleMillis = block.certifiedMillis - Math.max(block.preparedMillis, block.quorumPreparedMillis);
+            long commitSampleMillis =
+                    block.certifiedMillis - Math.max(block.preparedMillis, block.quorumPreparedMillis);
             commitMillis = update(commitMillis, commitSampleMillis);
             lowCommitMillis = update(
                     lowCommitMillis,

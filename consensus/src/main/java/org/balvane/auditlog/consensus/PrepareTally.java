@@ -99,7 +99,7 @@ final class PrepareTally {
             // The leader's vote announces a block whose chunks may all have been lost.
             block = hasHonestVoter || voter == votes.getLeader() ? tree.track(key) : tree.find(key);
         }
-        if (block != null && holdsBlock && block.block == null) {
+        if (block != null && holdsBlock) {
             block.holders = block.holders.union(voters.intersect(context.peers.selectHolders(id)));
             if (block.holders.size() > context.getCommittee().getFaultLimit()) {
                 tree.trackRequired(key, block.holders, id.term());

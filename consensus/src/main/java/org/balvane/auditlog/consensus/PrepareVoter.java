@@ -16,7 +16,7 @@ final class PrepareVoter {
     static final int MAX_VOTE_LAG_BLOCKS = 64;
 
     /** An early vote is at most this far above a valid block. It bounds the certified blocks that nobody holds. */
-    private static final int MAX_EARLY_DEPTH_BLOCKS = 4;
+    static final int MAX_EARLY_DEPTH_BLOCKS = 4;
 
     private final Context context;
     private final BlockTree tree;

@@ -132,7 +132,7 @@ public final class Replica {
         checkpointVoter = new CheckpointVoter(context, tree, votes, head, commitVoter, checkpointTally);
         terms = new TermKeeper(context, tree, votes, head, health, status, this::onTermChange);
         recovery = new Recovery(context, tree, votes, head, health, terms, prepareVoter, status);
-        elector = new Elector(context, tree, votes, head, terms, convictions, recovery);
+        elector = new Elector(context, tree, fetcher, votes, head, terms, convictions, recovery);
         monitor = new LeaderMonitor(
                 context,
                 tree,

@@ -14,7 +14,6 @@ import org.balvane.auditlog.consensus.message.TermEndCause;
 import org.balvane.auditlog.consensus.message.TermProof;
 import org.balvane.auditlog.format.CertifiedHeader;
 import org.balvane.auditlog.format.Handover;
-import org.balvane.auditlog.format.MemberSet;
 import org.balvane.auditlog.format.MemberSignatures;
 import org.balvane.auditlog.format.PrepareCertificate;
 import org.balvane.auditlog.format.Signature;
@@ -149,7 +148,8 @@ final class TermKeeper {
             electedHealthMillis = health.getMillis();
             PrepareCertificate parent = elected.election().highestLock();
             if (parent != null) {
-                tree.trackRequired(BlockKey.of(parent.block()), MemberSet.of(votes.getLeader()), votes.getTerm());
+                tree.trackRequired(
+                        BlockKey.of(parent.block()), parent.signatures().signers(), votes.getTerm());
             }
         } else {
             // Liars may have completed the proof for this node alone.

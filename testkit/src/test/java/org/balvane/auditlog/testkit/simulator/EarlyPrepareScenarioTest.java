@@ -21,36 +21,61 @@ import org.balvane.auditlog.format.BlockHeader;
 import org.balvane.auditlog.format.BlockId;
 import org.balvane.auditlog.format.Election;
 import org.balvane.auditlog.format.Handover;
+import org.balvane.auditlog.format.MemberSet;
 import org.balvane.auditlog.format.SignedHeader;
 import org.balvane.auditlog.testkit.liar.Lie;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Prepare votes on the header alone, and certificates for blocks that are invalid or that nobody can obtain. */
 class EarlyPrepareScenarioTest {
     @ParameterizedTest
     @EnumSource(names = {"CERTIFY_UNOBTAINABLE", "CERTIFY_INVALID"})
-    void honestCandidateSkipsTheVotesWithAnUnusableLock(Lie lie) {
+    void honestCandidateSkipsAVoteWithAnUnusableLock(Lie lie) {
+        Scenario scenario = start(4, 1);
+        List<Message> sent = new ArrayList<>();
+        int delayed = scenario.getFollowers(3)
+                .subtract(scenario.shard.getNextCandidates(1))
+                .toArray()[0];
+        List<Ballot> delayedBallots = new ArrayList<>();
+        // The liar's vote is among the first three, which would be a quorum.
+        scenario.network.setFilter((sender, _, message) -> sent.add(message)
+                && !(message instanceof Ballot ballot
+                        && sender == delayed
+                        && delayedBallots.add(ballot)
+                        && delayedBallots.size() == 1));
+
+        scenario.shard.setLies(Set.of(lie));
+        scenario.waitUntil(() -> scenario.getTerm() > 1);
+
+        BlockHeader unusable = findUnusableHeader(sent);
+        assertThat(sent)
+                .anyMatch(message -> message instanceof Ballot ballot
+                        && unusable.computeId().equals(ballot.vote().lock()));
+        assertThat(scenario.getTerm()).isEqualTo(2);
+        assertNeverStored(scenario, unusable);
+        scenario.simulation.healAndVerify();
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"CERTIFY_UNOBTAINABLE", "CERTIFY_INVALID"})
+    void electionOnAnUnusableLockStoresNothing(Lie lie) {
         Scenario scenario = start(7, 2);
-        List<Message> sent = recordMessages(scenario);
+        List<Message> sent = new ArrayList<>();
+        int uninformed = scenario.getFollower();
+        scenario.network.setFilter(
+                (_, recipient, message) -> sent.add(message) && !(recipient == uninformed && message instanceof Chunk));
 
         scenario.shard.setLies(Set.of(lie));
         scenario.waitUntil(() -> !scenario.settings.liars.contains(scenario.shard.getLeader()));
 
         BlockHeader unusable = findUnusableHeader(sent);
         assertThat(sent)
-                .filteredOn(Ballot.class::isInstance)
-                .as("the liars' votes for the first honest candidate")
-                .anyMatch(message -> message instanceof Ballot ballot
-                        && ballot.candidacy().term() == 3
-                        && unusable.computeId().equals(ballot.vote().lock()));
-        assertThat(sent)
-                .as("the second liar's election")
                 .anyMatch(message -> message instanceof TermAnnouncement(TermProof.Elected(Election election))
                         && election.highestLock() != null
                         && election.highestLock().block().equals(unusable.computeId()));
-        assertThat(scenario.getTerm()).isEqualTo(3);
         assertNeverStored(scenario, unusable);
         scenario.simulation.healAndVerify();
     }
@@ -79,20 +104,29 @@ class EarlyPrepareScenarioTest {
         scenario.simulation.healAndVerify();
     }
 
-    /** The liars withhold their term votes, so the candidate needs the vote of the only node that has the block. */
-    @Test
-    void candidateFetchesALockFromItsOnlyHolder() {
-        Scenario scenario = start(4, 1);
-        int liar = scenario.shard.getLeader();
-        int holder = scenario.getFollowers(3)
+    /** The liars claim the same lock and serve nobody, so the candidate needs the only honest node that has the block. */
+    @ParameterizedTest
+    @ValueSource(ints = {4, 45})
+    void candidateAndFollowersFetchALockWithOneHonestHolder(int memberCount) {
+        Settings settings = createSettings(memberCount);
+        int leader = Scenario.findCandidates(settings, 1, 1).toArray()[0];
+        settings.liars = Scenario.findCandidates(settings, 4, settings.getFaultLimit() - 1)
+                .with(leader);
+        Scenario scenario = new Scenario(settings);
+        MemberSet liars = settings.liars;
+        int holder = scenario.shard
+                .getNextCandidates(2)
                 .subtract(scenario.shard.getNextCandidates(1))
                 .toArray()[0];
         List<BlockId> locks = new ArrayList<>();
         scenario.network.setFilter((sender, recipient, message) -> switch (message) {
-            case Chunk _ -> sender == liar || recipient == holder;
-            case PayloadRequest _ -> scenario.getStatus(sender).term() > 1 && recipient == holder;
-            case Ballot ballot ->
-                sender != liar && (sender != holder || locks.add(ballot.vote().lock()));
+            case Chunk chunk ->
+                chunk.header().header().term() > 1
+                        || sender == leader
+                        || recipient == holder
+                        || liars.contains(recipient);
+            case PayloadRequest _ -> scenario.getStatus(sender).term() > 1 && !liars.contains(recipient);
+            case Ballot ballot when sender == holder -> locks.add(ballot.vote().lock());
             default -> true;
         });
         scenario.runFor(400);
@@ -102,14 +136,16 @@ class EarlyPrepareScenarioTest {
 
         assertThat(scenario.getTerm()).isEqualTo(2);
         assertThat(locks.getFirst().height()).isGreaterThan(stalledHeight);
+        scenario.simulation.healAndVerify();
         assertThat(scenario.shard.getDisk(holder).getCommittedBlocks())
                 .extracting(block -> block.header().computeId())
                 .contains(locks.getFirst());
     }
 
     /** The checker of vote rules fails the run on a second vote in the slot, and that of honest bans on a rollback warning. */
-    @Test
-    void restartedNodeKeepsToTheChainOfItsEarlyVote() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void restartedNodeKeepsToTheChainOfItsEarlyVote(boolean isVoteDelivered) {
         Scenario scenario = start(4, 1);
         int liar = scenario.shard.getLeader();
         int voter = scenario.getFollower();
@@ -117,7 +153,7 @@ class EarlyPrepareScenarioTest {
         List<BlockId> earlyVotes = new ArrayList<>();
         scenario.network.setFilter((sender, recipient, message) -> switch (message) {
             case Chunk chunk -> sender == liar && recipient == voter && chunks.isEmpty() && chunks.add(chunk);
-            case EarlyPrepare vote when sender == voter -> earlyVotes.add(vote.block());
+            case EarlyPrepare vote when sender == voter -> earlyVotes.add(vote.block()) && isVoteDelivered;
             case Prepare _, HeaderRequest _, PayloadRequest _, Suspicion _ -> chunks.isEmpty();
             default -> true;
         });
@@ -170,20 +206,19 @@ class EarlyPrepareScenarioTest {
                 .doesNotContain(findUnusableHeader(sent).computeId());
     }
 
-    /** Starts a cluster that codes every block, and whose first {@code liarCount} candidates are liars. */
-    private static Scenario start(int memberCount, int liarCount) {
+    private static Settings createSettings(int memberCount) {
         Settings settings = Scenario.createSettings(memberCount);
         settings.network = NetworkProfile.WAN.withLossRate(0);
         settings.tuning = Scenario.CODING_EVERY_BLOCK;
         settings.snapshotIntervalBlocks = 1000;
-        settings.liars = Scenario.findCandidates(settings, 1, liarCount);
-        return new Scenario(settings);
+        return settings;
     }
 
-    private static List<Message> recordMessages(Scenario scenario) {
-        List<Message> sent = new ArrayList<>();
-        scenario.network.setFilter((_, _, message) -> sent.add(message));
-        return sent;
+    /** Starts a cluster whose first {@code liarCount} candidates are liars. */
+    private static Scenario start(int memberCount, int liarCount) {
+        Settings settings = createSettings(memberCount);
+        settings.liars = Scenario.findCandidates(settings, 1, liarCount);
+        return new Scenario(settings);
     }
 
     /** Returns the highest coded header of the first term, after which its lying leader sent none. */
