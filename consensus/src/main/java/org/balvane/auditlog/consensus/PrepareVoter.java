@@ -138,6 +138,9 @@ final class PrepareVoter {
         newestVote = new Prepare(block.getId(), earlySignature != null ? earlySignature : sign(block));
         block.preparedMillis = context.getTimeMillis();
         raisePreparedTip(block.getId());
+        if (block.getId().equals(votes.get().earlyTip())) {
+            votes.update(votes.get().withEarlyTip(null));
+        }
         context.send(earlySignature != null ? context.peers.selectLegacy() : context.others, newestVote);
         tally.onOwnVote(newestVote);
     }

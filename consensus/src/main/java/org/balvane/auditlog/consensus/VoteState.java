@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param proof null in the first term of an epoch, until it has an election
  * @param lock null if the node has no lock in this epoch
- * @param earlyTip the highest block that this node may have prepared without storing it, in any term; or null
+ * @param earlyTip the highest block that this node may have prepared early, in any term; null once that block is stored
  * @param epochEnds the checkpoints that closed the latest epochs; the store need not have synced them
  */
 public record VoteState(
@@ -35,7 +35,7 @@ public record VoteState(
         implements Encodable {
     static final VoteState INITIAL = new VoteState(0, 0, null, null, null, List.of(), List.of());
 
-    /** Version 1 lacks {@code earlyTip}. */
+    /** Version 1 lacks {@code earlyTip}. It is written whenever that is null, so that release 0.1.0 can read it. */
     private static final int VERSION = 2;
 
     private static final int MAX_EPOCH_END_COUNT = 2;
@@ -51,7 +51,7 @@ public record VoteState(
                 decoder.readU64(),
                 decoder.readNullable(TermProof.CODEC::readFrom),
                 decoder.readNullable(PrepareCertificate::readFrom),
-                version == 1 ? null : decoder.readNullable(BlockId::readFrom),
+                version == 1 ? null : BlockId.readFrom(decoder),
                 decoder.readList("evidence", Limits.MAX_MEMBER_COUNT, Evidence::readFrom),
                 decoder.readList("epoch end", MAX_EPOCH_END_COUNT, CertifiedHeader::readFrom));
     }
@@ -64,7 +64,7 @@ public record VoteState(
         return new VoteState(epoch, term, proof, newLock, earlyTip, evidence, epochEnds);
     }
 
-    VoteState withEarlyTip(BlockId newTip) {
+    VoteState withEarlyTip(@Nullable BlockId newTip) {
         return new VoteState(epoch, term, proof, lock, newTip, evidence, epochEnds);
     }
 
@@ -92,13 +92,14 @@ public record VoteState(
 
     @Override
     public void writeTo(Encoder encoder) {
-        encoder.writeU8(VERSION)
+        encoder.writeU8(earlyTip == null ? 1 : VERSION)
                 .writeU32(epoch)
                 .writeI64(term)
                 .writeNullable(proof == null ? null : TermProof.CODEC.tag(proof))
-                .writeNullable(lock)
-                .writeNullable(earlyTip)
-                .writeList(evidence)
-                .writeList(epochEnds);
+                .writeNullable(lock);
+        if (earlyTip != null) {
+            encoder.write(earlyTip);
+        }
+        encoder.writeList(evidence).writeList(epochEnds);
     }
 }

@@ -206,6 +206,17 @@ class EarlyPrepareScenarioTest {
                 .doesNotContain(findUnusableHeader(sent).computeId());
     }
 
+    @Test
+    void voteStateReturnsToVersion1OnceTheBlockIsStored() {
+        Scenario scenario = start(7, 1);
+        DiskImage disk = scenario.shard.getDisk(scenario.getFollower());
+
+        scenario.waitUntil(() -> disk.copy().open(0).voteState().toByteArray()[0] == 2);
+
+        assertThat(scenario.waitUntil(() -> disk.copy().open(0).voteState().toByteArray()[0] == 1))
+                .isLessThan(1000);
+    }
+
     private static Settings createSettings(int memberCount) {
         Settings settings = Scenario.createSettings(memberCount);
         settings.network = NetworkProfile.WAN.withLossRate(0);

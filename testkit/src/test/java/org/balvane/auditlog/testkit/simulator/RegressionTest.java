@@ -18,7 +18,6 @@ import org.balvane.auditlog.consensus.message.Forward;
 import org.balvane.auditlog.consensus.message.HeaderRequest;
 import org.balvane.auditlog.consensus.message.HistoryMissing;
 import org.balvane.auditlog.consensus.message.PayloadReply;
-import org.balvane.auditlog.consensus.message.PayloadRequest;
 import org.balvane.auditlog.consensus.message.Prepare;
 import org.balvane.auditlog.consensus.message.Proposal;
 import org.balvane.auditlog.consensus.message.RangeReply;
@@ -33,7 +32,6 @@ import org.balvane.auditlog.consensus.message.TermProof;
 import org.balvane.auditlog.consensus.message.VoteRequest;
 import org.balvane.auditlog.format.BlockHeader;
 import org.balvane.auditlog.format.BlockId;
-import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.Evidence;
 import org.balvane.auditlog.format.Handover;
 import org.balvane.auditlog.format.Hash;
@@ -99,25 +97,28 @@ class RegressionTest {
     void blocksAreNotPulledFromAMutedPeer() {
         Scenario scenario = Scenario.startWithLiars(7, 2);
         int liar = scenario.settings.liars.toArray()[0];
-        int starved = scenario.getFollower();
-        Replica replica = scenario.shard.getNode(starved).getReplica();
+        int follower = scenario.getFollower();
+        Replica replica = scenario.shard.getNode(follower).getReplica();
+        BlockHeader newest = scenario.shard.getNewestHeader();
+        BlockId unknown = new BlockId(0, 1, newest.height() + 50, Hash.ZERO);
         List<Integer> sources = new ArrayList<>();
-        scenario.network.setFilter((sender, recipient, message) -> {
-            if (sender == starved && (message instanceof HeaderRequest || message instanceof PayloadRequest)) {
-                sources.add(recipient);
-            }
-            return !(recipient == starved && message instanceof Proposal);
-        });
-        scenario.shard.getWorkload().addProducer(scenario.shard.getLeader(), 10);
-        scenario.runFor(500);
+        scenario.network.setFilter((sender, recipient, message) -> !(sender == follower
+                && message instanceof HeaderRequest request
+                && request.height() == unknown.height()
+                && sources.add(recipient)));
+        for (int holder : List.of(scenario.shard.getLeader(), liar)) {
+            Signer key =
+                    scenario.simulation.getConsortium().getSigningKeys(holder).getFirst();
+            replica.onMessage(holder, new Prepare(unknown, key.sign(unknown.getPrepareMessage(newest.origin()))));
+        }
 
-        BlockId next = new BlockId(0, 1, scenario.shard.getNewestHeader().height() + 50, Hash.ZERO);
-        Signer key = scenario.simulation.getConsortium().getSigningKeys(liar).getFirst();
-        replica.onMessage(liar, new Prepare(next, key.sign(Bytes.EMPTY)));
-        sources.clear();
+        Signer wrongKey =
+                scenario.simulation.getConsortium().getSigningKeys(follower).getFirst();
+        BlockId next = new BlockId(0, 1, unknown.height() + 1, Hash.ZERO);
+        replica.onMessage(liar, new Prepare(next, wrongKey.sign(next.getPrepareMessage(newest.origin()))));
         scenario.runFor(1000);
 
-        assertThat(sources).hasSizeGreaterThan(20).doesNotContain(liar);
+        assertThat(sources).hasSizeGreaterThan(2).doesNotContain(liar);
     }
 
     @Test
