@@ -30,6 +30,7 @@ final class PrepareVoter {
 
     private @Nullable Prepare newestVote;
     private @Nullable EarlyPrepare newestEarlyVote;
+    private boolean areEarlyVotesStopped;
 
     PrepareVoter(
             Context context,
@@ -74,6 +75,12 @@ final class PrepareVoter {
         }
     }
 
+    /** Returns whether the synced vote state is free of early votes. */
+    boolean stopEarlyVotes() {
+        areEarlyVotesStopped = true;
+        return votes.get().earlyTip() == null && votes.getDurable().earlyTip() == null;
+    }
+
     void onTermChange() {
         newestVote = null;
         newestEarlyVote = null;
@@ -115,7 +122,7 @@ final class PrepareVoter {
      * in its payload, is always validated first, together with everything that it inherits.
      */
     private boolean isEarlyCandidate(PendingBlock block) {
-        if (block.chunks == null) {
+        if (block.chunks == null || areEarlyVotesStopped) {
             return false;
         }
         PendingBlock current = block;
@@ -138,7 +145,8 @@ final class PrepareVoter {
         newestVote = new Prepare(block.getId(), earlySignature != null ? earlySignature : sign(block));
         block.preparedMillis = context.getTimeMillis();
         raisePreparedTip(block.getId());
-        if (block.getId().equals(votes.get().earlyTip())) {
+        BlockId earlyTip = votes.get().earlyTip();
+        if (earlyTip != null && !earlyTip.isAfter(block.getId())) {
             votes.update(votes.get().withEarlyTip(null));
         }
         context.send(earlySignature != null ? context.peers.selectLegacy() : context.others, newestVote);

@@ -1,7 +1,7 @@
 package org.balvane.auditlog.consensus;
 
-import java.util.HashSet;
-import java.util.Set;
+import java.util.function.BinaryOperator;
+import java.util.stream.Stream;
 import org.balvane.auditlog.consensus.message.Prepare;
 import org.balvane.auditlog.consensus.message.RecoveryReply;
 import org.balvane.auditlog.consensus.message.RecoveryRequest;
@@ -29,10 +29,9 @@ final class Recovery {
     private final StatusExchange status;
     private final RecoveryLocks locks;
 
-    /** The blocks that the disk held at start, and its checkpoint. */
-    private final Set<BlockId> storedBlocks = new HashSet<>();
+    /** The highest block that the disk held or named at start. A vote above it shows that the disk lost data. */
+    private BlockId highestStored;
 
-    private BlockId storedRoot;
     private MemberSet answered = MemberSet.EMPTY;
     private MemberSet intactAnswered = MemberSet.EMPTY;
     private long requestedMillis = Peers.NEVER;
@@ -61,14 +60,16 @@ final class Recovery {
         this.prepareVoter = prepareVoter;
         this.status = status;
         this.locks = new RecoveryLocks(context, tree, votes);
-        this.storedRoot = tree.getRoot().getId();
+        this.highestStored = tree.getRoot().getId();
     }
 
     /** Begins, once the tree holds what the disk held. */
     void start(StoredState stored) {
-        storedRoot = tree.getRoot().getId();
         // The tree lacks the descendants of abandoned blocks, for which this node may also have voted.
-        stored.blocks().forEach(block -> storedBlocks.add(block.header().computeId()));
+        highestStored = Stream.concat(
+                        stored.blocks().stream().map(block -> block.header().computeId()),
+                        Stream.ofNullable(votes.get().earlyTip()))
+                .reduce(tree.getRoot().getId(), BinaryOperator.maxBy(BlockId.ORDER));
         for (PendingBlock block : tree.getBlocks()) {
             // A block is on disk before it is prepared, and it is prepared only in a synced term.
             if (block.durable && block.isInTerm(context.getEpoch(), votes.getTerm())) {
@@ -166,7 +167,6 @@ final class Recovery {
                 recoveredEpoch = context.getEpoch();
                 recoveredTerm = votes.getTerm();
                 recoveredHealthMillis = health.getMillis();
-                storedBlocks.clear();
                 locks.clear();
                 context.markRecovered();
             }
@@ -203,10 +203,7 @@ final class Recovery {
                 && committee.isSignedBy(
                         context.self, vote.block().getPrepareMessage(committee.origin()), vote.signature())) {
             prepareVoter.raisePreparedTip(vote.block());
-            BlockId earlyTip = votes.get().earlyTip();
-            if (vote.block().isAfter(storedRoot)
-                    && !storedBlocks.contains(vote.block())
-                    && (earlyTip == null || vote.block().isAfter(earlyTip))) {
+            if (vote.block().isAfter(highestStored)) {
                 tree.trackRequired(BlockKey.of(vote.block()), MemberSet.EMPTY, votes.getTerm());
                 markRolledBack("a peer holds this node's vote at height "
                         + vote.block().height() + ", whose block the disk lacks");

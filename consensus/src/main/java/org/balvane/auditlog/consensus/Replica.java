@@ -256,6 +256,14 @@ public final class Replica {
         return accepted;
     }
 
+    /**
+     * Casts no more early votes, before a shutdown. Returns true once the vote state on disk is at version 1, which
+     * release 0.1.0 can read; that takes about one block.
+     */
+    public boolean stopEarlyVotes() {
+        return prepareVoter.stopEarlyVotes();
+    }
+
     /** Yields true once {@link #getCheckpointedState} covers every receipt issued before this call, or false after 2 s. */
     public void confirmFreshness(Consumer<Boolean> callback) {
         freshness.confirm(callback);

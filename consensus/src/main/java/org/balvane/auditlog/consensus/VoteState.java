@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param proof null in the first term of an epoch, until it has an election
  * @param lock null if the node has no lock in this epoch
- * @param earlyTip the highest block that this node may have prepared early, in any term; null once that block is stored
+ * @param earlyTip the highest block that this node may have prepared early, in any term; null once a stored block has reached it
  * @param epochEnds the checkpoints that closed the latest epochs; the store need not have synced them
  */
 public record VoteState(

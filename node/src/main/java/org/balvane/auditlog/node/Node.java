@@ -79,6 +79,7 @@ final class Node implements AutoCloseable {
                 context.threads().getEventLoop().execute(dispatcher.getRelay()::runRound);
             }
             supervisor.handOverLeadership();
+            supervisor.stopEarlyVotes();
         }
     }
 

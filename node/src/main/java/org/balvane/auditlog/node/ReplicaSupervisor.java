@@ -22,6 +22,7 @@ final class ReplicaSupervisor implements AutoCloseable {
 
     private static final Duration RESTART_INTERVAL = Duration.ofSeconds(3);
     private static final Duration HANDOVER_TIMEOUT = Duration.ofSeconds(2);
+    private static final Duration EARLY_VOTE_TIMEOUT = Duration.ofSeconds(1);
     private static final Duration POLL_INTERVAL = Duration.ofMillis(10);
 
     private final NodeContext context;
@@ -88,6 +89,23 @@ final class ReplicaSupervisor implements AutoCloseable {
             LOG.warn("No successor took over within {} s", HANDOVER_TIMEOUT.toSeconds());
         } catch (ExecutionException | TimeoutException e) {
             LOG.warn("The handover failed", e);
+        }
+    }
+
+    /** Waits briefly for the blocks of this node's early votes, so that release 0.1.0 can open the data directory. */
+    void stopEarlyVotes() throws InterruptedException {
+        ReplicaSession current = dispatcher.findRunningSession();
+        long deadlineNanos = System.nanoTime() + EARLY_VOTE_TIMEOUT.toNanos();
+        try {
+            while (current != null && !context.threads().queryEventLoop(current.getReplica()::stopEarlyVotes)) {
+                if (System.nanoTime() - deadlineNanos >= 0) {
+                    LOG.info("The vote state stays at version 2, because an early vote's block has not arrived");
+                    return;
+                }
+                Thread.sleep(POLL_INTERVAL);
+            }
+        } catch (ExecutionException | TimeoutException e) {
+            LOG.warn("Cannot stop early votes", e);
         }
     }
 

@@ -93,7 +93,7 @@ class CatchUpScenarioTest {
         settings.bundleIntervalMillis = 8;
         settings.maxBundleEntryCount = 1;
         settings.maxEntryBytes = Limits.MAX_ENTRY_BYTES;
-        settings.tuning = new Tuning(25, 64, false, 10_000);
+        settings.tuning = new Tuning(25, 64, false, Tuning.DEFAULT.maxUncodedFanOutBytes(), 10_000);
         Scenario scenario = new Scenario(settings);
         MemberSet returning = scenario.getFollowers(5);
         int observed = returning.toArray()[0];

@@ -152,7 +152,13 @@ class EarlyPrepareScenarioTest {
         List<Chunk> chunks = new ArrayList<>();
         List<BlockId> earlyVotes = new ArrayList<>();
         scenario.network.setFilter((sender, recipient, message) -> switch (message) {
-            case Chunk chunk -> sender == liar && recipient == voter && chunks.isEmpty() && chunks.add(chunk);
+            case Chunk chunk
+            when chunks.isEmpty() -> {
+                boolean isNext = chunk.header().header().height()
+                        == scenario.shard.getNode(voter).getCheckpointedHeader().height() + 1;
+                yield !(isNext && sender == liar && recipient == voter) || chunks.add(chunk);
+            }
+            case Chunk _ -> false;
             case EarlyPrepare vote when sender == voter -> earlyVotes.add(vote.block()) && isVoteDelivered;
             case Prepare _, HeaderRequest _, PayloadRequest _, Suspicion _ -> chunks.isEmpty();
             default -> true;
@@ -207,14 +213,42 @@ class EarlyPrepareScenarioTest {
     }
 
     @Test
-    void voteStateReturnsToVersion1OnceTheBlockIsStored() {
+    void voteStateReturnsToVersion1BeforeAShutdown() {
         Scenario scenario = start(7, 1);
-        DiskImage disk = scenario.shard.getDisk(scenario.getFollower());
+        scenario.shard.getWorkload().addProducer(scenario.shard.getLeader(), 2);
+        SimulatedNode node = scenario.shard.getNode(scenario.getFollower());
+        scenario.runFor(500);
+        assertThat(node.getDisk().copy().open(0).voteState().toByteArray()[0]).isEqualTo((byte) 2);
 
-        scenario.waitUntil(() -> disk.copy().open(0).voteState().toByteArray()[0] == 2);
+        assertThat(scenario.waitUntil(node.getReplica()::stopEarlyVotes)).isLessThan(200);
 
-        assertThat(scenario.waitUntil(() -> disk.copy().open(0).voteState().toByteArray()[0] == 1))
-                .isLessThan(1000);
+        scenario.runFor(500);
+        assertThat(node.getDisk().copy().open(0).voteState().toByteArray()[0]).isEqualTo((byte) 1);
+    }
+
+    /** The checker of honest bans fails the run on a rollback warning. */
+    @Test
+    void earlyVoteOfAnEndedTermIsNoSignOfARollback() {
+        Scenario scenario = start(4, 1);
+        int voter = scenario.getFollowers(3)
+                .subtract(scenario.shard.getNextCandidates(1))
+                .toArray()[0];
+        List<BlockId> laterVotes = new ArrayList<>();
+        scenario.network.setFilter((sender, _, message) -> switch (message) {
+            case Prepare vote when sender == voter && vote.block().term() > 1 -> !laterVotes.add(vote.block());
+            case EarlyPrepare vote when vote.block().term() > 1 -> false;
+            case Prepare vote -> vote.block().term() == 1;
+            default -> true;
+        });
+        scenario.shard.setLies(Set.of(Lie.CERTIFY_UNOBTAINABLE));
+        scenario.waitUntil(() -> !laterVotes.isEmpty());
+        scenario.runFor(50);
+
+        scenario.shard.crash(voter);
+        scenario.shard.start(voter);
+
+        scenario.waitUntil(() -> scenario.getStatus(voter).recovered());
+        scenario.simulation.healAndVerify();
     }
 
     private static Settings createSettings(int memberCount) {
