@@ -18,3 +18,34 @@ them. The fetcher always went as far as the next checkpoint, so it could hold 25
 linked, so the node asks for certified ranges, and the fetcher stops at 192 MiB. No heap dump confirmed the cause, and no automated test covers it.
 
 **Decision.** Pacing is back, with that bound. A node that kept its disk caught up 1,478 MiB in 30 s, and 1,757 MiB in 31 s with a heap of only 400 MiB.
+
+## Returning at peak load
+
+**Problem.** On the full cluster a restarted member took 8 to 22 s to catch up, and the p99 was seconds meanwhile.
+
+**Method.** Three shards of 45 on 45 six-core machines, 37,500 entries/s, wide-area delay, 2% loss, MTU 9000. Nodes are down for 6 s and take 4 s
+to start. Each row is one run on its own machines or build, so only large differences mean something. An attempt with 22 nodes and the
+user-space switch on one shared machine (load average 80) only measured the machine.
+
+| Build | One member returns: worst p99 of a second | 14 return: the same, and seconds over 500 ms | 14 return: median time to ready |
+|---|---|---|---|
+| The release, on 12 shards, with failures overlapping | 2.5 s | Seconds, for 21 s | Not comparable: it reported ready while behind |
+| 1. A lagging node refuses appends, and is not counted as a voter or relay; a client races three nodes | 552 ms | 1,240 ms; 16 s | 22.5 s |
+| 2. No chunks for a node over 128 blocks behind, no prepare tally there, longer request timeouts; also two vote rounds instead of three | 357 ms | 1,407 ms; 8 s | 19.6 s |
+| 3. A shared rate, and ranges before backward headers; the cluster was only 26 s old | Not run | 819 ms; 4 s | About 16 s (12 nodes) |
+
+**The member's wait was not catch-up's fault.** A node took appends once it had reached the height that it saw at its start, which was by then
+10 s old, and its clients came home to wait. Step 1 fixed that without making anything faster.
+
+**The guess was that TCP at 2% loss limits catch-up.** It does not: 44 connections delivered 30 to 60 MB/s. The limit is the event loop of a
+new JVM, which was running or waiting for a core 90% of the time and spent most of that on live traffic: 22 MB/s of chunks that it dropped, and
+prepare votes that it could not use. A node that needed an estimated 200 MB received 340, because requests timed out behind each other.
+So catch-up over datagrams, the plan, was not built; it would have put bursts into the socket buffer that votes share.
+
+**Faster made the p99 worse.** After step 2 each of the 14 fetched 59 MB in one second. Headers fetched backwards from a new block have no
+checkpoints between them, so the whole gap counted as one run and the fetcher asked for all of it. By estimate that added 80 MB/s to each serving
+machine's link, whose limit was 126, while the quorum needed every one of its 31 nodes. Limiting the servers was rejected: a dropped request
+costs the requester a timeout. Instead each requester counts the peers that do not vote and takes its share of 192 MiB/s, at least
+20 MiB/s. That floor rises with time, so liars and heavy load cannot keep a node behind, and a stalled shard lifts the sharing.
+
+[full-cluster.md](full-cluster.md) has the result on 540 nodes.
