@@ -76,6 +76,7 @@ at over 100 µs each, because every wake-up finds cold caches and code that stil
 | That, with the serial collector | 15 of the same 45 | 0.095 | 5.3 CPU-seconds; 85 MiB |
 | All of these | 540 | Saturated from 200 nodes on | Stopped at 465 nodes after 371 s, with 43 terms and 47 GiB |
 | All of these, and `timer_scale = 5` | 540 | 0.021 to 0.024 | Up in 135 s with 47 GiB; no term ended in 75 s |
+| The same with two vote rounds instead of three | 540 | 0.018 to 0.019 | Up in 146 s; no term ended in 120 s |
 
 The wrong guess was that saturation would be harmless, since a node that is scheduled late handles many messages at once. Instead
 lateness made work. In 25 s one node tripped 30 circuit breakers, sent 1,000 messages over TCP instead, replaced 3 connections, and repeated its
