@@ -34,6 +34,14 @@ public final class ProducerStream implements AutoCloseable {
         return id;
     }
 
+    /**
+     * Sets whether other clients pass over this stream when they look for a free one, also after this process has ended.
+     * A caller that may have to continue its sequence after a crash retains the stream until it is done.
+     */
+    public void setRetained(boolean isRetained) throws IOException {
+        lock.setRetained(isRetained);
+    }
+
     /** Asks f+1 nodes for the end of this producer's sequence in {@code shard}; fails with {@link UnavailableException}. */
     public CompletableFuture<ProducerState> fetchState(int shard) {
         return ProducerStateQuery.start(shards.apply(shard), id, _ -> {});

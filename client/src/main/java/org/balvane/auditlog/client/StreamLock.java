@@ -1,6 +1,7 @@
 package org.balvane.auditlog.client;
 
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.channels.FileLock;
 import java.nio.file.Files;
@@ -25,20 +26,13 @@ final class StreamLock implements AutoCloseable {
         this.stream = stream;
     }
 
-    /** Locks the lowest free stream from {@code firstStream} to {@code lastStream}. */
+    /** Locks the lowest free stream from {@code firstStream} to {@code lastStream}, preferring one that is not retained. */
     static StreamLock acquire(Path lockDirectory, int firstStream, int lastStream) throws IOException {
         Path directory = Files.createDirectories(lockDirectory).toRealPath();
-        for (int stream = firstStream; stream <= lastStream; stream++) {
-            Path file = directory.resolve("stream-" + stream + ".lock");
-            if (HELD_FILES.add(file)) {
-                StreamLock lock = null;
-                try {
-                    lock = tryLock(file, stream);
-                } finally {
-                    if (lock == null) {
-                        HELD_FILES.remove(file);
-                    }
-                }
+        for (boolean takesRetained : new boolean[] {false, true}) {
+            for (int stream = firstStream; stream <= lastStream; stream++) {
+                Path file = directory.resolve("stream-" + stream + ".lock");
+                StreamLock lock = takesRetained || file.toFile().length() == 0 ? tryAcquire(file, stream) : null;
                 if (lock != null) {
                     return lock;
                 }
@@ -48,6 +42,21 @@ final class StreamLock implements AutoCloseable {
                         ? "stream " + firstStream
                         : "every stream from " + firstStream + " to " + lastStream)
                 + " is locked by another client in " + directory);
+    }
+
+    private static @Nullable StreamLock tryAcquire(Path file, int stream) throws IOException {
+        if (!HELD_FILES.add(file)) {
+            return null;
+        }
+        StreamLock lock = null;
+        try {
+            lock = tryLock(file, stream);
+        } finally {
+            if (lock == null) {
+                HELD_FILES.remove(file);
+            }
+        }
+        return lock;
     }
 
     private static @Nullable StreamLock tryLock(Path file, int stream) throws IOException {
@@ -65,6 +74,16 @@ final class StreamLock implements AutoCloseable {
 
     int getStream() {
         return stream;
+    }
+
+    /** A stream is retained while its lock file is not empty. */
+    void setRetained(boolean isRetained) throws IOException {
+        if (isRetained) {
+            channel.write(ByteBuffer.wrap(new byte[] {'\n'}), 0);
+        } else {
+            channel.truncate(0);
+        }
+        channel.force(true);
     }
 
     @Override

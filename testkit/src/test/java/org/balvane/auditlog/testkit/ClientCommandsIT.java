@@ -12,9 +12,11 @@ import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.balvane.auditlog.cli.cluster.ClusterGenerator;
 import org.balvane.auditlog.cli.cluster.LaunchHooks;
 import org.balvane.auditlog.cli.cluster.LocalCluster;
 import org.balvane.auditlog.cli.cluster.NodeId;
+import org.balvane.auditlog.client.AuditLogClient;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.Limits;
 import org.junit.jupiter.api.AfterEach;
@@ -196,6 +198,8 @@ final class ClientCommandsIT {
         writeLines(process, List.of("a"));
         waitForReceipts(1);
         process.destroyForcibly().waitFor();
+        // Without the locks, nothing tells the other append that the stream is retained.
+        ClusterGenerator.deleteTree(clientFile.resolveSibling("client-state"));
         assertThat(startAppend(directory.resolve("other"), writeInput("other\n"), 120)
                         .waitFor())
                 .isZero();
@@ -204,6 +208,21 @@ final class ClientCommandsIT {
         List<String> log = readLog();
         assertThat(log).containsExactly("a", "other", "b", "c");
         assertReceipts(receiptsFile, List.of("a", "b", "c"), log);
+    }
+
+    @Test
+    void interruptedAppendContinuesWhileALaterClientRuns() throws Exception {
+        Process process = startAppend(receiptsFile, "-", 120);
+        writeLines(process, List.of("a"));
+        waitForReceipts(1);
+        process.destroyForcibly().waitFor();
+
+        try (AuditLogClient client = AuditLogClient.open(clientFile)) {
+            assertThat(client.lockFreeStream().getId().stream()).isEqualTo(1);
+            append(writeInput("a\nb\n")).expectExitCode(0);
+            assertThat(client.lockFreeStream().getId().stream()).isZero();
+        }
+        assertThat(readLog()).containsExactly("a", "b");
     }
 
     @Test

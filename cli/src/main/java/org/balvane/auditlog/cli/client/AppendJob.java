@@ -83,6 +83,7 @@ final class AppendJob {
                                 error.getMessage() + "; the " + receipts.getReceiptCount()
                                         + " entries before it are saved");
                     }
+                    stream.setRetained(false);
                     return;
                 }
             }
@@ -96,6 +97,7 @@ final class AppendJob {
     private ProducerState startNumbering() throws IOException, InterruptedException, ExecutionException {
         ProducerState state = stream.fetchState(shard).get();
         receipts.markNumbering(stream.getId(), state);
+        stream.setRetained(receipts.isResumable());
         return state;
     }
 

@@ -16,7 +16,8 @@ import org.balvane.auditlog.format.Hash;
 public record Idempotency(Hash keyHash, Hash contentHash) {
     public static Idempotency compute(String caller, String idempotencyKey, List<Entry> entries) {
         MessageDigest content = Hash.createDigest();
-        entries.forEach(entry -> content.update(entry.encode().asByteBuffer()));
+        entries.forEach(entry -> content.update(
+                new Encoder(entry.getEncodedLength()).write(entry).toBytes().asByteBuffer()));
         return new Idempotency(
                 Hash.compute(new Encoder()
                         .writeString(caller)
