@@ -1,6 +1,5 @@
 package org.balvane.auditlog.client.input;
 
-import io.netty.buffer.Unpooled;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.Arrays;
@@ -76,7 +75,10 @@ public final class RecordReader {
     /** Returns the next record that ends in a newline, or null if the input has none yet. */
     public @Nullable InputRecord readTerminated() throws IOException {
         while (position < limit || fillBuffer()) {
-            int newline = isWhole ? limit : findNewline();
+            int newline = isWhole ? limit : position;
+            while (newline < limit && buffer[newline] != '\n') {
+                newline++;
+            }
             if (csv != null) {
                 csv.scan(buffer, position, newline);
             }
@@ -95,12 +97,6 @@ public final class RecordReader {
             }
         }
         return null;
-    }
-
-    /** Returns the first newline from {@code position} on, or {@code limit}. Netty tests eight bytes at a time. */
-    private int findNewline() {
-        int index = Unpooled.wrappedBuffer(buffer).indexOf(position, limit, (byte) '\n');
-        return index < 0 ? limit : index;
     }
 
     /** Consumes the bytes up to {@code position}, and returns null for an empty line. */
