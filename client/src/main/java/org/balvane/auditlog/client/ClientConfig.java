@@ -85,7 +85,10 @@ public final class ClientConfig {
         } catch (VerificationException e) {
             throw new FormatException(stateDirectory + ": " + e.getMessage(), e);
         } catch (CertificateException e) {
-            throw new FormatException(tlsFile + ": the cluster does not accept this certificate: " + e.getMessage(), e);
+            throw new FormatException(
+                    tlsFile + ": the cluster does not accept this certificate: " + e.getMessage()
+                            + ". If a later epoch admits it, put a member's configurations.json beside the genesis file",
+                    e);
         }
         if (identity instanceof Identity.Node) {
             throw new FormatException(
