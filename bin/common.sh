@@ -37,7 +37,7 @@ get_class_path() {
   echo "${jars[*]}"
 }
 
-# JDK 25 does not notice that a jar has changed, and would run the cached classes.
+# A cache that is older than a jar holds that jar's earlier classes.
 is_cache_current() {
   local jar
   for jar in "$LIBRARY_DIRECTORY"/*.jar; do

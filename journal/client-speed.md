@@ -1,7 +1,7 @@
 # Speed and memory of the client commands
 
-All runs: four local nodes, 32 shared AMD EPYC cores at a load average of 45 to 150. Wall times are therefore inflated
-and noisy, and CPU time is the better guide. Nothing here was measured on a quiet machine.
+Unless stated: four local nodes, 32 shared AMD EPYC cores at a load average of 20 to 150. Wall times are therefore inflated
+and noisy, and CPU time is the better guide.
 
 ## Start-up was the worst gap
 
@@ -17,19 +17,55 @@ with BoringSSL 0.8 s. Connecting, the state query and the append took 0.4 s.
 
 The first change alone is within the noise. Parallel loading made SLF4J print a replay warning, until it was initialized
 first. In another series an AOT cache gave 2.0 to 2.4 s against 3.0 to 3.2 s, and automatic CDS 2.4 to 3.2 s. Building
-them took 7 to 11 s per change of a jar, and neither is shipped (jvm-options.md).
+them took 7 to 11 s per change of a jar, which first seemed too much.
+
+A second series, at a load average of 30, appended three lines three times per row:
+
+| Change | Wall time (s) | User CPU (s) |
+|---|---|---|
+| None | 1.92 to 2.19 | 5.3 to 6.0 |
+| Jars without their signatures | 1.55 to 1.72 | 5.0 to 5.2 |
+| That, and only the C1 compiler (rejected: large inputs need C2) | 1.36 to 1.55 | 2.4 to 2.6 |
+| An AOT cache alone | 1.09 to 1.69 | 3.7 to 4.5 |
+| Unsigned jars and a dynamic CDS archive | 1.01 to 1.21 | 3.1 to 3.3 |
+| **Unsigned jars and an AOT cache** | 0.98 to 1.07 | 2.8 to 3.2 |
+
+The build creates the cache. `-XX:+AutoCreateSharedArchive` would need no script, but recording adds 1.5 s to each command's first run and
+needs a writable directory. The training run has no cluster, only a socket that never answers; its cache was as good as one trained on a
+real append (2.0 to 2.4 s against 2.1 to 2.5 s, at a load average of 109). One-step creation passes the class path through
+`JAVA_TOOL_OPTIONS`, so the script uses two steps. What remains is picocli, whose class files are too old to cache, 380 generated lambda
+forms, and unpacking four native libraries.
 
 ## Large inputs
 
 With the default heap, appending 300 MB took 1,612 MB of resident memory, although at most 32 MiB is in flight. The
-commands now run with a 256 MB heap and the serial collector. On eight cores shared with the nodes and other work:
+commands then got a 256 MB heap and the serial collector. On eight cores shared with the nodes and other work:
 
 | Command | Wall time (s) | CPU (s) | Peak RSS |
 |---|---|---|---|
 | `append`, 1 GB in a million lines, 1.4 GB of receipts, both files in memory | 36.7 | 30.8 | 384 MB |
 | `read` of the same, three runs | 12.6, 11.5, 10.3 | 13.7 to 15.0 | 383 MB |
 
-Neither has been profiled.
+On an idle machine `read` took 27 s. Profiles of a million sealed entries, with all files on tmpfs:
+
+| Finding | Change | Effect |
+|---|---|---|
+| Half of `read` was `ZSTD_createDCtx`, 13 µs per entry | Pool the contexts | Those 13 s are gone from the profile |
+| One thread sealed (15 µs per entry) or opened (7 µs) | Chunks on 8 threads, in order | With the pool: `append` 17.2 s, `read` 10.1 s |
+| The serial collector then stopped `append` for 6.6 s, copying entries in flight | Parallel collector, 256 MB young generation, 16 instead of 32 MiB in flight | Pauses of 1.4 s in all; 250 MB more memory |
+| `read` verified and printed in turn | Print a page while the next is verified | With the collector: 6.6 s |
+| `--receipts` parsed 1.5 GB on one thread | Chunks on 8 threads, and reuse of the previous receipt's proof hashes | 10.9 to 3.2 s |
+| `verify receipts` spent a third of its CPU collecting 64 chunks in flight | 12 chunks, and the same reuse | 7.9 to 5.8 s, and half the memory |
+| Its memory still grew with the input on 32 cores: 1,076 MiB for a million receipts, 2,696 for three | Fixed survivor spaces of 32 MB | 263 and 326 MiB. `verify log` on one core is unchanged (11.1 to 13.0 s against 10.7 to 13.3 s, six runs each) |
+| The newline search took 0.7 s per GB | Netty's search of eight bytes at a time | 1.35 s: slower, and reverted |
+
+Opening in parallel cannot be bounded by entry count, since 200 stored bytes may open to 256 KiB. A chunk therefore stops at 256 KiB of
+output, and the writing thread finishes it.
+
+The wrong guess was that sealing limited `append`. It now runs at a steady 75,000 entries/s, with the client's busiest thread idle for
+two thirds of the time and the busiest node's event loop for 40%. The shard cut only 555 blocks for two million entries, 18 a second, so
+the block pacing and the windows of a single producer set the rate. Many producers reach 115,000/s per shard, which would be 9 s per GB.
+`read` is within about twice its serial part, the 1.8 s of hashing and 1.3 s of writing.
 
 ## Stalled readers
 

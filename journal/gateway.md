@@ -37,10 +37,40 @@ of the crowded machine: 218 CPU-seconds in 40 s. So the event loops are not prov
 Wrong guesses: that sealing would dominate (it is 12 to 16 µs), and that a small pause goal would help G1 (requests in flight survive every
 young collection, so it only collected more often).
 
-In the last runs the event loops waited 1.8 to 6 times as long for a core as they ran (`/proc/PID/task/*/schedstat`). The 20 ms target
-therefore remains unmeasured at 30,000/s, and needs an idle machine. With keys, overload feeds itself: requests in flight fill the heap, and
+In the last runs the event loops waited 1.8 to 6 times as long for a core as they ran (`/proc/PID/task/*/schedstat`). With keys, overload feeds itself: requests in flight fill the heap, and
 the collector then takes one to two cores. A smaller request budget would refuse earlier; it was not tried.
+
+## Stalls and memory
+
+The first runs on a supposedly idle machine had errors, stalls of seconds in the library too, and 3.7 GB of memory. These runs used 16
+nodes on an idle virtual machine, printed each second's p99, and recorded the time lost to other tenants. One run per row; "added" is at
+p99, without and with keys.
+
+| Gateway | Added, ms | Peak RSS | Pauses |
+|---|---|---|---|
+| Unchanged, ZGC from 512 MB to 3 GB | 19.9, 21.0; with keys again 21.2 | 3.8 GB | Up to 10 ms |
+| Unchanged, everything on tmpfs | 7.1, 22.7 | 3.8 GB | Up to 7 ms |
+| Steady write-back of the log, one progress row per batch, and ZGC at 1 GiB, touched at the start | 9.4, 15.2 | 1.8 GB | Up to 7 ms |
+| The same with G1, 600 MB young | 6.7, 17.5 | 1.7 GB | Median 9, up to 26 ms |
+| The same with generational Shenandoah | 8.3, 18.6 | 2.6 GB | Up to 5 ms |
+| **ZGC, and the next spool batch written while the last one syncs**, three runs | 5.8 to 6.5, 14.8 to 16.1 | 1.8 GB | Up to 13 ms |
+
+The changes of the third row were not timed apart. The sync thread's own gain is within the noise at p99; the added p50 went from 8.2 ms
+to between 6.1 and 9.0 ms.
+
+| Guess | Finding |
+|---|---|
+| The collector | Right about memory. Live data is 300 MB, but a request allocates 25 KB and ZGC fills all that it may. No allocation stalled. One of three unchanged runs had a p99 of 944 ms in the second in which it reached full load; first touches of heap pages are a guess |
+| The disk | It cost up to 13 ms without keys (the first two rows). Nothing synced that path's log, so a flush wrote it all at once. The 200 to 290 MB/s were below the disk's limit |
+| A cold JVM | Only the first second, at 450 ms. Loading the compressor at the start left 210 to 290 ms, which the library has too |
+| Sealing | A quarter of the gateway's CPU, spread over 8 event loops. Not a cause |
+| Not guessed: lost processor time | The benchmark keeps 22 of 32 cores busy, most of them in nodes that cut tiny blocks. With 26 to 39% stolen by other tenants, the new gateway (at 768 MB of heap) added 105 to 1,329 ms, had errors and grew to 3.3 GB, and the library's p99 rose to 120 to 280 ms |
+
+The stalls of seconds did not recur on an idle machine, even with the unchanged gateway. Lost processor time reproduces errors, memory and a
+slow library, so it is the likely cause; the first runs did not record it.
 
 ## Input variants
 
 Resaved copies of the samples found one silent misread: CSV with bare carriage returns became a single record. It is now an error.
+In a later pass over 151 variants, every accepted CSV and NDJSON file came back as an independent splitter predicted, every accepted FHIR
+file came back unchanged, and the 20 rejections named their cause.

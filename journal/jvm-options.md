@@ -58,7 +58,7 @@ worth passing with `--jvm-option`. Neither run was long enough to show the stead
 
 Compact object headers, `MALLOC_ARENA_MAX=2` and `TrimNativeHeapInterval` are on, but were not measured by themselves.
 
-## Class caches: none is used
+## Class caches: nodes use none
 
 CPU-seconds of one node, from its start until 4 s after a cluster of seven was ready:
 
@@ -72,4 +72,5 @@ CPU-seconds of one node, from its start until 4 s after a cluster of seven was r
 The expectation was half. An incubator module disables class linking in the AOT cache, and the crypto provider's jar is signed, so its
 classes are never cached and its signature is checked at every start. Most of the rest is the compilers' work on the code that generates
 lambda classes. `auditlog status` against a stopped cluster went from 2.4-2.8 s to 1.6-2.0 s with CDS and 1.8-2.3 s with an AOT cache,
-after a first run of 5 s and 11 s. Those gains did not justify a training run and a cache that every rebuild invalidates.
+after a first run of 5 s and 11 s. For nodes, those gains did not justify a training run. Short commands now have a cache
+([client-speed.md](client-speed.md)).
