@@ -35,6 +35,9 @@ import org.jspecify.annotations.Nullable;
  * <p>Any thread may call the methods that are not private; all other state is confined to the shard's event loop.
  */
 final class AppendPipeline {
+    /** An entry after an idle period is sent at once; under load, entries within this interval share a bundle. */
+    private static final long MIN_BUNDLE_INTERVAL_NANOS = 4_000_000;
+
     private static final long TICK_MILLIS = 50;
     private static final long OVERLOAD_PAUSE_MILLIS = 25;
 
@@ -45,11 +48,7 @@ final class AppendPipeline {
     private final Semaphore bufferBytes;
     private final Queue<PendingEntry> inbox = new ConcurrentLinkedQueue<>();
     private final AtomicBoolean flushScheduled = new AtomicBoolean();
-
-    /** An entry after an idle period is sent at once; under load, entries within this interval share a bundle. */
-    private final BundleInterval bundleInterval = new BundleInterval();
-
-    private volatile long lastFlushNanos = System.nanoTime() - BundleInterval.MIN_NANOS;
+    private volatile long lastFlushNanos = System.nanoTime() - MIN_BUNDLE_INTERVAL_NANOS;
 
     /** Set once, when the pipeline stops: the error of each entry that was never signed. */
     private volatile @Nullable AppendException terminalError;
@@ -98,7 +97,7 @@ final class AppendPipeline {
         if (error != null) {
             failInbox(error);
         } else if (!flushScheduled.get() && flushScheduled.compareAndSet(false, true)) {
-            shard.scheduleNanos(lastFlushNanos + bundleInterval.getNanos() - System.nanoTime(), this::flushInbox);
+            shard.scheduleNanos(lastFlushNanos + MIN_BUNDLE_INTERVAL_NANOS - System.nanoTime(), this::flushInbox);
         }
         return pending.future;
     }
@@ -228,10 +227,6 @@ final class AppendPipeline {
     private void handleReceipts(SignedSequence current, Response.Receipts receipts)
             throws VerificationException, UnavailableException {
         CertifiedCheckpoint certified = shard.getVerified().verifyCurrent(receipts.certified(), shard.getShard());
-        bundleInterval.recordReceipts(
-                certified.checkpoint().height(),
-                receipts.runs().stream().mapToInt(IncludedRun::entryCount).sum(),
-                System.nanoTime());
         for (IncludedRun run : receipts.runs()) {
             current.verifyRun(run, certified);
             long firstUnsaved = current.getFirstUnsavedSequence();
