@@ -142,8 +142,14 @@ final class CatchUp {
         }
         try {
             LedgerState state = LedgerState.restore(context.config.genesis(), context.config.shard(), snapshot);
-            tree.frozen = true;
             finishRequest();
+            PendingBlock stored = tree.find(BlockKey.of(id));
+            if (stored != null && stored.state != null) {
+                // Installing would drop the blocks, and this node may be one of the few that hold them.
+                head.accept(snapshot.certified());
+                return;
+            }
+            tree.frozen = true;
             context.store.installSnapshot(snapshot, health.trackWrite(() -> {
                 tree.frozen = false;
                 committer.moveRoot(List.of(), snapshot.certified(), state);
@@ -166,8 +172,11 @@ final class CatchUp {
             return false;
         }
         MemberSet ahead = context.peers.select(peer -> peer.committedHeight > tree.getRootHeight());
+        // A checkpoint of a later epoch cannot raise the head, so a long stall also counts as being behind.
+        boolean isBehind = head.getHeight() > tree.getRootHeight()
+                || context.getTimeMillis() - committer.getCommittedMillis() >= SNAPSHOT_TIMEOUT_MILLIS;
         return lacking.size() > context.getCommittee().getFaultLimit()
-                || (head.getHeight() > tree.getRootHeight()
+                || (isBehind
                         && ahead.intersect(context.peers.getReachable())
                                 .subtract(lacking)
                                 .isEmpty());

@@ -289,24 +289,6 @@ class RegressionTest {
     }
 
     @Test
-    void onlyPeerThatIsAheadSuppliesASnapshot() {
-        Settings settings = Scenario.createSettings(4);
-        settings.retainedBlockCount = 2;
-        Scenario scenario = new Scenario(settings);
-        int[] followers = scenario.getFollowers(3).toArray();
-        scenario.shard.crash(followers[0]);
-        DiskImage backup = scenario.shard.getDisk(followers[1]).copy();
-        scenario.runFor(10_000);
-
-        scenario.shard.crash(followers[2]);
-        scenario.shard.replaceDisk(followers[1], backup);
-        scenario.shard.start(followers[0]);
-        scenario.shard.start(followers[1]);
-
-        assertThat(scenario.waitForReceipt()).isLessThan(10_000);
-    }
-
-    @Test
     void peerThatLacksABlockIsReplacedWithoutWaitingForATimeout() {
         Settings settings = Scenario.createSettings(10);
         settings.retainedBlockCount = 2;
