@@ -38,6 +38,9 @@ Five seeds, pooled; p50 / p99 in ms.
 | 12 bundles a second, 30 s a seed | 137 / 209 | 111 / 172 |
 | The same with 14 silent liars | 524 / 820 | 460 / 749 |
 
+On 45 machines at 12,500 entries/s, single runs of 15 s: 213 / 401 before, and 163 / 219 and 167 / 230 after. Those builds also differ by
+other changes of the same day.
+
 Each node also sends and receives one round of packets less per block, and checks as many signatures as before.
 
 Four constants assumed that a prepare certificate is two rounds from its checkpoint, and were rescaled: the threshold for a wide area, the hop
