@@ -15,9 +15,6 @@ final class BlockPacer {
     /** Leaves room below the payload limit for records and for the bundle that crosses this size. */
     private static final long MAX_BLOCK_BYTES = Limits.MAX_PAYLOAD_BYTES * 3L / 4;
 
-    /** Beyond this the window halves: on a saturated link, a second's queue comes too near the progress timeout. */
-    private static final long CONGESTED_BLOCK_MILLIS = 400;
-
     /**
      * A shard whose fastest block takes this long spans a wide area. There a burst or a deep queue overflows buffers,
      * and the TCP fallback is too slow to recover (journal/overload-control.md).
@@ -89,8 +86,9 @@ final class BlockPacer {
         if (tip.getHeader().height() - Math.max(tree.getRootHeight(), termStartHeight) >= MAX_WINDOW_BLOCKS) {
             return 0;
         }
+        // On a saturated link, a second's queue comes too near the progress timeout.
         long windowMillis = Math.min(
-                metrics.getBlockMillis() > CONGESTED_BLOCK_MILLIS ? MAX_WINDOW_MILLIS / 2 : MAX_WINDOW_MILLIS,
+                metrics.isCongested() ? MAX_WINDOW_MILLIS / 2 : MAX_WINDOW_MILLIS,
                 isWideArea() ? 2 * metrics.getFastestBlockMillis() : MAX_WINDOW_MILLIS);
         long windowBytes =
                 Math.min(MAX_WINDOW_BYTES, MIN_WINDOW_BYTES + metrics.getSecondBytes() * windowMillis / 1000);

@@ -12,6 +12,9 @@ final class PipelineMetrics {
     private static final long USUAL_VOTE_MILLIS = 150;
     private static final long MAX_STRETCH_MILLIS = 3000;
 
+    /** Several times what a block takes in a wide area. */
+    private static final long CONGESTED_BLOCK_MILLIS = 400;
+
     /** A shard is dormant once it has logged no entry for this long. */
     private static final long DORMANT_AFTER_MILLIS = 5000;
 
@@ -114,6 +117,10 @@ final class PipelineMetrics {
 
     long getBytesPerSecond() {
         return twoSecondBytes.get(context.getTimeMillis()) / 2;
+    }
+
+    boolean isCongested() {
+        return blockMillis >= CONGESTED_BLOCK_MILLIS;
     }
 
     boolean isThroughputSufficient() {

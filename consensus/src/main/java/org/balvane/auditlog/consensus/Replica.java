@@ -288,6 +288,11 @@ public final class Replica {
         return voteLoss.isLosingVotes();
     }
 
+    /** Returns whether blocks are so slow that other work should yield processor time and bandwidth. */
+    public boolean isCongested() {
+        return metrics.isCongested();
+    }
+
     public ReplicaStatus getStatus() {
         return new ReplicaStatus(
                 context.isRecovered(),

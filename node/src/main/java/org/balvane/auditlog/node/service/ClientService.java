@@ -53,7 +53,7 @@ public final class ClientService implements Acceptor, AutoCloseable {
         this.context = new ServiceContext(replica, history, host);
         this.host = host;
         this.gate = new FreshnessGate(context);
-        this.pages = new PageServer(history, host);
+        this.pages = new PageServer(history, host, replica::isCongested);
         this.proofs = new WorkQueue(host.loop(), host.blockingExecutor(), 1);
         this.ticker = host.loop()
                 .scheduleWithFixedDelay(this::checkTimeouts, TICK_MILLIS, TICK_MILLIS, TimeUnit.MILLISECONDS);

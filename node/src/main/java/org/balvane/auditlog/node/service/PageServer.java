@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.CertifiedHeader;
 import org.balvane.auditlog.storage.LogHistory;
@@ -26,6 +27,9 @@ final class PageServer {
     private static final int MAX_PAGE_BYTES = 4 << 20;
     private static final long BUDGET_BYTES = 16 << 20;
     private static final long RETRY_MILLIS = 5;
+
+    /** Each reader's rate while the shard is congested, about 500 KB/s: appends come first. */
+    private static final long CONGESTED_NANOS_PER_BYTE = 2000;
 
     /** How long a reader may take to receive one page while others need the budget. */
     private static final long CONTENDED_SEND_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
@@ -46,6 +50,7 @@ final class PageServer {
     }
 
     private final LogHistory history;
+    private final BooleanSupplier isShardCongested;
     private final EventLoop loop;
     private final WorkQueue builds;
     private final Map<ClientSession, Reader> readers = new HashMap<>();
@@ -54,7 +59,8 @@ final class PageServer {
     private long heldBytes;
     private boolean retryScheduled;
 
-    PageServer(LogHistory history, ServiceHost host) {
+    PageServer(LogHistory history, ServiceHost host, BooleanSupplier isShardCongested) {
+        this.isShardCongested = isShardCongested;
         this.history = history;
         this.loop = host.loop();
         this.builds = new WorkQueue(loop, host.blockingExecutor(), 1);
@@ -103,6 +109,12 @@ final class PageServer {
                                 < TimeUnit.MILLISECONDS.toNanos(ClientService.TICK_MILLIS)) {
                     scheduleRetry();
                 }
+                return;
+            }
+            long pacedBytes = Math.min(reader.heldBytes, FIRST_PAGE_BYTES);
+            if (isShardCongested.getAsBoolean()
+                    && System.nanoTime() - reader.sentNanos < pacedBytes * CONGESTED_NANOS_PER_BYTE) {
+                reader.pageBytes = FIRST_PAGE_BYTES;
                 return;
             }
             sendingSessions.remove(session);

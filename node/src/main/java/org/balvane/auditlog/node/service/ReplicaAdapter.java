@@ -59,6 +59,11 @@ public final class ReplicaAdapter implements ServedReplica {
     }
 
     @Override
+    public boolean isCongested() {
+        return replica.isCongested();
+    }
+
+    @Override
     public void withdrawBundles(ProducerId producer) {
         guard.execute(() -> replica.withdrawBundles(producer));
     }

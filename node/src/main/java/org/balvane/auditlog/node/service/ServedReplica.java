@@ -23,6 +23,8 @@ public interface ServedReplica {
 
     boolean isRecovered();
 
+    boolean isCongested();
+
     /** Returns null if the replica takes {@code bundle}, which the caller has verified. */
     @Nullable
     RefusalReason submitBundle(ClientCertificate certificate, Bundle bundle);
