@@ -30,13 +30,6 @@ final class Readers {
     private static final ClientOptions OPTIONS = ClientOptions.DEFAULT.withTimeout(Duration.ofSeconds(3));
     private static final int ANY_NODE = -1;
     private static final int MAX_PROBE_INTERVAL_MILLIS = 600;
-    /**
-     * The length of the tail grows with the append rate. Above this rate, a growing share of the probes starts beyond the end
-     * of the log, and gets a checkpoint without entries. That shows a stale node just as well, and bounds the bytes read.
-     */
-    private static final int FULL_READ_APPEND_RATE = 200;
-
-    private static final long INDEX_BEYOND_LOG = 1L << 40;
     private static final int TAIL_ENTRY_COUNT = 20;
     private static final int FOLLOW_INTERVAL_MILLIS = 250;
 
@@ -60,7 +53,7 @@ final class Readers {
      * Reads from the home node or from random ones. Each read has a new client that knows no checkpoint and may not fail
      * over, so that the library cannot hide a node's stale answer.
      */
-    void probeNodes(boolean onlyHomeNode, int appendRate) throws IOException, InterruptedException {
+    void probeNodes(boolean onlyHomeNode) throws IOException, InterruptedException {
         SplittableRandom random = new SplittableRandom();
         while (true) {
             Thread.sleep(random.nextInt(MAX_PROBE_INTERVAL_MILLIS));
@@ -74,9 +67,6 @@ final class Readers {
             // A reader without a receipt does not know where the tail is.
             boolean readsTail = receipt != null && random.nextInt(4) > 0;
             long firstIndex = readsTail ? Math.max(0, knownSize - TAIL_ENTRY_COUNT) : random.nextLong(knownSize + 1);
-            if (random.nextInt(appendRate) >= FULL_READ_APPEND_RATE) {
-                firstIndex = INDEX_BEYOND_LOG;
-            }
             ReadOptions options = ReadOptions.from(firstIndex).withMember(node);
             if (receipt != null && random.nextInt(4) == 0) {
                 options = options.withCheckpoint(receipt);

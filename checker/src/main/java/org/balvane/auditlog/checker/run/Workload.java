@@ -86,8 +86,8 @@ public final class Workload {
             startTask(() -> workload.replaySpool(spoolStream, shard, Long.parseLong(arguments[2])));
             startTask(() -> workload.readers.followLog(shard));
         }
-        startTask(() -> workload.readers.probeNodes(true, settings.rate()));
-        startTask(() -> workload.readers.probeNodes(false, settings.rate()));
+        startTask(() -> workload.readers.probeNodes(true));
+        startTask(() -> workload.readers.probeNodes(false));
         startTask(() -> workload.appendEntries(
                 (double) settings.rate() / settings.hosts().size()));
     }
