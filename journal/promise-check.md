@@ -1,0 +1,56 @@
+# The independent promise check
+
+## Problem
+
+Testkit's checkers were written with the product, and verify with the product's own code. A mistake in a shared encoder, in the quorum
+rule or in the reading of a promise would pass both. Their clients also sit outside every partition. The check had to come from someone who
+wrote none of it, use only the documented interfaces, and work on 45 machines from which only 64 MiB can be collected.
+
+## Options
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| Language | Java, so that the workload can use the client library and the build needs nothing new. A test forbids the verdict packages to use other modules | Go would have repeated `verifier/`, and `bin/test` skips Go where it is missing |
+| Signatures | Bouncy Castle; the product uses AWS-LC and its own tables | The product's provider, which would share its mistakes |
+| Where to check | Each host checks its own history against its own log, and reports about 150 KB | Collecting everything: a receipt is 4.5 KB at 45 members, so half a million entries are 2 GB, besides 45 logs of 0.5 GB |
+| Coordination | A timed plan that each host follows alone, and resumes after a reboot | A controller: it needs a command channel, which power losses and partitions break |
+| Seeing a node's stale answer | A new client for each probe, limited to one node | A long-lived client presents its newest checkpoint and fails over, which hides the mistake |
+| Fault times | Each change has an interval. P7 uses the faults that were certain, P8 those that were possible | Single timestamps, which make either check unsound |
+| P8 | Per member, and the 10 s restart only when the quorum loses a member | The first version restarted them at every recorded event, so a client restart elsewhere hid a stall |
+
+Restoring every disk (`beyond-the-fault-limit.txt`) shows that the whole chain detects real loss: 299 receipts violated P2, 410 checks P3, 6
+reads P5 and 339 appends the order.
+
+## What it found in the product
+
+- **An interrupted `append` could not continue** while another client of the same `client.toml` ran. That client had taken the lowest free
+  stream, which was the one that the resume file named, and every rerun exited with 3. Nothing was lost. Fixed in `b82aeca`.
+- **Readers can starve consensus.** See the first run on 45 machines, below.
+
+## Wrong guesses and mistakes of the check
+
+- 54 entries "never sent" were a liar's own: `CONFLICTING_ESCALATIONS` certifies a client and appends. A member that lied may now have
+  entries of other client numbers.
+- A pause of 11 s looked like a P8 violation. The runner had marked a restored node as ready, from its previous process's answer.
+- Random kills of `append` within 6 s never let it finish on a slow machine. Its lifetime now grows with each attempt.
+- `umount` failed once, probably because a child that another thread had forked still held a descriptor. It is retried.
+- Four cores of a machine with a load average of 80 to 460 are useless for liveness: a JVM took up to 68 s to listen. Of 13 random runs there,
+  one stopped at the `umount`, two hit the first two mistakes above, and four failed P8 or the deadline for retried entries. Seeds 9, 12 and 13 of
+  those four were repeated with priority: 12 and 13 passed, and 9 found the `append` bug. No run violated P1 to P7.
+
+## The first run on 45 machines
+
+Commit `1bc4fb7`, 3,000 entries a second, `forty-five-machines.txt`. P1 to P7 and the order held for 509,747 entries. **P8 failed** in 159 of
+1,447 periods, with pauses of up to 19.5 s, and the shard went through 33 terms. 3,072 retried entries missed their deadline, and two nodes on
+saturated hosts had not caught up when their peers stopped.
+
+The pauses began before the first fault, so it was repeated without faults:
+
+| Load, 3,000 entries/s | Blocks | Elections | TCP sent by one node | Idle processor time |
+|---|---|---|---|---|
+| The check's workload, 35 s | 103 | 4 within 5 s, all `CENSORSHIP` | 301 MB; about 200 MB on most | 0 to 27% on four hosts |
+| `bench`, 21 s and an idle half minute | 614 | None | 3 MB | Not measured |
+
+A probe read from its member's last receipt to the end of the log, so the further receipts lagged, the more it read: about 6 MB/s from each
+node, half of it through the machines' tunnels, which use the same two cores. The first response was to bound the probes (`a23bc99`). That
+changed a failing test instead of the system, so it was reverted, and nodes now pace readers while blocks are slow (`98b3851`).
