@@ -45,13 +45,20 @@ final class BlockPacer {
     private final BlockTree tree;
     private final PipelineMetrics metrics;
     private final VoteLossMonitor voteLoss;
+    private final RateLimit rateLimit;
     private long shortageMillis = Peers.NEVER;
+    private long rateLimitedMillis;
 
     BlockPacer(Context context, BlockTree tree, PipelineMetrics metrics, VoteLossMonitor voteLoss) {
         this.context = context;
         this.tree = tree;
         this.metrics = metrics;
         this.voteLoss = voteLoss;
+        this.rateLimit = new RateLimit(context, tree, metrics);
+    }
+
+    void recordProposal(int payloadLength) {
+        rateLimitedMillis = isWideArea() ? rateLimit.chargeBlock(payloadLength) : 0;
     }
 
     /** Liars can vote and relay nothing. It shows when more peers than they number need chunks of one block. */
@@ -74,7 +81,9 @@ final class BlockPacer {
                 (long) (minimumMillis * Math.pow(metrics.getBytesPerSecond() / LOW_LATENCY_BYTES_PER_SECOND, 4));
         long fullBlockMillis = 1000 * getMaxBlockBytes() * 3 / 4 / Math.max(1, metrics.getBytesPerSecond());
         long efficientMillis = Math.max(loadMillis, metrics.getQueueingMillis() / QUEUEING_DIVISOR);
-        return Math.max(minimumMillis, Math.min(efficientMillis, Math.min(fullBlockMillis, IDLE_INTERVAL_MILLIS)));
+        return Math.max(
+                Math.max(minimumMillis, rateLimitedMillis),
+                Math.min(efficientMillis, Math.min(fullBlockMillis, IDLE_INTERVAL_MILLIS)));
     }
 
     /**

@@ -163,6 +163,7 @@ final class Proposer {
     private void propose(BlockAssembly.Result result) {
         Block block = result.block();
         tip = result.state();
+        pacer.recordProposal(block.encodedPayload().length());
         if (result.chunks().isEmpty()) {
             context.broadcast(new Proposal(block.signedHeader(), block.encodedPayload()));
         } else {

@@ -1,0 +1,49 @@
+package org.balvane.auditlog.consensus;
+
+/**
+ * The leader's congestion control in a wide area. A quorum hides the slowest third of the shard, so the window alone
+ * lets the leader outrun those nodes until their links collapse (journal/overload-control.md). The limit falls
+ * multiplicatively while several peers lag, and otherwise rises additively.
+ */
+final class RateLimit {
+    /** Well above the peak load, because liars can pretend to lag. */
+    private static final double MIN_BYTES_PER_SECOND = 22e6;
+
+    private static final double INITIAL_BYTES_PER_SECOND = 28e6;
+    private static final long STEP_MILLIS = 250;
+    private static final double DECREASE_FACTOR = 0.96;
+    private static final double INCREASE_BYTES_PER_SECOND = 0.1e6;
+    private static final int MAX_LAG_BLOCKS = 6;
+
+    private final Context context;
+    private final BlockTree tree;
+    private final PipelineMetrics metrics;
+    private double bytesPerSecond = INITIAL_BYTES_PER_SECOND;
+    private long steppedMillis = Peers.NEVER;
+
+    RateLimit(Context context, BlockTree tree, PipelineMetrics metrics) {
+        this.context = context;
+        this.tree = tree;
+        this.metrics = metrics;
+    }
+
+    /** Returns the time that a block of {@code payloadLength} bytes takes at the limit, which it first adjusts. */
+    long chargeBlock(int payloadLength) {
+        long now = context.getTimeMillis();
+        // A limit that the load does not reach says nothing about the capacity, and stays as it is.
+        if (now - steppedMillis >= STEP_MILLIS && metrics.getBytesPerSecond() >= bytesPerSecond * 3 / 4) {
+            steppedMillis = now;
+            bytesPerSecond = countLaggingPeers() > context.getCommittee().getFaultLimit() / 4
+                    ? Math.max(MIN_BYTES_PER_SECOND, bytesPerSecond * DECREASE_FACTOR)
+                    : bytesPerSecond + INCREASE_BYTES_PER_SECOND;
+        }
+        return (long) (1000.0 * payloadLength / bytesPerSecond);
+    }
+
+    private int countLaggingPeers() {
+        return context.peers
+                .select(peer -> peer.committedHeight < tree.getRootHeight() - MAX_LAG_BLOCKS)
+                .intersect(context.peers.getReachable())
+                .size();
+    }
+}
