@@ -57,8 +57,7 @@ final class BlockValidator {
     }
 
     private void validate(PendingBlock pending, Block block, LedgerState parent) {
-        // An honest node has checked the signatures inside an endorsed block, but not inside one that only has prepare
-        // votes.
+        // An honest node has checked the signatures inside an endorsed block. Prepare votes do not show that.
         Validation validation = pending.endorsed ? Validation.TRUSTED : Validation.FULL;
         pending.busy = true;
         context.compute(() -> apply(parent, block, validation), verdict -> {

@@ -40,7 +40,7 @@ final class Convictions {
             context.reject(sender, "invalid evidence against member " + evidence.getAccused());
             return;
         }
-        remember(evidence);
+        storeEvidence(evidence);
         publish(evidence);
     }
 
@@ -49,7 +49,7 @@ final class Convictions {
         for (Block block : blocks) {
             for (ControlRecord record : block.payload().records()) {
                 if (record instanceof Evidence evidence && !hasEvidence(evidence.getAccused())) {
-                    remember(evidence);
+                    storeEvidence(evidence);
                     context.listener.onEvidence(evidence);
                 }
             }
@@ -82,7 +82,7 @@ final class Convictions {
         return votes.get().evidence().stream().anyMatch(evidence -> evidence.getAccused() == member);
     }
 
-    private void remember(Evidence evidence) {
+    private void storeEvidence(Evidence evidence) {
         votes.update(votes.get()
                 .withEvidence(Stream.concat(votes.get().evidence().stream(), Stream.of(evidence))
                         .toList()));

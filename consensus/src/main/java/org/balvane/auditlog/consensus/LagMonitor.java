@@ -14,7 +14,7 @@ final class LagMonitor {
     private static final long CURRENT_TICK_COUNT = 200 / HealthClock.TICK_MILLIS;
 
     /** A node that has just caught up often falls behind again, because its code is not compiled yet. */
-    private static final long PROBATION_TICK_COUNT = 1000 / HealthClock.TICK_MILLIS;
+    private static final long HOLD_TICK_COUNT = 1000 / HealthClock.TICK_MILLIS;
 
     private final BlockTree tree;
     private final CertifiedHead head;
@@ -22,7 +22,7 @@ final class LagMonitor {
     /** The certified height at each recent tick, without those that the root has reached. */
     private final Deque<Long> unappliedHeights = new ArrayDeque<>();
 
-    private long remainingProbationTickCount;
+    private long remainingHoldTickCount;
 
     LagMonitor(BlockTree tree, CertifiedHead head) {
         this.tree = tree;
@@ -30,7 +30,7 @@ final class LagMonitor {
     }
 
     boolean isLagging() {
-        return remainingProbationTickCount > 0;
+        return remainingHoldTickCount > 0;
     }
 
     void tick() {
@@ -41,9 +41,9 @@ final class LagMonitor {
             unappliedHeights.removeFirst();
         }
         if (unappliedHeights.size() > (isLagging() ? CURRENT_TICK_COUNT : LAGGING_TICK_COUNT)) {
-            remainingProbationTickCount = PROBATION_TICK_COUNT;
+            remainingHoldTickCount = HOLD_TICK_COUNT;
         } else if (isLagging()) {
-            remainingProbationTickCount--;
+            remainingHoldTickCount--;
         }
     }
 }

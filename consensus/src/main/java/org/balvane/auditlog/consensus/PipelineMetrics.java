@@ -15,11 +15,11 @@ final class PipelineMetrics {
     /** Several times what a block takes in a wide area. */
     private static final long CONGESTED_BLOCK_MILLIS = 400;
 
-    /** A shard is dormant once it has logged no entry for this long. */
-    private static final long DORMANT_AFTER_MILLIS = 5000;
+    /** The longer idle interval applies once the shard has logged no entry for this long. */
+    private static final long LONG_IDLE_AFTER_MILLIS = 5000;
 
     /** Half of an idle node's processor time goes to empty blocks. Peers count as silent after 800 ms. */
-    private static final long DORMANT_INTERVAL_MILLIS = 500;
+    private static final long LONG_IDLE_INTERVAL_MILLIS = 500;
 
     private final Context context;
     private final SlidingSum secondBytes = new SlidingSum(1000);
@@ -89,7 +89,10 @@ final class PipelineMetrics {
         return Math.max(0, getBlockMillis() - fastestBlockMillis);
     }
 
-    /** Returns the time from holding a block and its prepare certificate to the certified checkpoint: one round of votes, in which the leader has no part. */
+    /**
+     * Returns the time from holding a block and its prepare certificate to the certified checkpoint: one round of votes,
+     * in which the leader has no part.
+     */
     long getCommitMillis() {
         return (long) commitMillis;
     }
@@ -106,8 +109,8 @@ final class PipelineMetrics {
 
     /** Returns the time between blocks without entries. */
     long getIdleIntervalMillis() {
-        return context.getTimeMillis() - treeGrownMillis >= DORMANT_AFTER_MILLIS
-                ? DORMANT_INTERVAL_MILLIS
+        return context.getTimeMillis() - treeGrownMillis >= LONG_IDLE_AFTER_MILLIS
+                ? LONG_IDLE_INTERVAL_MILLIS
                 : BlockPacer.IDLE_INTERVAL_MILLIS;
     }
 

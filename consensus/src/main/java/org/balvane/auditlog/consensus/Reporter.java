@@ -87,7 +87,7 @@ final class Reporter {
 
     void tick() {
         if (health.isRunning() && head.getHeight() - tree.getRootHeight() <= 8) {
-            sample();
+            recordSample();
         }
         if (context.canVote()
                 && !unreported.isEmpty()
@@ -96,7 +96,7 @@ final class Reporter {
         }
     }
 
-    private void sample() {
+    private void recordSample() {
         long now = health.getMillis();
         slowTurnaround |=
                 pendingReport != null && now - pendingSinceMillis > SLOW_TURNAROUND_MILLIS + metrics.getStretchMillis();

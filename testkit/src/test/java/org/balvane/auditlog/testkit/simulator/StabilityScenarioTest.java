@@ -74,7 +74,7 @@ class StabilityScenarioTest {
     }
 
     @Test
-    void dormantShardCutsTwoBlocksASecondAndKeepsItsLeader() {
+    void idleShardCutsTwoBlocksASecondAndKeepsItsLeader() {
         Settings settings = Scenario.createSettings(45);
         settings.producerCount = 0;
         // Without a producer there is no receipt to wait for.
