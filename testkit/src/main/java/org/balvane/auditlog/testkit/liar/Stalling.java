@@ -17,23 +17,23 @@ import org.balvane.auditlog.format.MemberSet;
  * accomplice, so that ending a liar's term takes every honest member.
  */
 final class Stalling implements Behavior {
+    /** The delays are those that cost the most time in the simulator's wide-area network. */
     enum Stage {
-        BEFORE_ELECTION(0),
-        AFTER_ELECTION(0),
-        AFTER_TERM_START(1),
-        AFTER_SECOND_BLOCK(2);
+        BEFORE_ELECTION(0, 0, 0),
+        AFTER_ELECTION(150, 0, 0),
+        AFTER_TERM_START(150, 1, 300),
+        AFTER_SECOND_BLOCK(120, 2, 120);
 
+        private final int electionDelayMillis;
         private final int blockCount;
+        private final int blockDelayMillis;
 
-        Stage(int blockCount) {
+        Stage(int electionDelayMillis, int blockCount, int blockDelayMillis) {
+            this.electionDelayMillis = electionDelayMillis;
             this.blockCount = blockCount;
+            this.blockDelayMillis = blockDelayMillis;
         }
     }
-
-    /** Chosen to arrive shortly before the followers' shortened timeouts on a wide-area network. */
-    private static final int ELECTION_DELAY_MILLIS = 150;
-
-    private static final int BLOCK_DELAY_MILLIS = ELECTION_DELAY_MILLIS + 150;
 
     private final Liar liar;
     private final Stage stage;
@@ -55,11 +55,11 @@ final class Stalling implements Behavior {
         if (message instanceof TermAnnouncement(TermProof.Elected(Election election))
                 && election.candidacy().candidate() == liar.self) {
             if (stage != Stage.BEFORE_ELECTION) {
-                liar.host.schedule(ELECTION_DELAY_MILLIS, () -> outlet.send(recipients, message));
+                liar.host.schedule(stage.electionDelayMillis, () -> outlet.send(recipients, message));
             }
         } else if (header != null) {
             if (header.height() - header.leadership().startHeight() < stage.blockCount) {
-                liar.host.schedule(BLOCK_DELAY_MILLIS, () -> outlet.send(recipients, message));
+                liar.host.schedule(stage.blockDelayMillis, () -> outlet.send(recipients, message));
             }
         } else if (!(message instanceof Suspicion
                 || message instanceof TermAnnouncement

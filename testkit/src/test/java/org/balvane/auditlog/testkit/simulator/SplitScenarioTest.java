@@ -76,7 +76,7 @@ class SplitScenarioTest {
 
     @Test
     void fourteenLiarsThatProposeOnlyBlocksWithoutEntriesAreAllDeposed() {
-        assertThat(measureStall(Lie.STALL_AFTER_SECOND_BLOCK)).isLessThan(15_000);
+        assertThat(measureStall(Lie.STALL_AFTER_SECOND_BLOCK)).isLessThan(13_000);
     }
 
     @Test
