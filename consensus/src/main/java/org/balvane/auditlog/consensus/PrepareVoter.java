@@ -1,9 +1,13 @@
 package org.balvane.auditlog.consensus;
 
+import java.util.List;
+import java.util.Objects;
 import org.balvane.auditlog.consensus.message.EarlyPrepare;
+import org.balvane.auditlog.consensus.message.HeaderReply;
 import org.balvane.auditlog.consensus.message.Prepare;
 import org.balvane.auditlog.format.BlockId;
 import org.balvane.auditlog.format.Signature;
+import org.balvane.auditlog.format.SignedHeader;
 import org.balvane.auditlog.ledger.LedgerState;
 import org.jspecify.annotations.Nullable;
 
@@ -81,9 +85,19 @@ final class PrepareVoter {
         return votes.get().earlyTip() == null && votes.getDurable().earlyTip() == null;
     }
 
-    void onTermChange() {
+    /** Votes reveal conflicting blocks. A block that {@code endedTerm} left without a vote is shown by its header instead. */
+    void onTermChange(long endedTerm) {
         newestVote = null;
         newestEarlyVote = null;
+        List<SignedHeader> unvoted = tree.getBlocks().reversed().stream()
+                .filter(block -> block.preparedMillis == Peers.NEVER && block.isInTerm(context.getEpoch(), endedTerm))
+                .map(block -> block.signedHeader)
+                .filter(Objects::nonNull)
+                .limit(HeaderReply.MAX_HEADER_COUNT)
+                .toList();
+        if (!unvoted.isEmpty()) {
+            context.broadcast(new HeaderReply(unvoted));
+        }
     }
 
     void advance() {

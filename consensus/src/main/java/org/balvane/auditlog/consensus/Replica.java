@@ -399,7 +399,7 @@ public final class Replica {
         metrics.onTermChange();
         TermChange change = terms.getHistory().getLast();
         timeoutScale.onTermChange(change);
-        prepareVoter.onTermChange();
+        prepareVoter.onTermChange(change.previousTerm());
         prepareTally.onTermChange();
         commitVoter.onTermChange();
         checkpointVoter.onTermChange();

@@ -203,7 +203,9 @@ final class Liar {
 
     void observe(Message message) {
         SignedHeader signed = findHeader(message);
-        if (signed != null && signed.header().term() == status.term()) {
+        if (signed != null
+                && signed.header().term() == status.term()
+                && signed.header().leader() < memberCount) {
             newestHeader = signed.header();
         }
     }

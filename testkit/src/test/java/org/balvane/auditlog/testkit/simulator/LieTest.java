@@ -2,8 +2,15 @@ package org.balvane.auditlog.testkit.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import java.util.Set;
+import org.balvane.auditlog.consensus.message.HeaderReply;
+import org.balvane.auditlog.format.BlockHeader;
+import org.balvane.auditlog.format.Handover;
+import org.balvane.auditlog.format.Hash;
 import org.balvane.auditlog.format.MemberSet;
+import org.balvane.auditlog.format.SignedHeader;
+import org.balvane.auditlog.format.Signer;
 import org.balvane.auditlog.testkit.liar.Lie;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -61,6 +68,31 @@ class LieTest {
         assertThat(scenario.waitUntil(() ->
                         scenario.shard.getNewestHeader().summary().banned().equals(settings.liars)))
                 .isLessThan(3000);
+    }
+
+    @Test
+    void equivocationEndsInABanEvenIfTheTermEndsBeforeAnyVote() {
+        Scenario scenario = Scenario.startWithLiars(4, 1);
+        int liar = scenario.shard.getLeader();
+        MemberSet honest = scenario.getFollowers(3);
+        BlockHeader parent = scenario.shard.getNewestHeader();
+        Signer key = scenario.simulation.getConsortium().getSigningKeys(liar).getFirst();
+
+        for (int member : honest) {
+            BlockHeader header = new BlockHeader(
+                    parent.origin(),
+                    parent.leadership(),
+                    parent.height() + 20,
+                    new Hash(0, 0, 0, member),
+                    parent.payload(),
+                    parent.summary(),
+                    Handover.NONE);
+            scenario.shard.getNode(member).receive(liar, new HeaderReply(List.of(SignedHeader.sign(header, key))));
+        }
+        scenario.shard.crash(liar);
+
+        scenario.waitUntil(
+                () -> scenario.shard.getNewestHeader().summary().banned().contains(liar));
     }
 
     @Test
