@@ -101,7 +101,7 @@ class CatchUpScenarioTest {
         scenario.runFor(6000);
         AtomicLong fetchedBytes = new AtomicLong();
         scenario.network.setFilter((_, recipient, message) -> {
-            if (recipient == observed && message instanceof PayloadReply reply) {
+            if (returning.contains(recipient) && message instanceof PayloadReply reply) {
                 fetchedBytes.addAndGet(reply.payload().length());
             }
             return true;
@@ -110,8 +110,8 @@ class CatchUpScenarioTest {
         returning.forEach(scenario.shard::start);
         scenario.runFor(500);
 
-        // A fifth of 192 MiB/s for 500 ms, and a burst of 100 ms.
-        assertThat(fetchedBytes.get()).isBetween(8L << 20, 26L << 20);
+        // Together 192 MiB/s for 500 ms, and a burst of 100 ms.
+        assertThat(fetchedBytes.get()).isBetween(40L << 20, 116L << 20);
         scenario.waitUntil(() -> scenario.getStatus(observed).available());
     }
 
