@@ -39,5 +39,9 @@ be checked on real processes, on a kernel without netem, by code that does not s
 - **Fourteen liars that commit a term start and then stall cost 71 s** on the same starved machine: 5.1 s each, because slow votes kept the stretch
   at its cap of 3 s. Not tried: no stretch while no block is in flight. A liar could then send one block that cannot be prepared.
   Liars that never announce their election cost 26 s (load average 85 to 105, switch 78 ms late at p99).
-- **P8's checker is satisfied by any member's append.** Under starvation the busiest member, behind its backlog, waited longer: 13.4 s where the shard
-  paused for 9.2 s, and 18.5 s where it paused for 3.9 s. `await-append` prints that member's wait.
+- **P8's checker was satisfied by any member's append.** Under starvation the busiest member, behind its backlog, waited longer: 13.4 s where the shard
+  paused for 9.2 s. The checker also restarted its clock when a fault ended, and the timeline hid pauses that began in a period under 500 ms, such as a handover.
+  All three are fixed, and the stricter checker fails runs that the old one passed: stalling liars at 9.2 s for the shard and 10.4 s for one member.
+- **The scrubber never returned to old segments.** `damaged-disks` had passed at 300 entries a second. At 1,000 the log outgrew the scrubber, which followed its end, and a flipped
+  bit stayed unnoticed for the 120 s allowed. A pass now ends at the height at which it began, and the next run took 3 s.
+- **Raising the priority with `nice` did nothing**, because the kernel schedules each session as one group. Runs at a load average over 100 took 60 s to start.

@@ -71,6 +71,18 @@ They count as early now, and terms compare by epoch first. The first regression 
 
 It still does not judge a term before its first checkpoint, or a `VERDICT` or `DEGRADED` handover within 20 s of a fault or a new leader.
 
+A second review found that correction sound: it excuses a lost term only if suspicions from before the leader was established could complete a quorum. The checker went on to catch honest leaders
+that the [shortened deadlines](stalling-liars.md#one-deadline-per-term) deposed. The P8 checker was too weak: one producer's receipts covered all, and each liar added 3 s. It now checks each producer, and adds 2 s.
+
+## Suspicions that were tested
+
+| Suspicion | Result |
+|---|---|
+| An inclusion timer expires although a block holds the bundle | True: with slow commit votes and one liar, an honest leader lost its term. The timer now ends at `2f + 1` prepare votes |
+| Liars fill the leader's bundle pool | Harmless alone. When a liar's client also sent bundles behind a gap through an honest node, that node's member got 187 of about 500 receipts, at a p50 of 1,043 ms instead of 116 (`FullPoolScenarioTest`) |
+| Liars' floods and false suspicions have no effect | Often true: a liar took the term and height from its own last status, which a busy replica never sends. It now follows its votes |
+| Larger shards reach other states | 8,467 seeds with 13 members found two bugs. One was in a liar. In the other, honest nodes stored two conflicting whole blocks and the term ended before they voted, so no proof arose. Nodes now broadcast such headers |
+
 ## Campaigns
 
 Each row has its own seeds. The faults and checkers grew between rows.

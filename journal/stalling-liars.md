@@ -37,7 +37,62 @@ Real nodes showed the same effect without a liar's help: on a cold shard each te
 nothing committed to correct the stretch. On a machine at load 54, liars that stall after their first block held the shard for 29 s, with terms of 2.9 s falling to 1.3 s.
 Both runs came before the halving.
 
+## One deadline per term
+
+With the rules above, liars used up each stage's timeout in turn. A new liar that also proposes a second block, with the waiting reports, was worse still.
+Simulator, seconds from the first lie of a sitting leader to an honest member's receipt, 3 or 4 seeds. Each column adds to the one before; the last also has the merged round of votes.
+
+| Liars | Before | One deadline | Low estimate of a hop | 5 hops, paced offers |
+|---|---|---|---|---|
+| Stall before the election | 5.8 to 5.9 | 5.0 to 5.1 | | 5.0 to 5.6 |
+| After a late election | 10.2 to 10.3 | 6.7 to 7.3 | | 6.6 |
+| After a late first block | 12.7 to 13.1 | 7.4 to 9.8 | 7.4 | 6.7 to 7.3 |
+| The same, withholding from half of the members | 17.9 to 22.5 | 8.3 to 9.6 | | 6.7 to 8.3 |
+| After two blocks | 17.4 to 20.7 | 7.4 to 12.8, over five delays | 7.4 to 7.5, not retuned | 9.1 to 10.7, over four delays |
+| Censor one member | 14.1 to 14.7 | 10.5 to 11.5 | | 10.3 to 11.1 |
+| Inflate, then stall | 17.9 to 18.5 | 14.9 to 16.2 | 10.6 to 11.6 | 10.1 to 10.8 |
+
+- **One deadline** runs from entering the term to the prepare votes for its second block. It leaves out the later rounds, in which the leader has no part. A long-standing leader
+  that times out while it is still heard counts as the first stalled term. Home nodes escalate during the run, which is what ends the term of a liar that sends two blocks.
+- **The low estimate** falls by half of a sample's difference and rises by a twentieth. The mean included the lost votes of a bare quorum, which liars can arrange.
+- **Paced offers.** On real nodes 31 peers offered 31 escalations to each new leader at once, and the switch dropped 353,227 packets. With one offer per tick it dropped none.
+
+Short deadlines must not depose honest leaders. The test is 4 liars in a row and 10 more that fall silent, at 2% loss:
+
+| | Honest successors deposed |
+|---|---|
+| One deadline | 4 of 24 |
+| Low estimate | 10 of 24 |
+| `2f + 1` prepare votes suffice, instead of `q` | 6 of 16. The guess that lost votes were the cause was wrong |
+| Blocks that overtake their election are kept; 12 of 31 nodes had fetched the first block again | 1 of 24 |
+| 5 hops instead of 7 | 2 of 16 |
+| The second block is coded for a bare quorum; it had needed chunks from the silent liars | 0 of 48 |
+
+On real nodes, the honest leader after 5 liars kept its term, in one run.
+
+Rejected on paper: a random order of candidates. A seed from the log can be ground by a lying leader, a fixed one lets the adversary pick its 14, and a common coin needs
+threshold signatures. Overlapping candidates does not help either: a node has one term vote, and a liar passes any test before it stalls.
+
+## Real nodes
+
+45 processes on `wan`; the shard's pause, then the longest wait of an honest member, in seconds. Other jobs ran on the machine, except in the first row.
+
+| Version | Load average | Before the election | After it | After the first block | After two blocks |
+|---|---|---|---|---|---|
+| 0.1.0 | 25 to 38 | 7.0, 7.7 | | 14.9, 16.5 | |
+| One deadline | 75 to 120, without priority | | | 20.5, 22.3 | 21.4, 47.7 |
+| Low estimate | 77 to 90 | 8.6, 9.9 | 9.8, 11.4 | 9.9, 12.7 | 5.3, 20.6 |
+| 5 hops, paced offers, clients stay 10 s | 84 to 94 | | 12.8, 14.1 | 9.3, 10.2 | 7.5, 13.3 |
+| Clients stay 8.5 s | about 60 | | | 10.5, 12.3 | |
+| The same after 20 s of warm-up | 66 to 126 | | 9.4, 9.9 | 9.2, 10.4 | 3.7, 12.7 |
+
+The load differs too much between rows to rank small changes. Two more runs are left out: a stale build made the liars crash.
+
+**The append that timed out 30 s after the faults** came back in the second row, as 25 s. The shard was not stuck: it saved 200 to 3,700 entries a second under its honest leader. A client's
+timed-out entries stay in its sequence, so the busiest member's new append waited behind 30 s of them, at an equal share per member and with all clients changing nodes. With the shorter stalls, and the
+changes to resending and to client failover, that append took 0.2 to 3.6 s in all later runs.
+
 ## What remains
 
-Liars that withhold their votes first leave a bare quorum, whose blocks take over 300 ms at 2% loss, so the timeouts are not shortened. About 18 s is the worst
-that these liars reached; it is not a proven bound.
+11 s is the worst that these liars reached in the simulator; it is not a proven bound. Liars that serve a trickle of entries, or hand over late instead of stalling, were not measured.
+On an overloaded machine the first two terms alone take 3 to 6 s, because their timeouts are stretched.
