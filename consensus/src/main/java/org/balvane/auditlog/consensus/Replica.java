@@ -407,6 +407,7 @@ public final class Replica {
         elector.onTermChange();
         proposer.onTermChange(change.handover());
         inclusion.onTermChange();
+        headers.publishNewest(tree.getRootHeight());
         reporter.onTermChange();
     }
 
