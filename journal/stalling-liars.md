@@ -63,8 +63,8 @@ Short deadlines must not depose honest leaders. The test is 4 liars in a row and
 |---|---|
 | One deadline | 4 of 24 |
 | Low estimate | 10 of 24 |
-| `2f + 1` prepare votes suffice, instead of `q` | 6 of 16. The guess that lost votes were the cause was wrong |
-| Blocks that overtake their election are kept; 12 of 31 nodes had fetched the first block again | 1 of 24 |
+| `2f + 1` prepare votes suffice, instead of `q` | 7 of 16. The guess that lost votes were the cause was wrong |
+| Blocks that overtake their election are kept; 11 of 31 nodes had fetched the first block again | 1 of 24 |
 | 5 hops instead of 7 | 2 of 16 |
 | The second block is coded for a bare quorum; it had needed chunks from the silent liars | 0 of 48 |
 
@@ -95,4 +95,4 @@ changes to resending and to client failover, that append took 0.2 to 3.6 s in al
 ## What remains
 
 11 s is the worst that these liars reached in the simulator; it is not a proven bound. Liars that serve a trickle of entries, or hand over late instead of stalling, were not measured.
-On an overloaded machine the first two terms alone take 3 to 6 s, because their timeouts are stretched.
+On an overloaded machine the first two terms alone take 3 to 5 s, because their timeouts are stretched.
