@@ -2,11 +2,9 @@ package org.balvane.auditlog.consensus;
 
 import java.util.Arrays;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
-import org.balvane.auditlog.consensus.message.HeaderReply;
 import org.balvane.auditlog.format.BlockHeader;
 import org.balvane.auditlog.format.BlockId;
 import org.balvane.auditlog.format.Evidence;
@@ -90,14 +88,6 @@ final class HeaderRegistry {
                     && Evidence.isConflict(neighbor.getValue().signedHeader.header(), signedHeader.header())) {
                 convictions.accept(sender, new Evidence(neighbor.getValue().signedHeader, signedHeader));
             }
-        }
-    }
-
-    /** Shows the newest header to all peers. Votes reveal an equivocation, but a term can end before any is cast. */
-    void publishNewest(long checkpointedHeight) {
-        Map.Entry<BlockId, Registration> newest = bySlot.lastEntry();
-        if (newest != null && newest.getKey().height() > checkpointedHeight) {
-            context.broadcast(new HeaderReply(List.of(newest.getValue().signedHeader)));
         }
     }
 

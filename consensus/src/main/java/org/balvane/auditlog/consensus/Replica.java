@@ -407,7 +407,6 @@ public final class Replica {
         elector.onTermChange();
         proposer.onTermChange(change.handover());
         inclusion.onTermChange();
-        headers.publishNewest(tree.getRootHeight());
         reporter.onTermChange();
     }
 

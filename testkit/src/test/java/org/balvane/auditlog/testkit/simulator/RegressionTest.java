@@ -14,7 +14,6 @@ import org.balvane.auditlog.consensus.Replica;
 import org.balvane.auditlog.consensus.message.Ballot;
 import org.balvane.auditlog.consensus.message.CheckpointVote;
 import org.balvane.auditlog.consensus.message.Chunk;
-import org.balvane.auditlog.consensus.message.EarlyPrepare;
 import org.balvane.auditlog.consensus.message.Forward;
 import org.balvane.auditlog.consensus.message.HeaderRequest;
 import org.balvane.auditlog.consensus.message.HistoryMissing;
@@ -169,23 +168,6 @@ class RegressionTest {
         scenario.assertStableFor(4000);
 
         assertThat(Scenario.computePercentile(latenciesMillis, 95)).isLessThan(300);
-    }
-
-    @Test
-    void equivocationIsProvenWithoutAnyPrepareVote() {
-        Scenario scenario = Scenario.startWithLiars(4, 1);
-        int liar = scenario.shard.getLeader();
-        scenario.network.setFilter((_, _, message) -> switch (message) {
-            case Prepare vote -> vote.block().term() > 1;
-            case Chunk _ -> false;
-            case EarlyPrepare _ -> false;
-            default -> true;
-        });
-
-        scenario.shard.setLies(Set.of(Lie.EQUIVOCATE));
-
-        scenario.waitUntil(
-                () -> scenario.shard.getNewestHeader().summary().banned().contains(liar));
     }
 
     @Test
