@@ -164,7 +164,7 @@ final class CatchUp {
         MemberSet lacking = missingRootHeight == tree.getRootHeight() ? missingPeers : MemberSet.EMPTY;
         // The fetcher does not ask a peer again, so refusals from before the root moved still count.
         for (PendingBlock block : tree.getBlocks()) {
-            if (block.getHeight() == tree.getRootHeight() + 1 && block.block == null) {
+            if (block.block == null) {
                 lacking = lacking.union(block.lackingPeers);
             }
         }
