@@ -95,7 +95,8 @@ final class StoredHistoryIT {
     @Test
     void aWipedNodeStartsFromASnapshotAndFetchesTheRest() throws Exception {
         wipe(SUBJECT);
-        appendEntries(300);
+        // One block per entry: a short log arrives in the first range of headers, before the node asks for a snapshot.
+        appendEntries(300, 1);
         startNodes(List.of(SUBJECT));
 
         waitUntil(
@@ -212,9 +213,13 @@ final class StoredHistoryIT {
     }
 
     private void appendEntries(int count) throws Exception {
-        for (int batch = 0; batch < count / 50; batch++) {
+        appendEntries(count, 50);
+    }
+
+    private void appendEntries(int count, int batchSize) throws Exception {
+        for (int batch = 0; batch < count / batchSize; batch++) {
             List<CompletableFuture<SavedEntry>> results = new ArrayList<>();
-            for (int i = 0; i < 50; i++) {
+            for (int i = 0; i < batchSize; i++) {
                 byte[] data = new byte[1000];
                 random.nextBytes(data);
                 results.add(client.append(new Entry(Bytes.EMPTY, Bytes.wrap(data))));
