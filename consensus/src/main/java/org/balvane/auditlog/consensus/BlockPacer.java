@@ -126,7 +126,9 @@ final class BlockPacer {
         boolean isShortOfChunks = parent.getHeader().isTermStart()
                 || voteLoss.isLosingVotes()
                 || context.getTimeMillis() - shortageMillis < SHORTAGE_HOLD_MILLIS;
-        int maxCount = isShortOfChunks ? honestCount * SHORTAGE_DATA_CHUNK_PERCENT / 100 : followerCount;
+        // Without a wide area's loss, missing chunks mean a shortage of processor time, which more bytes would worsen.
+        int maxCount =
+                isShortOfChunks && isWideArea() ? honestCount * SHORTAGE_DATA_CHUNK_PERCENT / 100 : followerCount;
         int dataChunkCount = Math.max(
                 context.getCommittee().getFaultLimit() + 1,
                 Math.min(maxCount, Math.max(liveCount, honestCount) * percent / 100));
