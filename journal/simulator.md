@@ -83,6 +83,28 @@ that the [shortened deadlines](stalling-liars.md#one-deadline-per-term) deposed.
 | Liars' floods and false suspicions have no effect | Often true: a liar took the term and height from its own last status, which a busy replica never sends. It now follows its votes |
 | Larger shards reach other states | 8,467 seeds with 13 members found two bugs. One was in a liar. In the other, honest nodes stored two conflicting whole blocks and the term ended before they voted, so no proof arose. Nodes now broadcast such headers |
 
+## Seven liveness failures on `31af74a`
+
+Each seed replays on that commit. The fixes were checked by applying them to that commit, in the order of the table.
+
+| Seeds | Property | Cause | State |
+|---|---|---|---|
+| 50017894, 53526751, 56421536, 57112156, 58530587 | P8 | The only reachable peers that were ahead, at most `f`, had pruned their history and were in a later epoch. Their checkpoints could not raise the head, so no snapshot was requested, and `RangeRequest` and `HistoryMissing` alternated for ever | Fixed by `5462ce6` |
+| 62216570 | P8 | A node refused the snapshot that carried the only checkpoint it needed | Fixed |
+| 59827202 | `STABLE_LEADER` | A checkpoint of an earlier term halved a running timeout | Open |
+
+**Seed 62216570.** A resumed node learned of checkpoint 1914 while its root was over 256 blocks lower, so the signatures were not attached to a block. It then fetched
+every block for an election, and stored the new term's blocks on top. Its root stayed at 1745. With the seed's snapshot lag of 10 blocks it asked only for snapshots,
+and refused each because it held later blocks. A node that far behind its head assembles no prepare certificate, so the shard, with exactly `q` members, stalled.
+Now the snapshot of a stored block supplies that block's checkpoint even if later blocks are stored; nothing is installed, so they stay reachable.
+The seed resumes 2.1 s after the last fault. `SnapshotScenarioTest` has the case, and fails without the fix.
+
+**Open: seed 59827202.** A follower that the quorum needed took 1.3 s of term 10 to fetch old blocks, because it chose the liar as its source four times in a row
+for one of them. Three terms had failed since the newest checkpoint, so the timeout for the first block was doubled to 1.4 s. When the follower voted, a block of term 8 was
+checkpointed 1 ms before the first block of term 10. In between, `LeaderMonitor` counted only one failed term, the timeout fell to 0.7 s, and the three honest nodes suspected.
+The cost is one needless election, 0.6 s here. Keeping the doubling for the whole term would give a node that enters it with a stale head up to 8 times the timeout.
+Restarting the timer at each checkpoint would let a liar extend its term with withheld checkpoints. The earlier of those two deadlines should avoid both; it is not built or measured.
+
 ## Campaigns
 
 Each row has its own seeds. The faults and checkers grew between rows.

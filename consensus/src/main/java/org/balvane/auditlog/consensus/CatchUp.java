@@ -132,19 +132,21 @@ final class CatchUp {
         if (!snapshotRequested || sender != source || tree.frozen || height <= tree.getRootHeight()) {
             return;
         }
-        // Blocks on disk that the snapshot does not supersede may be prepared, and must stay reachable from the root.
         BlockId id = snapshot.header().computeId();
-        if (tree.getBlocks().stream()
-                .anyMatch(block -> block.state != null
-                        && block.getHeight() > height
-                        && block.getId().isAfter(id))) {
+        PendingBlock stored = tree.find(BlockKey.of(id));
+        boolean isStored = stored != null && stored.state != null;
+        // Blocks on disk that the snapshot does not supersede may be prepared, and must stay reachable from the root.
+        if (!isStored
+                && tree.getBlocks().stream()
+                        .anyMatch(block -> block.state != null
+                                && block.getHeight() > height
+                                && block.getId().isAfter(id))) {
             return;
         }
         try {
             LedgerState state = LedgerState.restore(context.config.genesis(), context.config.shard(), snapshot);
             finishRequest();
-            PendingBlock stored = tree.find(BlockKey.of(id));
-            if (stored != null && stored.state != null) {
+            if (isStored) {
                 // Installing would drop the blocks, and this node may be one of the few that hold them.
                 head.accept(snapshot.certified());
                 return;

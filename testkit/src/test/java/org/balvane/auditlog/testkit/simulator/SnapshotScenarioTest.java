@@ -9,7 +9,6 @@ import org.balvane.auditlog.consensus.message.RangeReply;
 import org.balvane.auditlog.consensus.message.SnapshotReply;
 import org.balvane.auditlog.consensus.message.TentativeCheckpointVote;
 import org.balvane.auditlog.format.MemberSet;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -38,21 +37,28 @@ class SnapshotScenarioTest {
     }
 
     /** The node may be one of the few that have the blocks, and a snapshot would drop them from its history. */
-    @Test
-    void snapshotOfAStoredBlockCommitsThatBlock() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void snapshotOfAStoredBlockCommitsThatBlock(boolean hasStoredDescendants) {
         Scenario scenario = Scenario.start(4);
         SimulatedNode node = scenario.shard.getNode(scenario.getFollower());
         AtomicBoolean isSnapshotSent = new AtomicBoolean();
+        AtomicBoolean isShardStalled = new AtomicBoolean();
         scenario.network.setFilter((_, recipient, message) -> {
             if (message instanceof SnapshotReply) {
                 isSnapshotSent.set(true);
             }
-            return recipient != node.getMember()
+            return (recipient != node.getMember() && !isShardStalled.get())
                     || !(message instanceof TentativeCheckpointVote
                             || message instanceof CheckpointVote
                             || message instanceof RangeReply);
         });
         scenario.runFor(1000);
+        if (hasStoredDescendants) {
+            // The leader's next blocks are stored but not checkpointed, so every snapshot is below them.
+            isShardStalled.set(true);
+            scenario.runFor(700);
+        }
         long rootHeight = node.getCheckpointedHeader().height();
 
         for (int peer : MemberSet.ofAll(4).without(node.getMember())) {
