@@ -33,6 +33,9 @@ reads P5 and 339 appends the order.
   entries of other client numbers.
 - A pause of 11 s looked like a P8 violation. The runner had marked a restored node as ready, from its previous process's answer.
 - Random kills of `append` within 6 s never let it finish on a slow machine. Its lifetime now grows with each attempt.
+- An equivocation went without a proof while one of three honest nodes was down. The other two kept committing, so the second chain
+  presumably went to the absent one. The step now needs all peers reachable.
+- A liar of the old release exited on a lie that it did not know. Liars now always run the new one.
 - `umount` failed once, probably because a child that another thread had forked still held a descriptor. It is retried.
 - Four cores of a machine with a load average of 80 to 460 are useless for liveness: a JVM took up to 68 s to listen. Of 13 random runs there,
   one stopped at the `umount`, two hit the first two mistakes above, and four failed P8 or the deadline for retried entries. Seeds 9, 12 and 13 of

@@ -50,7 +50,8 @@ public final class MemberRunner {
         mayLie = plan.stream()
                 .anyMatch(step -> step.namesMember(host.member())
                         && (step.action() == Step.Action.LIE || step.action() == Step.Action.EQUIVOCATE));
-        isUpgraded = settings.oldRoot() == null;
+        // The old release does not know the newer lies.
+        isUpgraded = settings.oldRoot() == null || mayLie;
     }
 
     /** Returns once the load has ended and the nodes have caught up. After a reboot, it skips the steps that are past. */
@@ -126,7 +127,10 @@ public final class MemberRunner {
                                 ? List.of()
                                 : List.of(step.argument().split(",", -1)));
             case EQUIVOCATE -> {
-                if (isLeader()) {
+                // A second chain that goes only to absent members is no equivocation that anyone could prove.
+                if (isLeader()
+                        && matchesAllNodes(metrics -> metrics.getOrDefault("reachable_peers", 0.0)
+                                == settings.hosts().size() - 1)) {
                     faults.setFault(FaultKind.EQUIVOCATED, true, System.currentTimeMillis());
                     setLies(step, List.of(Lie.EQUIVOCATE.name()));
                 }
