@@ -44,4 +44,4 @@ be checked on real processes, on a kernel without netem, by code that does not s
   All three are fixed, and the stricter checker fails runs that the old one passed: stalling liars at 9.2 s for the shard and 10.4 s for one member.
 - **The scrubber never returned to old segments.** `damaged-disks` had passed at 300 entries a second. At 1,000 the log outgrew the scrubber, which followed its end, and a flipped
   bit stayed unnoticed for the 120 s allowed. A pass now ends at the height at which it began, and the next run took 3 s.
-- **Raising the priority with `nice` did nothing**, because the kernel schedules each session as one group. Runs at a load average over 100 took 60 s to start.
+- **Raising the priority with `nice` did nothing**, because the kernel schedules each autogroup as one task. Runs at a load average over 100 took 60 s to start.
