@@ -11,4 +11,4 @@ An earlier commit, `7072b55`, carried the same load (p50 688 ms, p99 8,503 ms) b
 The baseline therefore already has the datagram path and the changes of [one-machine.md](one-machine.md). Its ledger state lacks a field that was added before the first
 release, so each build needs its own cluster directory.
 
-No later commit has been timed alternately against it.
+[docs/performance.md](../docs/performance.md#processor-time-per-entry) has alternate runs against it.

@@ -58,6 +58,7 @@ One follower, TCP, data on tmpfs, 8 s of samples after 36 s of load: 21 µs per 
 
 No part exceeds an eighth. The bytes alone (TLS, hashing, decoding, storage) take 10 µs on these shared cores, so the target is out of reach
 without fewer bytes or passes. Next to try: pooled off-heap payload buffers, which would remove most collector time and two copies.
+[processor-time.md](processor-time.md) continues from here.
 
 ## 540 nodes
 

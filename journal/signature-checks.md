@@ -41,6 +41,9 @@ The chosen variant splits the 80 addends over the lanes and adds the lanes at th
 multiply-add exists on every vector unit and 64-bit integer multiplication does not. Of 19 µs, the kernel takes 7.4, the misses 4, the
 inversion 2.3 and unpacking the addends 1.5.
 
+In a shard at 33 blocks a second, the tables cut a node's processor time by 8.5% ([processor-time.md](processor-time.md)). The profile had
+suggested 14%.
+
 ## Why it accepts the same signatures
 
 - It computes [S]B - [k]A with k as an integer, by a complete addition formula, and compares the canonical encoding with R. That is AWS-LC's
@@ -52,7 +55,8 @@ inversion 2.3 and unpacking the addends 1.5.
 ## Costs
 
 A table is 77 KiB and takes 1.5 ms to build, on a background thread after a key's 64th check. At most 256 exist. The kernel is used only once
-it is measured to be twice as fast as AWS-LC, so a processor without SIMD never uses it. Compiling it all costs a node about 1.2 CPU-seconds.
+it is measured to be twice as fast as AWS-LC, so a processor without SIMD never uses it. Compiling it all costs a node about 1.2 CPU-seconds,
+and a node's RSS is 10 to 25 MiB higher.
 
 Loading `DoubleVector` deoptimized the compiled coding kernel, whose blocking recompilation took 140 ms. Both vector types now load before
 either kernel is compiled.
