@@ -52,7 +52,8 @@ earlier builds; the regions are the likely cause, but other changes came in betw
 
 Later builds lost that gain in five runs of six ([docs/performance.md](../docs/performance.md#processor-time-per-entry)). Their busiest node sent
 2.1 bytes per entry byte instead of 1.4, which matches `k` = 24. So on a saturated machine the leader seems to take slow peers for liars that
-withhold chunks or votes. Whether the chunk requests of the cold start or `VoteLossMonitor` trigger it was not isolated. **This is open.**
+withhold chunks or votes. Whether the chunk requests of the cold start or `VoteLossMonitor` trigger it was not isolated. `216b05b` applies the lower rate only in a
+wide area, and has not been timed.
 
 On 45 machines at 12,500/s, a build with the first four rows took 0.74 core per node, 30 to 45 s after its start, against 0.79 to 0.85.
 
