@@ -40,5 +40,38 @@ Four failures were packed into 64 s, which was too tight. Fourteen members were 
 nodes that were still catching up: receipts nearly stopped for 3 s, and the run had 43 terms where the killed and cut-off leaders would explain
 about 18. Nothing was lost, and the backlog drained at 190,000 to 210,000/s.
 
-Open: a returning node takes 8 to 22 s to catch up at peak load, and its member's p99 is seconds meanwhile. Catch-up uses TCP, which 2% loss
-makes slow, on links that were already two thirds full.
+A returning node took 8 to 22 s to catch up, and its member's p99 was seconds meanwhile. The guess was TCP under loss; it was wrong
+([catch-up-pacing.md](catch-up-pacing.md)).
+
+## The third run
+
+6. **Generators that gave no result.** The likely cause was that one which connected after `--start-at` gave up. It now joins during the warm-up,
+   and all 180 reported.
+7. **Starved machines, again.** Fourteen spare machines and a 7 s test before the run replaced the choice by hindsight.
+8. **Rounds of votes.** The merged checkpoint round and the early prepare are the main changes since run 2. On one shard they took the p50 from
+   213 to about 165 and then 138 ms.
+
+| | Run 2 | Run 3 |
+|---|---|---|
+| 150,000/s: p50 / p99 | 235 / 324 ms | 147 / 219 ms |
+| Mean cores per node | 0.70 | 0.57 |
+| 300,000/s offered: delivered | 97.5% | All, with a p99 of 1.1 s |
+| Breaker trips per machine at 150,000/s | 0.4 | 0.02 |
+
+One leader was deposed 11 s into the warm-up, at height 173, while the JVMs compiled; the spare machines were being removed at about that time too. At 300,000/s
+the busiest member's p99 was 2.3 s and the median member's 320 ms, so the limit is now on that member's machines or its path to the leader. It was not profiled.
+
+The failures were 30 s apart this time, with a real loss of unsynced writes. One member and all leaders returned without a trace in the p99.
+A site and 14 members did not. Worst p99 of a second while the 14 returned, by group of three shards on their own 45 machines:
+
+| Shards | Worst p99 | Leaders deposed during this return | Most that one serving machine lost to other tenants |
+|---|---|---|---|
+| 0 to 2 | 534 ms | 0 | 1.0 core |
+| 3 to 5 | 3,097 ms | 1 | 1.1 cores |
+| 6 to 8 | 2,988 ms | 1 | 0.6 core |
+| 9 to 11 | 1,144 ms | 0 | 1.2 cores |
+
+Both long spikes are elections, 15 and 18 s after the restart, when the returning nodes were about to rejoin. A third election came 6 s after the site
+had returned. Starvation does not separate the groups. The cause was not found. The suspects: peers resume chunks for a node at 128 blocks behind, which
+adds 45% to their relaying while they still serve its catch-up; and the leader raises `k` as soon as returning nodes vote, although they fall behind
+again. Next to try: raise `k` only for peers that have kept up for some seconds, and resume chunks for a few peers at a time.
