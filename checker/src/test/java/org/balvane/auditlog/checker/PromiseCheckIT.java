@@ -44,23 +44,24 @@ final class PromiseCheckIT {
                         && Files.isWritable(Path.of("/dev/net/tun"))
                         && Files.isWritable(Path.of("/dev/loop-control")),
                 "needs root, /dev/net/tun and loop devices");
-        Process check = new ProcessBuilder(
-                        ROOT.resolve("bin/check-promises").toString(),
-                        "local",
-                        "--directory",
-                        directory.toString(),
-                        "--plan",
-                        ROOT.resolve("checker/plans/short.txt").toString(),
-                        "--front-ends",
-                        "0",
-                        "--profile",
-                        "lan",
-                        "--rate",
-                        "40",
-                        "--set",
-                        "tuning.block_interval_millis = 50")
-                .redirectErrorStream(true)
-                .start();
+        ProcessBuilder builder = new ProcessBuilder(
+                ROOT.resolve("bin/check-promises").toString(),
+                "local",
+                "--directory",
+                directory.toString(),
+                "--plan",
+                ROOT.resolve("checker/plans/short.txt").toString(),
+                "--front-ends",
+                "0",
+                "--profile",
+                "lan",
+                "--rate",
+                "40",
+                "--set",
+                "tuning.block_interval_millis = 100");
+        // The time goes into starting JVMs, which the optimizing compiler only slows down.
+        builder.environment().put("JAVA_TOOL_OPTIONS", "-XX:TieredStopAtLevel=1");
+        Process check = builder.redirectErrorStream(true).start();
         String output = new String(check.getInputStream().readAllBytes(), UTF_8);
         assertThat(check.waitFor()).as(output).isZero();
         assertThat(output).containsPattern("P2 +held").containsPattern("P5 +held");
