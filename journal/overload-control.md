@@ -100,3 +100,18 @@ Simulator seed 22136794 exceeded P8: after a timeout a home node resent 128 KiB,
 takes exactly what was resent, the rest now returns to the window, as in TCP's go-back-N. After one second of lost forwards, the first new receipt
 comes in 1.2 s instead of 12.6 s (`RegressionTest`). Resending everything at the first timeout was rejected without a run, since a leader that is merely slow
 would get a second copy of its whole queue.
+
+## Step 6: a rate limit, because the quorum hides the slowest third
+
+Runs of 20 and 25 s held after step 5. A run of 40 s did not: 26,000 to 38,000/s for 22 s, then eight leader changes, 21,525/s in all. Each node's breakers had
+tripped 21 times on average. The window follows the 31st-fastest node, so up to 14 others are driven past their capacity, move to TCP and pull what they lack
+from the rest, until the quorum itself gives way. A smaller window cannot help: any window that keeps the 31st node busy does the same.
+
+`RateLimit` therefore watches the peers that lag: it starts at 28 MB/s, falls by 4% each quarter second while more than `f / 4` lag, and otherwise rises by 0.4 MB/s each second.
+It never falls below 22 MB/s, because liars can pretend to lag. On the same machines, 50,000/s for 55 s then gave 24,239/s, no leader change and 3 breaker trips per
+node. The cost is throughput: the shard no longer reaches the 33,000/s at which it used to break.
+
+## Readers
+
+The independent promise check pulled about 6 MB/s from every node of 45 two-core machines. With no fault injected, blocks slowed to three a second and four leaders were
+deposed for censorship. Nodes now give each reader about 500 KB/s while blocks take 400 ms or more.

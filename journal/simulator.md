@@ -119,10 +119,16 @@ Each row has its own seeds. The faults and checkers grew between rows.
 | `b3b8322` | 55,684 | 305 | None |
 | `7e70a59` | 98,317 | 56 | Bug 11, 9 false alarms |
 | `d50b25f` | 208,105 | 86 | Bug 12, and 2 that pass with the fix of bug 11 |
-| `43cf0c8` | 175,909 | 91 | Seed 22136794, open |
+| `43cf0c8` | 175,909 | 91 | Seed 22136794, fixed in [overload-control.md](overload-control.md#a-lost-backlog) |
+| `31af74a` | 2,950,011 | 1,480 | 15 seeds, below |
 
-That is 945,026 seeds, short of the million aimed for. Stopped campaigns are counted from their last progress line, which includes up to 12 running
-seeds. Only the last commit has every fix, and bugs still appear about once per 100,000 seeds, so rarer ones probably remain.
+The last campaign ran for four minutes on 360 cores. Earlier ones that were stopped are counted from their last progress line, which includes up to 12 running
+seeds. No seed violated P1 to P5 or P7. Failures still appear about once per 200,000 seeds, so rarer ones probably remain.
 
-**Open: seed 22136794 fails P8.** Four honest members, one producer of entries up to 255 KiB. After the last heal the log grows, but by about one bundle per 500 ms
-for 9 s, each forwarded alone by the home node, so no entry created after the fault has a receipt within 10 s. The resend timer in `Forwarder` is the suspect; the cause is not isolated.
+| Seeds of `31af74a` | Failure | Cause | State |
+|---|---|---|---|
+| 57122361, 61705847, 62319596 | P6 | The term ended before any follower voted, so nobody compared the conflicting headers | Fixed in `6c64c3e`; the seeds pass with it |
+| 58316370, 59504280, 61808095 | An exception | A liar's own code used the leader number of a header that it had mutated (two seeds traced) | Fixed in the liar |
+| 62425875 | Memory | A node held the blocks above its root, but none with a checkpoint. Refusals of the next, pruned one were forgotten, so it never asked for a snapshot | Fixed; the seed passes, but there is no scenario test |
+| 62530209 | Memory | A wiped node held 674 blocks of tiny entries while catching up, 71,026 objects against the checker's 70,000. The lookahead is bounded in blocks and bytes, not in entries | Open |
+| Six seeds, and 59827202 | P8, and a deposed leader | See below | |
