@@ -121,9 +121,10 @@ Each row has its own seeds. The faults and checkers grew between rows.
 | `d50b25f` | 208,105 | 86 | Bug 12, and 2 that pass with the fix of bug 11 |
 | `43cf0c8` | 175,909 | 91 | Seed 22136794, fixed in [overload-control.md](overload-control.md#a-lost-backlog) |
 | `31af74a` | 2,950,011 | 1,480 | 15 seeds, below |
+| `2247713` | 494,888 | Not counted | None |
 
-The last campaign ran for four minutes on 360 cores. Earlier ones that were stopped are counted from their last progress line, which includes up to 12 running
-seeds. No seed violated P1 to P5 or P7. Failures still appear about once per 200,000 seeds, so rarer ones probably remain.
+The campaign on `31af74a` ran for four minutes on 360 cores. Earlier ones that were stopped are counted from their last progress line, which includes up to 12 running
+seeds. No seed violated P1 to P5 or P7. It had a failure per 200,000 seeds, so rarer ones probably remain.
 
 | Seeds of `31af74a` | Failure | Cause | State |
 |---|---|---|---|
@@ -131,4 +132,4 @@ seeds. No seed violated P1 to P5 or P7. Failures still appear about once per 200
 | 58316370, 59504280, 61808095 | An exception | A liar's own code used the leader number of a header that it had mutated (two seeds traced) | Fixed in the liar |
 | 62425875 | Memory | A node held the blocks above its root, but none with a checkpoint. Refusals of the next, pruned one were forgotten, so it never asked for a snapshot | Fixed; the seed passes, but there is no scenario test |
 | 62530209 | Memory | A wiped node held 674 blocks of tiny entries while catching up, 71,026 objects against the checker's 70,000. The lookahead is bounded in blocks and bytes, not in entries | Open |
-| Six seeds, and 59827202 | P8, and a deposed leader | See below | |
+| Six seeds, and 59827202 | P8, and a deposed leader | See the next section | Six fixed; 59827202 open |
