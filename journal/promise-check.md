@@ -25,7 +25,7 @@ reads P5 and 339 appends the order.
 
 - **An interrupted `append` could not continue** while another client of the same `client.toml` ran. That client had taken the lowest free
   stream, which was the one that the resume file named, and every rerun exited with 3. Nothing was lost. Fixed in `b82aeca`.
-- **Readers can starve consensus.** See the first run on 45 machines, below.
+- **On busy two-core hosts a shard of 45 stays congested, flaps and misses P8.** Open; see the runs on 45 machines, below.
 
 ## Wrong guesses and mistakes of the check
 
@@ -57,3 +57,29 @@ The pauses began before the first fault, so it was repeated without faults:
 A probe read from its member's last receipt to the end of the log, so the further receipts lagged, the more it read: about 6 MB/s from each
 node, half of it through the machines' tunnels, which use the same two cores. The first response was to bound the probes (`a23bc99`). That
 changed a failing test instead of the system, so it was reverted, and nodes now pace readers while blocks are slow (`98b3851`).
+
+## The second run on 45 machines
+
+Commit `65879e7`, with that pacing, and beside it a shard with the bounded probes; `docs/promises.md` has the figures. **Both failed P8, so
+the bytes read were not the cause, or not the only one.** The guess rested on one comparison with `bench`, which differs in many ways. Receipts
+a second and their median time, by the 10 s in which they arrived:
+
+| Second | Original probes | Bounded probes |
+|---|---|---|
+| 10, before any fault | 1,185; 8.5 s | 1,237; 8.5 s |
+| 40 | 1,179; 7.4 s | 1,152; 7.5 s |
+| 120 | 323; 7.0 s | 3,158; 1.8 s |
+| 180, with liars | 1,209; 7.4 s | 1,624; 7.4 s |
+| 250 | 3,031; 1.3 s | 2,763; 0.5 s |
+
+Both carried the full rate at the end, so congestion is a state that a cold start or an outage enters and that is slow to leave. Each `CENSORSHIP`
+election in it costs more time. Not yet separated: the workload's processor time (a TLS handshake per probe, six a second), its 256 KiB entries
+(1.5 a second), the spools' replays, and the backlog that cold nodes meet. The next step is to add these to `bench` one at a time, and to keep
+inclusion timers from deposing a leader while every member is slow.
+
+The P6 alarm is a race in the check, and is still there: the runner saw its node lead at 05.479 s, the term ended at 05.490 s, and the lie began
+at 05.568 s. No node logged conflicting headers. The 127 late lines are of a gateway that was killed at random on a host at 100%; whether they would
+have arrived was not observed.
+
+Five more local runs on four shared cores, late in the work, gave the two false alarms listed above, one pause of 10.4 s at a cold start in which JVMs
+took 15 s to listen, and two passes.
