@@ -81,5 +81,6 @@ The P6 alarm is a race in the check, and is still there: the runner saw its node
 at 05.568 s. No node logged conflicting headers. The 127 late lines are of a gateway that was killed at random on a host at 100%; whether they would
 have arrived was not observed.
 
-Five more local runs on four shared cores, late in the work, gave the two false alarms listed above, one pause of 10.4 s at a cold start in which JVMs
-took 15 s to listen, and two passes.
+Six more local runs on four shared cores, late in the work, gave the two false alarms listed above, one pause of 10.4 s at a cold start in which JVMs
+took 15 s to listen, one of 14.2 s for a member that led just after most nodes had restarted (seed 402, 7 members, `65879e7`; not
+diagnosed), and two passes.
