@@ -64,7 +64,7 @@ final class BlockPacer {
     /** Liars can vote and relay nothing. It shows when more peers than they number need chunks of one block. */
     void recordChunkRequest(PendingBlock block, int requester) {
         block.chunkRequesters = block.chunkRequesters.with(requester);
-        if (block.chunkRequesters.size() > context.getCommittee().getFaultLimit() && !isAbovePeakLoad()) {
+        if (block.chunkRequesters.size() > context.getCommittee().getFaultLimit()) {
             shortageMillis = context.getTimeMillis();
         }
     }
@@ -124,7 +124,7 @@ final class BlockPacer {
                 .size();
         int honestCount = context.getQuorum() - 1;
         boolean isShortOfChunks = parent.getHeader().isTermStart()
-                || (voteLoss.isLosingVotes() && !isAbovePeakLoad())
+                || voteLoss.isLosingVotes()
                 || context.getTimeMillis() - shortageMillis < SHORTAGE_HOLD_MILLIS;
         // Without a wide area's loss, missing chunks mean a shortage of processor time, which more bytes would worsen.
         int maxCount =
@@ -139,11 +139,6 @@ final class BlockPacer {
 
     long getIdleIntervalMillis() {
         return metrics.getIdleIntervalMillis();
-    }
-
-    /** Missing chunks and votes then mean full links, which a lower code rate would fill further. */
-    private boolean isAbovePeakLoad() {
-        return metrics.getBytesPerSecond() > LOW_LATENCY_BYTES_PER_SECOND;
     }
 
     private boolean isWideArea() {
