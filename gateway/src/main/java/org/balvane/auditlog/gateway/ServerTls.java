@@ -61,7 +61,8 @@ public final class ServerTls {
 
     void reload() throws IOException {
         List<Bytes> contents = readContents();
-        if (!contents.equals(loadedContents)) {
+        // A file that is replaced between the reads of certificate and key would pair the old one with the new one.
+        if (!contents.equals(loadedContents) && contents.equals(readContents())) {
             context = buildContext(contents);
             loadedContents = contents;
             LOG.info("Loaded the TLS certificate {}", certificateFile);
