@@ -115,3 +115,17 @@ node. The cost is throughput: the shard no longer reaches the 33,000/s at which 
 
 The independent promise check pulled about 6 MB/s from every node of 45 two-core machines. With no fault injected, blocks slowed to three a second and four leaders were
 deposed for censorship. Nodes now give each reader about 500 KB/s while blocks take 400 ms or more.
+That did not cure it; see [promise-check.md](promise-check.md).
+
+## Open: throughput still sags
+
+Two more runs of 45 s at 50,000/s kept their leader, but saved 21,404 and 19,922/s, the first ending at 13,000/s. They sent 2.5 and 2.8 bytes per entry byte, so the guess was that
+overload sets off the lower code rate meant for liars. `2b6797f` ignored those signals above 16 MB/s:
+
+| With `2b6797f` | Result |
+|---|---|
+| 50,000/s, first set of machines | 23,379/s, no leader change, 2.25 bytes |
+| 50,000/s, second set, where one machine lost over a core | 18,180/s, one leader change, 2.73 bytes |
+| 14 flooding liars at 12,500/s, where an honest machine lost 1.5 cores | 3,866/s, two leader changes; two earlier runs without the change had held |
+
+With 14 liars every honest node is needed, so the starved machine may explain the last row by itself. The runs do not separate the two causes, and the change was reverted.
