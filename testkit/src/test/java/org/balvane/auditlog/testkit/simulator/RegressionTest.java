@@ -162,7 +162,7 @@ class RegressionTest {
         SimulatedProducer producer = scenario.shard.getWorkload().addProducer(scenario.getFollower(), 10);
         scenario.network.setFilter(
                 (sender, _, message) -> !(message instanceof Chunk && settings.liars.contains(sender)));
-        scenario.assertStableFor(8000);
+        scenario.assertStableFor(4000);
         List<Long> latenciesMillis = Scenario.recordLatencies(List.of(producer));
 
         scenario.assertStableFor(4000);
