@@ -4,9 +4,11 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeoutException;
-import org.balvane.auditlog.consensus.ReplicaStatus;
+import java.util.function.Predicate;
 import org.balvane.auditlog.format.FormatException;
 import org.balvane.auditlog.format.Handover;
 import org.jspecify.annotations.Nullable;
@@ -71,22 +73,17 @@ final class ReplicaSupervisor implements AutoCloseable {
             return;
         }
         int member = context.files().getSettings().member();
-        long deadlineNanos = System.nanoTime() + HANDOVER_TIMEOUT.toNanos();
+        Callable<Integer> leader = () -> current.getReplica().getStatus().leader();
         try {
             if (!context.threads()
                     .queryEventLoop(
                             () -> current.isActive() && current.getReplica().requestHandover(Handover.SHUTDOWN))) {
                 return;
             }
-            while (System.nanoTime() - deadlineNanos < 0) {
-                ReplicaStatus status = context.threads().queryEventLoop(current.getReplica()::getStatus);
-                if (status.leader() >= 0 && status.leader() != member) {
-                    LOG.info("Handed leadership over to member {}", status.leader());
-                    return;
-                }
-                Thread.sleep(POLL_INTERVAL);
-            }
-            LOG.warn("No successor took over within {} s", HANDOVER_TIMEOUT.toSeconds());
+            Optional<Integer> successor = pollUntil(HANDOVER_TIMEOUT, leader, found -> found >= 0 && found != member);
+            successor.ifPresentOrElse(
+                    found -> LOG.info("Handed leadership over to member {}", found),
+                    () -> LOG.warn("No successor took over within {} s", HANDOVER_TIMEOUT.toSeconds()));
         } catch (ExecutionException | TimeoutException e) {
             LOG.warn("The handover failed", e);
         }
@@ -95,14 +92,11 @@ final class ReplicaSupervisor implements AutoCloseable {
     /** Waits briefly for the blocks of this node's early votes, so that release 0.1.0 can open the data directory. */
     void stopEarlyVotes() throws InterruptedException {
         ReplicaSession current = dispatcher.findRunningSession();
-        long deadlineNanos = System.nanoTime() + EARLY_VOTE_TIMEOUT.toNanos();
         try {
-            while (current != null && !context.threads().queryEventLoop(current.getReplica()::stopEarlyVotes)) {
-                if (System.nanoTime() - deadlineNanos >= 0) {
-                    LOG.info("The vote state stays at version 2, because an early vote's block has not arrived");
-                    return;
-                }
-                Thread.sleep(POLL_INTERVAL);
+            if (current != null
+                    && pollUntil(EARLY_VOTE_TIMEOUT, current.getReplica()::stopEarlyVotes, isStopped -> isStopped)
+                            .isEmpty()) {
+                LOG.info("The vote state stays at version 2, because an early vote's block has not arrived");
             }
         } catch (ExecutionException | TimeoutException e) {
             LOG.warn("Cannot stop early votes", e);
@@ -113,6 +107,20 @@ final class ReplicaSupervisor implements AutoCloseable {
     public void close() {
         dispatcher.setOutage(Outage.STOPPING);
         closeSession();
+    }
+
+    /** Repeats {@code query} on the event loop, and returns the first result within {@code timeout} that meets {@code condition}. */
+    private <T> Optional<T> pollUntil(Duration timeout, Callable<T> query, Predicate<T> condition)
+            throws InterruptedException, ExecutionException, TimeoutException {
+        long deadlineNanos = System.nanoTime() + timeout.toNanos();
+        while (true) {
+            Optional<T> result =
+                    Optional.of(context.threads().queryEventLoop(query)).filter(condition);
+            if (result.isPresent() || System.nanoTime() - deadlineNanos >= 0) {
+                return result;
+            }
+            Thread.sleep(POLL_INTERVAL);
+        }
     }
 
     private void startSession() throws IOException, InterruptedException {
