@@ -1,16 +1,13 @@
 package org.balvane.auditlog.gateway;
 
 import java.io.IOException;
-import java.nio.file.Path;
 import java.security.cert.CertificateException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.stream.Stream;
 import org.balvane.auditlog.client.AuditLogClient;
 import org.balvane.auditlog.format.FormatException;
 import org.slf4j.Logger;
@@ -27,7 +24,7 @@ final class CertificateReloader {
 
     private final List<Step> steps = new ArrayList<>();
 
-    CertificateReloader(GatewayFiles files, List<AuditLogClient> clients, GatewayMetrics metrics) throws IOException {
+    CertificateReloader(GatewayFiles files, List<AuditLogClient> clients, GatewayMetrics metrics) {
         AtomicLong clientExpiry = new AtomicLong(files.client().getTlsExpiry().getEpochSecond());
         metrics.addGauge(
                 "client_tls_expiry_timestamp_seconds",
@@ -35,20 +32,16 @@ final class CertificateReloader {
                 clientExpiry::get);
         clients.forEach(client ->
                 steps.add(() -> clientExpiry.set(client.reloadTlsCredentials().getEpochSecond())));
-        Path certificateFile = files.findCertificateFile();
-        if (certificateFile != null) {
-            AtomicLong expiry =
-                    new AtomicLong(ServerTls.readExpiry(certificateFile).getEpochSecond());
-            metrics.addGauge("tls_expiry_timestamp_seconds", "When the listeners' certificate expires", expiry::get);
-            List<ServerTls> listeners = Stream.of(files.httpTls(), files.syslogTls())
-                    .filter(Objects::nonNull)
-                    .toList();
-            steps.add(() -> {
-                for (ServerTls listener : listeners) {
-                    listener.reload();
-                }
-                expiry.set(ServerTls.readExpiry(certificateFile).getEpochSecond());
-            });
+        List<ServerTls> listeners = files.listServerTls();
+        listeners.forEach(listener -> steps.add(listener::reload));
+        if (!listeners.isEmpty()) {
+            metrics.addGauge(
+                    "tls_expiry_timestamp_seconds",
+                    "When the listeners' certificate expires",
+                    () -> listeners.stream()
+                            .mapToLong(listener -> listener.getExpiry().getEpochSecond())
+                            .min()
+                            .orElseThrow());
         }
     }
 

@@ -4,8 +4,11 @@ import java.io.IOException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.Objects;
 import java.util.function.UnaryOperator;
 import java.util.regex.PatternSyntaxException;
+import java.util.stream.Stream;
 import org.balvane.auditlog.client.ClientConfig;
 import org.balvane.auditlog.client.seal.Opener;
 import org.balvane.auditlog.format.Entry;
@@ -66,11 +69,9 @@ public record GatewayFiles(
         return file.resolveSibling(settings.dataDirectory());
     }
 
-    /** Returns the file of the certificate that the listeners present, or null if none uses TLS. */
-    public @Nullable Path findCertificateFile() {
-        return httpTls == null && syslogTls == null
-                ? null
-                : file.resolveSibling(settings.tls().certificateFile());
+    /** Returns the contexts of the listeners that use TLS. They all have the same certificate file. */
+    public List<ServerTls> listServerTls() {
+        return Stream.of(httpTls, syslogTls).filter(Objects::nonNull).toList();
     }
 
     private static Entry checkPlaintext(Entry entry) {

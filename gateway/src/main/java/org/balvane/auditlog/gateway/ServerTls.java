@@ -3,19 +3,26 @@ package org.balvane.auditlog.gateway;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
-import java.io.ByteArrayInputStream;
 import java.io.IOException;
-import java.io.InputStream;
+import java.io.StringReader;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.PrivateKey;
 import java.security.cert.CertificateException;
-import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
-import javax.net.ssl.SSLException;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.FormatException;
+import org.balvane.auditlog.transport.tls.Credentials;
+import org.bouncycastle.asn1.pkcs.PrivateKeyInfo;
+import org.bouncycastle.cert.X509CertificateHolder;
+import org.bouncycastle.cert.jcajce.JcaX509CertificateConverter;
+import org.bouncycastle.openssl.PEMKeyPair;
+import org.bouncycastle.openssl.PEMParser;
+import org.bouncycastle.openssl.jcajce.JcaPEMKeyConverter;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -24,19 +31,21 @@ import org.slf4j.LoggerFactory;
 public final class ServerTls {
     private static final Logger LOG = LoggerFactory.getLogger(ServerTls.class);
 
+    private record Contents(Bytes certificates, Bytes key, Bytes authorities) {}
+
+    private record Loaded(Contents contents, SslContext context, Instant expiry) {}
+
     private final Path certificateFile;
     private final Path keyFile;
     private final @Nullable Path authorityFile;
-    private volatile SslContext context;
-    private List<Bytes> loadedContents;
+    private volatile Loaded loaded;
 
     private ServerTls(Path settingsFile, GatewaySettings.Tls settings, @Nullable Path authorityFile)
             throws IOException {
         this.certificateFile = settingsFile.resolveSibling(settings.certificateFile());
         this.keyFile = settingsFile.resolveSibling(settings.keyFile());
         this.authorityFile = authorityFile;
-        this.loadedContents = readContents();
-        this.context = buildContext(loadedContents);
+        this.loaded = loadContents(readContents());
     }
 
     static ServerTls createForHttp(Path settingsFile, GatewaySettings.Tls settings) throws IOException {
@@ -49,64 +58,83 @@ public final class ServerTls {
     }
 
     public SslContext getContext() {
-        return context;
+        return loaded.context();
     }
 
-    /** Returns when the certificate in {@code file} expires. */
-    public static Instant readExpiry(Path file) throws IOException {
-        return parseCertificate(Bytes.wrap(Files.readAllBytes(file)), file)
-                .getNotAfter()
-                .toInstant();
+    /** Returns when the certificate in use expires. */
+    public Instant getExpiry() {
+        return loaded.expiry();
     }
 
+    /** Loads changed files. If they are invalid, as when only the key is replaced yet, it throws and keeps the context. */
     void reload() throws IOException {
-        List<Bytes> contents = readContents();
-        // A file that is replaced between the reads of certificate and key would pair the old one with the new one.
-        if (!contents.equals(loadedContents) && contents.equals(readContents())) {
-            context = buildContext(contents);
-            loadedContents = contents;
+        Contents contents = readContents();
+        if (!contents.equals(loaded.contents())) {
+            loaded = loadContents(contents);
             LOG.info("Loaded the TLS certificate {}", certificateFile);
         }
     }
 
-    private List<Bytes> readContents() throws IOException {
-        return List.of(
+    private Contents readContents() throws IOException {
+        return new Contents(
                 Bytes.wrap(Files.readAllBytes(certificateFile)),
                 Bytes.wrap(Files.readAllBytes(keyFile)),
                 authorityFile == null ? Bytes.EMPTY : Bytes.wrap(Files.readAllBytes(authorityFile)));
     }
 
-    private SslContext buildContext(List<Bytes> contents) {
+    private Loaded loadContents(Contents contents) {
         try {
-            SslContextBuilder builder =
-                    SslContextBuilder.forServer(openStream(contents.get(0)), openStream(contents.get(1)));
-            // BoringSSL rejects a key that does not match the certificate, as when only one of them is replaced yet.
-            SslContext boringContext = builder.sslProvider(SslProvider.OPENSSL).build();
-            return authorityFile == null
-                    ? boringContext
-                    : builder.sslProvider(SslProvider.JDK)
-                            .trustManager(openStream(contents.get(2)))
-                            .build();
-        } catch (IllegalArgumentException | SSLException e) {
+            List<X509Certificate> chain = parseCertificates(contents.certificates(), certificateFile);
+            PrivateKey key = parsePrivateKey(contents.key(), keyFile);
+            // Neither TLS provider compares them before a handshake.
+            new Credentials(chain.getFirst(), key).checkKeyPair();
+            SslContextBuilder builder = SslContextBuilder.forServer(key, chain).sslProvider(SslProvider.OPENSSL);
+            if (authorityFile != null) {
+                builder.sslProvider(SslProvider.JDK)
+                        .trustManager(parseCertificates(contents.authorities(), authorityFile));
+            }
+            return new Loaded(
+                    contents, builder.build(), chain.getFirst().getNotAfter().toInstant());
+        } catch (IOException | GeneralSecurityException | IllegalArgumentException e) {
             throw new FormatException(
-                    "cannot load the TLS files " + certificateFile + ", " + keyFile
-                            + (authorityFile == null ? "" : ", " + authorityFile) + ": " + e.getMessage(),
+                    "cannot load the TLS certificate " + certificateFile + " with the key " + keyFile + ": "
+                            + e.getMessage(),
                     e);
         }
     }
 
-    private static X509Certificate parseCertificate(Bytes pem, Path file) {
-        String text = pem.toUtf8();
-        try {
-            return (X509Certificate) CertificateFactory.getInstance("X.509")
-                    .generateCertificate(openStream(
-                            Bytes.fromUtf8(text.substring(Math.max(0, text.indexOf("-----BEGIN CERTIFICATE"))))));
-        } catch (CertificateException e) {
-            throw new FormatException(file + " holds no certificate: " + e.getMessage(), e);
+    private static List<X509Certificate> parseCertificates(Bytes pem, Path file) throws CertificateException {
+        List<X509Certificate> certificates = new ArrayList<>();
+        for (Object block : parseBlocks(pem, file)) {
+            if (block instanceof X509CertificateHolder holder) {
+                certificates.add(new JcaX509CertificateConverter().getCertificate(holder));
+            }
         }
+        if (certificates.isEmpty()) {
+            throw new FormatException(file + " holds no PEM certificate");
+        }
+        return certificates;
     }
 
-    private static InputStream openStream(Bytes content) {
-        return new ByteArrayInputStream(content.array(), content.offset(), content.length());
+    private static PrivateKey parsePrivateKey(Bytes pem, Path file) throws IOException {
+        for (Object block : parseBlocks(pem, file)) {
+            if ((block instanceof PEMKeyPair pair ? pair.getPrivateKeyInfo() : block) instanceof PrivateKeyInfo key) {
+                return new JcaPEMKeyConverter().getPrivateKey(key);
+            }
+        }
+        throw new FormatException(file + " holds no unencrypted PEM private key");
+    }
+
+    private static List<Object> parseBlocks(Bytes pem, Path file) {
+        List<Object> blocks = new ArrayList<>();
+        // A byte order mark would hide the first block.
+        try (PEMParser parser = new PEMParser(new StringReader(pem.toUtf8().replace("\uFEFF", "")))) {
+            for (Object block = parser.readObject(); block != null; block = parser.readObject()) {
+                blocks.add(block);
+            }
+        } catch (IOException | RuntimeException e) {
+            throw new FormatException(file + " is not valid PEM: " + e.getMessage(), e);
+        }
+        return blocks;
     }
 }

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Callable;
 import org.balvane.auditlog.cli.CommandException;
@@ -106,9 +107,11 @@ public final class CheckCommand implements Callable<Integer> {
             return "entries are sealed for " + client.getSealingDirectory().listRecipients();
         });
         report.run("certificate", () -> CheckReport.checkExpiry(client.getTlsExpiry()));
-        Path certificateFile = files.findCertificateFile();
-        if (certificateFile != null) {
-            report.run("listener", () -> CheckReport.checkExpiry(ServerTls.readExpiry(certificateFile)));
+        List<ServerTls> listeners = files.listServerTls();
+        if (!listeners.isEmpty()) {
+            report.run(
+                    "listener",
+                    () -> CheckReport.checkExpiry(listeners.getFirst().getExpiry()));
         }
         report.run("disk", () -> CheckReport.checkDisk(files.getDataDirectory()));
         report.run("clock", () -> checkClock(client, 0));

@@ -7,9 +7,11 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
+import java.security.InvalidKeyException;
 import java.security.KeyFactory;
 import java.security.PrivateKey;
 import java.security.Provider;
+import java.security.SignatureException;
 import java.security.cert.CertificateException;
 import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
@@ -77,13 +79,25 @@ public record Credentials(X509Certificate certificate, PrivateKey privateKey) {
                 .generateCertificate(new ByteArrayInputStream(der.array(), der.offset(), der.length()));
     }
 
-    private void checkKeyPair() throws GeneralSecurityException {
-        java.security.Signature signature = java.security.Signature.getInstance(SIGNATURE_ALGORITHM, PROVIDER);
+    /** Throws unless the certificate is for the private key, which may also be an RSA or EdDSA key. */
+    public void checkKeyPair() throws GeneralSecurityException {
+        String algorithm = switch (privateKey.getAlgorithm()) {
+            case "EC" -> SIGNATURE_ALGORITHM;
+            case "RSA" -> "SHA256withRSA";
+            case String other -> other;
+        };
+        java.security.Signature signature = java.security.Signature.getInstance(algorithm, PROVIDER);
         signature.initSign(privateKey);
         byte[] signatureBytes = signature.sign();
-        signature.initVerify(certificate.getPublicKey());
-        if (!signature.verify(signatureBytes)) {
-            throw new GeneralSecurityException("the private key does not match the certificate");
+        String message = "the private key does not match the certificate";
+        try {
+            signature.initVerify(certificate.getPublicKey());
+            if (!signature.verify(signatureBytes)) {
+                throw new GeneralSecurityException(message);
+            }
+        } catch (InvalidKeyException | SignatureException e) {
+            // The two keys differ in algorithm or length.
+            throw new GeneralSecurityException(message, e);
         }
     }
 
