@@ -30,6 +30,8 @@ final class ClusterCheckTest {
     private final List<Event.Fault> faults = new ArrayList<>();
     private final Map<Long, String> lastMembersHeaders = new HashMap<>(Map.of(1L, "a"));
     private final Set<Integer> convictedMembers = new HashSet<>();
+    private final List<Event.Equivocation> equivocations = new ArrayList<>();
+    private Set<Integer> lastMembersConvictedMembers = convictedMembers;
     private long lastMembersTreeSize = Long.MAX_VALUE;
 
     ClusterCheckTest() {
@@ -69,9 +71,34 @@ final class ClusterCheckTest {
         assertThat(findViolations()).containsExactly(expected);
     }
 
+    @ParameterizedTest
+    @CsvSource({"false, false, true", "true, true, true", "true, false, false"})
+    void catchesAnEquivocatorWithoutAProofUnlessItsTermEndedForAnotherReason(
+            boolean hasTermEnded, boolean isAccused, boolean isViolation) {
+        addEquivocation(hasTermEnded, isAccused);
+        assertThat(findViolations()).isEqualTo(isViolation ? Set.of(Promise.P6) : Set.of());
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, true", "3, false"})
+    void catchesAnEquivocatorWithoutAProofUnlessOneHeaderWentOnlyToAnAbsentMember(
+            int absentMember, boolean isViolation) {
+        addFault(absentMember, FaultKind.DOWN, List.of(), 9000, 15_000);
+        addEquivocation(false, false);
+        assertThat(findViolations()).isEqualTo(isViolation ? Set.of(Promise.P6) : Set.of());
+    }
+
     @Test
-    void catchesAnEquivocatorWithoutAProof() {
-        addFault(2, FaultKind.EQUIVOCATED, List.of(), 10_000, 11_000);
+    void acceptsTheConvictionOfAnEquivocator() {
+        addEquivocation(true, true);
+        convictedMembers.add(2);
+        assertThat(findViolations()).isEmpty();
+    }
+
+    @Test
+    void catchesAConvictionThatAnotherLogLacks() {
+        addFault(2, FaultKind.LYING, List.of(), 10_000, 11_000);
+        lastMembersConvictedMembers = Set.of(2);
         assertThat(findViolations()).containsExactly(Promise.P6);
     }
 
@@ -113,6 +140,13 @@ final class ClusterCheckTest {
         faults.add(new Event.Fault(member, kind, false, List.of(), endMillis, endMillis));
     }
 
+    /** Member 2 sends one header to members 0 and 1, and another to member 3. */
+    private void addEquivocation(boolean hasTermEnded, boolean isAccused) {
+        addFault(2, FaultKind.EQUIVOCATED, List.of(), 10_000, 10_000);
+        equivocations.add(
+                new Event.Equivocation(2, 10_000, List.of(List.of(0, 1), List.of(3)), hasTermEnded, isAccused));
+    }
+
     private Set<Promise> findViolations() {
         List<MemberReport> reports = IntStream.range(0, MEMBER_COUNT)
                 .mapToObj(member -> {
@@ -123,12 +157,13 @@ final class ClusterCheckTest {
                             0,
                             1,
                             isLast ? lastMembersHeaders : Map.of(1L, "a"),
-                            convictedMembers,
-                            convictedMembers,
+                            isLast ? lastMembersConvictedMembers : convictedMembers,
+                            isLast ? lastMembersConvictedMembers : convictedMembers,
                             operations.stream()
                                     .filter(operation -> operation.member() == member)
                                     .toList());
-                    return new MemberReport(member, MEMBER_COUNT, Findings.createEmpty(), List.of(), List.of(shard));
+                    return new MemberReport(
+                            member, MEMBER_COUNT, Findings.createEmpty(), List.of(), equivocations, List.of(shard));
                 })
                 .toList();
         return new ClusterCheck(reports, faults, 0).getFindings().getViolatedPromises();

@@ -49,6 +49,20 @@ public sealed interface Event {
     record Fault(int member, FaultKind kind, boolean isActive, List<Integer> peers, long startMillis, long endMillis)
             implements Event {}
 
+    /**
+     * A leader sent different headers of one height.
+     *
+     * @param recipients the members that were sent each header
+     * @param hasTermEnded whether the leader left the term within {@link #DELIVERY_MILLIS}
+     * @param isAccused whether a peer suspected it of equivocation within that time
+     */
+    record Equivocation(
+            int member, long timeMillis, List<List<Integer>> recipients, boolean hasTermEnded, boolean isAccused)
+            implements Event {
+        /** Shorter than the timeouts, so that an unnoticed equivocation cannot end its term within this time. */
+        public static final long DELIVERY_MILLIS = 400;
+    }
+
     /** Misbehavior that needs no further check, such as a node that exits by itself. */
     record Defect(long timeMillis, String detail) implements Event {}
 }

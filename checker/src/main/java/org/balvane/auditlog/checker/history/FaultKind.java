@@ -9,7 +9,7 @@ public enum FaultKind {
     /** Its disks were wiped or restored, and its nodes are not ready yet. */
     RECOVERING,
     LYING,
-    /** It led shard 0 when it was told to equivocate. */
+    /** Its node sent conflicting proposals. The fault ends at once. */
     EQUIVOCATED,
     /** Packets to and from the fault's peers are dropped. A later fault of this kind replaces the peers. */
     BLOCKED,

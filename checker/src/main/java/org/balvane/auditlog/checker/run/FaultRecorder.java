@@ -27,9 +27,14 @@ final class FaultRecorder implements Closeable {
 
     /** Records a change that took effect between {@code startMillis} and now. */
     void setFault(FaultKind kind, boolean isActive, long startMillis) {
-        if (isActive ? activeFaults.add(kind) : activeFaults.remove(kind)) {
+        if (trackFault(kind, isActive)) {
             writeFault(kind, isActive, List.of(), startMillis);
         }
+    }
+
+    /** Sets the state without recording it, and returns whether it changed. */
+    boolean trackFault(FaultKind kind, boolean isActive) {
+        return isActive ? activeFaults.add(kind) : activeFaults.remove(kind);
     }
 
     /** Records an event that is not tracked here, because it has peers or another process records its end. */

@@ -64,6 +64,7 @@ public final class MemberRunner {
             long dueMillis = getDueMillis(step);
             // A virtual host never reboots. It starts late on a slow machine, and later steps depend on the first ones.
             if (!host.isVirtual() && dueMillis < bootMillis && step.action() != Step.Action.END) {
+                resumeFault(step);
                 continue;
             }
             while (System.currentTimeMillis() < dueMillis) {
@@ -94,6 +95,17 @@ public final class MemberRunner {
         return planStartMillis + planDelayMillis + Math.round(1000 * step.seconds());
     }
 
+    /** Tracks a fault that a step before the reboot began, so that its end is recorded and P8 covers the member again. */
+    private void resumeFault(Step step) {
+        if (step.namesMember(host.member())) {
+            switch (step.action()) {
+                case LIE -> faults.trackFault(FaultKind.LYING, !step.argument().isEmpty());
+                case RESTORE, WIPE -> faults.trackFault(FaultKind.RECOVERING, true);
+                default -> {}
+            }
+        }
+    }
+
     private void performStep(Step step) throws IOException, InterruptedException {
         switch (step.action()) {
             case KILL -> stopNodes("KILL");
@@ -120,21 +132,17 @@ public final class MemberRunner {
                 changeDisks(step.action() == Step.Action.WIPE ? Node::wipeDisk : Node::restoreDisk);
                 faults.setFault(FaultKind.RECOVERING, true, System.currentTimeMillis());
             }
-            case LIE ->
-                setLies(
+            case LIE -> {
+                long startMillis = System.currentTimeMillis();
+                writeLies(
                         step,
                         step.argument().isEmpty()
                                 ? List.of()
                                 : List.of(step.argument().split(",", -1)));
-            case EQUIVOCATE -> {
-                // A second chain that goes only to absent members is no equivocation that anyone could prove.
-                if (isLeader()
-                        && matchesAllNodes(metrics -> metrics.getOrDefault("reachable_peers", 0.0)
-                                == settings.hosts().size() - 1)) {
-                    faults.setFault(FaultKind.EQUIVOCATED, true, System.currentTimeMillis());
-                    setLies(step, List.of(Lie.EQUIVOCATE.name()));
-                }
+                faults.setFault(FaultKind.LYING, !step.argument().isEmpty(), startMillis);
             }
+            // The node is honest while it does not lead, and records the fault itself when it does.
+            case EQUIVOCATE -> writeLies(step, List.of(Lie.EQUIVOCATE.name()));
             case HAND_OVER -> {
                 if (isLeader()) {
                     startCommand(
@@ -210,13 +218,12 @@ public final class MemberRunner {
         }
     }
 
-    private void setLies(Step step, List<String> lies) throws IOException {
+    private void writeLies(Step step, List<String> lies) throws IOException {
         List<Integer> liars = Step.parseMembers(step.members());
         int victim = IntStream.iterate(0, member -> member + 1)
                 .filter(member -> !liars.contains(member))
                 .findFirst()
                 .orElseThrow();
-        long startMillis = System.currentTimeMillis();
         Path temporaryFile = host.getMemberDirectory().resolve("lies.tmp");
         Files.write(
                 temporaryFile,
@@ -224,7 +231,6 @@ public final class MemberRunner {
                 StandardOpenOption.CREATE,
                 StandardOpenOption.SYNC);
         Files.move(temporaryFile, temporaryFile.resolveSibling("lies.json"), StandardCopyOption.ATOMIC_MOVE);
-        faults.setFault(FaultKind.LYING, !lies.isEmpty(), startMillis);
     }
 
     private void submitRotation() throws IOException {

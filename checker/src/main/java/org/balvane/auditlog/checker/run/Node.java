@@ -13,7 +13,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import org.balvane.auditlog.testkit.faults.disk.DiskImage;
-import org.balvane.auditlog.testkit.liar.LyingNodeMain;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.dataformat.toml.TomlMapper;
 
@@ -52,7 +51,7 @@ final class Node {
         }
     }
 
-    /** Starts the release in {@code root}. With {@code mayLie}, the node follows its member's lies.json. */
+    /** Starts the release in {@code root}. With {@code mayLie}, that must be this one, and the node follows its member's lies.json. */
     void startProcess(Path root, boolean mayLie) throws IOException {
         List<String> prefix = host.getCommandPrefix();
         process = mayLie
@@ -61,9 +60,10 @@ final class Node {
                         Programs.getJavaCommand(prefix, root),
                         "@" + root.resolve("conf/node.jvm.options"),
                         "-cp",
-                        root + "/testkit/target/auditlog-testkit.jar:" + root + "/cli/target/lib/*",
-                        LyingNodeMain.class.getName(),
-                        settingsFile)
+                        System.getProperty("java.class.path"),
+                        LiarMain.class.getName(),
+                        settingsFile,
+                        host.getHistoryDirectory())
                 : Programs.startProgram(
                         logFile, prefix, root.resolve("bin/auditlog"), "node", "--config", settingsFile);
     }

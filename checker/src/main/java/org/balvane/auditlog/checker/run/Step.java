@@ -36,7 +36,7 @@ public record Step(double seconds, Action action, String members, String argumen
         WIPE,
         /** Replaces the members' lies by those in the argument, which are joined by commas. */
         LIE,
-        /** The member equivocates if it leads shard 0 and reaches all peers, and must then be convicted. */
+        /** Until their next LIE step, the members equivocate whenever they lead, and must then be convicted. */
         EQUIVOCATE,
         /** The member hands over if it leads shard 0. */
         HAND_OVER,

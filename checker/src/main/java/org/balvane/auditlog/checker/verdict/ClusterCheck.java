@@ -6,12 +6,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.balvane.auditlog.checker.history.Event;
-import org.balvane.auditlog.checker.history.FaultKind;
 
 /** The second stage: checks the promises that span members. */
 public final class ClusterCheck {
@@ -47,6 +45,7 @@ public final class ClusterCheck {
         }
         timeline = new FaultTimeline(memberCount, faults, clockErrorMillis);
         logsByShard.forEach(this::checkShard);
+        statistics.append(ConvictionCheck.checkConvictions(reports, timeline, findings));
     }
 
     public Findings getFindings() {
@@ -64,7 +63,6 @@ public final class ClusterCheck {
                 .toList();
         Findings shardFindings = Findings.createEmpty();
         checkLogs(logs, operations, shardFindings);
-        checkConvictions(logs, shardFindings);
         checkFreshness(operations, clockErrorMillis, shardFindings);
         if (clockErrorMillis > 0) {
             logs.forEach(log -> checkFreshness(log.operations(), 0, shardFindings));
@@ -97,22 +95,6 @@ public final class ClusterCheck {
             if (log.treeSize() < certifiedSize) {
                 findings.addViolation(
                         Promise.P2, "a final log has " + log.treeSize() + " entries; a client saw " + certifiedSize);
-            }
-        }
-    }
-
-    private void checkConvictions(List<MemberReport.Shard> logs, Findings shardFindings) {
-        Set<Integer> liars = timeline.findMembersWith(FaultKind.LYING);
-        Set<Integer> equivocators = timeline.findMembersWith(FaultKind.EQUIVOCATED);
-        for (MemberReport.Shard log : logs) {
-            log.convictedMembers().forEach(_ -> shardFindings.countCheck(Promise.P6));
-            if (!log.convictedMembers().containsAll(equivocators)
-                    || !liars.containsAll(log.convictedMembers())
-                    || !log.convictedMembers().equals(log.bannedMembers())) {
-                shardFindings.addViolation(
-                        Promise.P6,
-                        "liars %s, equivocators %s, convicted %s, banned %s"
-                                .formatted(liars, equivocators, log.convictedMembers(), log.bannedMembers()));
             }
         }
     }

@@ -26,8 +26,13 @@ import org.balvane.auditlog.checker.proof.Epoch;
 final class FaultTimeline {
     private static final long NEVER_MILLIS = Long.MAX_VALUE / 2;
     private static final Set<FaultKind> STOPPED_KINDS = EnumSet.of(FaultKind.DOWN, FaultKind.PAUSED);
-    private static final Set<FaultKind> UNHEALTHY_KINDS =
-            EnumSet.of(FaultKind.DOWN, FaultKind.PAUSED, FaultKind.STARTING, FaultKind.RECOVERING, FaultKind.LYING);
+    private static final Set<FaultKind> UNHEALTHY_KINDS = EnumSet.of(
+            FaultKind.DOWN,
+            FaultKind.PAUSED,
+            FaultKind.STARTING,
+            FaultKind.RECOVERING,
+            FaultKind.LYING,
+            FaultKind.EQUIVOCATED);
 
     /** A time in which {@code member} sent load, and belonged to a healthy, connected quorum that lost no member. */
     record HealthyPeriod(int member, long startMillis, long endMillis) {}
@@ -73,6 +78,13 @@ final class FaultTimeline {
                 || findReachableMembers(member, findMembersWithout(faults, STOPPED_KINDS), findBlockedPeers(faults))
                                 .cardinality()
                         >= quorum;
+    }
+
+    /** Returns the members that formed a connected quorum throughout the interval, with no fault but equivocation. */
+    BitSet findStableQuorum(long startMillis, long endMillis) {
+        return findHealthyQuorum(findFaults(span -> span.begin().kind() != FaultKind.EQUIVOCATED
+                && span.begin().startMillis() - clockErrorMillis <= endMillis
+                && startMillis <= span.latestEndMillis() + clockErrorMillis));
     }
 
     List<HealthyPeriod> findHealthyPeriods() {

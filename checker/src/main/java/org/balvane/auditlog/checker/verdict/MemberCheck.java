@@ -30,13 +30,16 @@ public final class MemberCheck {
             shards.add(new ShardCheck(member, shard, log, findings).checkHistory(history));
         }
         List<Event.Fault> faults = new ArrayList<>();
+        List<Event.Equivocation> equivocations = new ArrayList<>();
         for (Event event : history) {
             if (event instanceof Event.Fault fault) {
                 faults.add(fault);
+            } else if (event instanceof Event.Equivocation equivocation) {
+                equivocations.add(equivocation);
             } else if (event instanceof Event.Defect defect) {
                 findings.addViolation(Promise.RECOVERY, defect.toString());
             }
         }
-        return new MemberReport(member, genesis.getMemberCount(), findings, faults, shards);
+        return new MemberReport(member, genesis.getMemberCount(), findings, faults, equivocations, shards);
     }
 }

@@ -15,7 +15,12 @@ import tools.jackson.databind.json.JsonMapper;
 
 /** The result of checking one member's history against its own logs. It is small enough to collect from many hosts. */
 public record MemberReport(
-        int member, int memberCount, Findings findings, List<Event.Fault> faults, List<Shard> shards) {
+        int member,
+        int memberCount,
+        Findings findings,
+        List<Event.Fault> faults,
+        List<Event.Equivocation> equivocations,
+        List<Shard> shards) {
     /**
      * The member's final log of one shard, and its operations there.
      *

@@ -26,7 +26,8 @@ public final class LyingNodeMain implements NodeDecorator {
     private final Signer adminKey;
     private @Nullable LyingHost lyingHost;
 
-    private LyingNodeMain(MemberDirectory member) throws IOException {
+    public LyingNodeMain(Path settingsFile) throws IOException {
+        MemberDirectory member = new MemberDirectory(settingsFile.resolveSibling("../.."));
         controlFile = getControlFile(member);
         adminKey = member.readAdminKey();
     }
@@ -34,7 +35,7 @@ public final class LyingNodeMain implements NodeDecorator {
     public static void main(String[] arguments) throws IOException, InterruptedException {
         FormatException.checkRange("argument count", arguments.length, 1, 1);
         Path settingsFile = Path.of(arguments[0]);
-        NodeMain.run(settingsFile, new LyingNodeMain(new MemberDirectory(settingsFile.resolveSibling("../.."))));
+        NodeMain.run(settingsFile, new LyingNodeMain(settingsFile));
     }
 
     /** Makes the member's nodes in every shard follow {@code conspiracy}, after restarts too. */

@@ -1,0 +1,67 @@
+package org.balvane.auditlog.checker.verdict;
+
+import java.util.BitSet;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import org.balvane.auditlog.checker.history.Event;
+import org.balvane.auditlog.checker.history.FaultKind;
+
+/** P6 across members: every log of every shard convicts and bans each provable equivocator, and no honest member. */
+final class ConvictionCheck {
+    /** Peers ignore a member for this long after another lie, and need time to reconnect after a fault. */
+    private static final long STABLE_BEFORE_MILLIS = 5000;
+
+    private static final long STABLE_AFTER_MILLIS = 2000;
+
+    private ConvictionCheck() {}
+
+    /** Returns a line of statistics. */
+    static String checkConvictions(List<MemberReport> reports, FaultTimeline timeline, Findings findings) {
+        Set<Integer> equivocators = new TreeSet<>(timeline.findMembersWith(FaultKind.EQUIVOCATED));
+        Set<Integer> liars = new TreeSet<>(timeline.findMembersWith(FaultKind.LYING));
+        liars.addAll(equivocators);
+        Set<Integer> provableMembers = new TreeSet<>();
+        reports.stream()
+                .flatMap(report -> report.equivocations().stream())
+                .filter(equivocation -> isProvable(equivocation, timeline))
+                .forEach(equivocation -> provableMembers.add(equivocation.member()));
+        List<MemberReport.Shard> logs =
+                reports.stream().flatMap(report -> report.shards().stream()).toList();
+        Set<Integer> expectedMembers = new TreeSet<>(provableMembers);
+        logs.forEach(log -> expectedMembers.addAll(log.convictedMembers()));
+        for (MemberReport.Shard log : logs) {
+            expectedMembers.forEach(_ -> findings.countCheck(Promise.P6));
+            if (!log.convictedMembers().equals(expectedMembers)
+                    || !log.bannedMembers().equals(expectedMembers)
+                    || !liars.containsAll(expectedMembers)) {
+                findings.addViolation(
+                        Promise.P6,
+                        "shard %d: liars %s, expected %s, convicted %s, banned %s"
+                                .formatted(
+                                        log.shard(),
+                                        liars,
+                                        expectedMembers,
+                                        log.convictedMembers(),
+                                        log.bannedMembers()));
+            }
+        }
+        return "members %s sent conflicting proposals; those of %s had to yield a proof%n"
+                .formatted(equivocators, provableMembers);
+    }
+
+    /**
+     * Returns whether two of the headers must have reached connected honest nodes within their term. A term that was
+     * already ending for another reason may have ended before they arrived, and nodes drop the proposals of ended terms.
+     */
+    private static boolean isProvable(Event.Equivocation equivocation, FaultTimeline timeline) {
+        BitSet quorum = timeline.findStableQuorum(
+                equivocation.timeMillis() - STABLE_BEFORE_MILLIS, equivocation.timeMillis() + STABLE_AFTER_MILLIS);
+        long deliveredCount = equivocation.recipients().stream()
+                .filter(members -> members.stream().anyMatch(quorum::get))
+                .count();
+        return quorum.get(equivocation.member())
+                && deliveredCount >= 2
+                && (equivocation.isAccused() || !equivocation.hasTermEnded());
+    }
+}
