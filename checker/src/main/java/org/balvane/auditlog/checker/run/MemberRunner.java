@@ -153,6 +153,11 @@ public final class MemberRunner {
                             host.getMemberDirectory().resolve("operator.toml"));
                 }
             }
+            case HAND_OVER_UNTIL_BAN -> {
+                if (isLeader() && matchesAllNodes(metrics -> !hasBannedMember(metrics))) {
+                    workload.requestHandover();
+                }
+            }
             case RESTART_CLIENT -> workload.restart();
             case PRUNE -> forEachNode(Node::pruneDisk);
             case ROTATE_KEYS -> submitRotation();
@@ -318,6 +323,11 @@ public final class MemberRunner {
 
     private static boolean isReady(Map<String, Double> metrics) {
         return metrics.getOrDefault("ready", 0.0) == 1;
+    }
+
+    private static boolean hasBannedMember(Map<String, Double> metrics) {
+        return metrics.entrySet().stream()
+                .anyMatch(metric -> metric.getKey().startsWith("member_banned{") && metric.getValue() == 1);
     }
 
     private boolean isRunning() {

@@ -124,6 +124,8 @@ public final class PlanGenerator {
 
     private double addEquivocation(double time) {
         addHandovers(time, 4);
+        IntStream.range(8, 13)
+                .forEach(second -> addStep(time + second, Step.Action.HAND_OVER_UNTIL_BAN, honestMembers));
         addStep(time + 10, Step.Action.EQUIVOCATE, faultyMembers);
         addStep(time + EQUIVOCATION_SECONDS - 1, Step.Action.LIE, faultyMembers);
         return time + EQUIVOCATION_SECONDS;

@@ -40,6 +40,8 @@ public record Step(double seconds, Action action, String members, String argumen
         EQUIVOCATE,
         /** The member hands over if it leads shard 0. */
         HAND_OVER,
+        /** Likewise while nobody is banned, through the running workload: the command can take 10 s on a busy host. */
+        HAND_OVER_UNTIL_BAN,
         /** Kills the workload's process and starts another. */
         RESTART_CLIENT,
         /** Archives, and prunes everything that is archived. */

@@ -27,6 +27,7 @@ import org.balvane.auditlog.client.SavedEntry;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.Entry;
 import org.balvane.auditlog.format.ProducerState;
+import org.balvane.auditlog.format.VerificationException;
 import org.balvane.auditlog.format.receipt.ReceiptJson;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
@@ -34,6 +35,7 @@ import tools.jackson.databind.json.JsonMapper;
 /** One member's client process. It appends and reads through the client library until it is killed. */
 public final class Workload {
     private static final Duration APPEND_TIMEOUT = Duration.ofSeconds(10);
+    private static final Duration HANDOVER_TIMEOUT = Duration.ofSeconds(2);
     private static final long SPOOL_INTERVAL_MILLIS = 200;
     private static final int SPOOL_STREAM = 2000;
     private static final int MAX_ENTRY_BYTES = 256 * 1024;
@@ -46,6 +48,7 @@ public final class Workload {
     private final AuditLogClient client;
     private final HistoryFile history;
     private final Readers readers;
+    private final ClientRuntime runtime = new ClientRuntime(1);
     private final int member;
     /** Receipts complete on the client's event loop, which must not block. */
     private final ExecutorService recorder = Executors.newSingleThreadExecutor();
@@ -53,7 +56,6 @@ public final class Workload {
     private final ReceiptJson receiptJson = new ReceiptJson();
 
     private Workload(Path clientFile, Path historyDirectory) throws IOException {
-        ClientRuntime runtime = new ClientRuntime(1);
         ClientConfig config = ClientConfig.read(clientFile);
         client = AuditLogClient.open(config, ClientOptions.DEFAULT.withTimeout(APPEND_TIMEOUT), runtime);
         member = config.getHomeMember();
@@ -86,6 +88,7 @@ public final class Workload {
             startTask(() -> workload.replaySpool(spoolStream, shard, Long.parseLong(arguments[2])));
             startTask(() -> workload.readers.followLog(shard));
         }
+        startTask(() -> workload.requestHandovers(memberDirectory.resolve("operator.toml")));
         startTask(() -> workload.readers.probeNodes(true));
         startTask(() -> workload.readers.probeNodes(false));
         startTask(() -> workload.appendEntries(
@@ -100,6 +103,18 @@ public final class Workload {
                 throw new IllegalStateException(e);
             }
         });
+    }
+
+    /** Asks the member's node in shard 0 to hand over, once for each line of standard input. */
+    private void requestHandovers(Path operatorFile) throws IOException, VerificationException, InterruptedException {
+        while (IO.readln() != null) {
+            try (AuditLogClient operator = AuditLogClient.open(
+                    ClientConfig.read(operatorFile), ClientOptions.DEFAULT.withTimeout(HANDOVER_TIMEOUT), runtime)) {
+                operator.requestHandover(0);
+            } catch (IOException e) {
+                System.err.println("no handover: " + e);
+            }
+        }
     }
 
     /** Sends open-loop load with automatic sequence numbers. */

@@ -1,6 +1,9 @@
 package org.balvane.auditlog.checker.run;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.io.IOException;
+import java.io.PrintStream;
 import java.util.List;
 import java.util.Objects;
 import org.balvane.auditlog.checker.history.FaultKind;
@@ -40,6 +43,11 @@ final class WorkloadProcess {
             faults.recordDefect("the workload exited with " + process.exitValue());
             start();
         }
+    }
+
+    /** A {@link PrintStream} ignores the broken pipe of a workload that has just exited. */
+    void requestHandover() {
+        new PrintStream(Objects.requireNonNull(process).getOutputStream(), true, UTF_8).println();
     }
 
     private void recordDown() {
