@@ -130,6 +130,6 @@ seeds. No seed violated P1 to P5 or P7. It had a failure per 200,000 seeds, so r
 |---|---|---|---|
 | 57122361, 61705847, 62319596 | P6 | The term ended before any follower voted, so nobody compared the conflicting headers | Fixed in `6c64c3e`; the seeds pass with it |
 | 58316370, 59504280, 61808095 | An exception | A liar's own code used the leader number of a header that it had mutated (two seeds traced) | Fixed in the liar |
-| 62425875 | Memory | A node held the blocks above its root, but none with a checkpoint. Refusals of the next, pruned one were forgotten, so it never asked for a snapshot | Fixed; the seed passes, but there is no scenario test |
+| 62425875 | Memory | A node held the blocks above its root, but none with a checkpoint. Refusals of the next, pruned one were forgotten, so it never asked for a snapshot | Fixed in `609baee`; `RegressionTest` has the case, and fails without the fix |
 | 62530209 | Memory | A wiped node held 674 blocks of tiny entries while catching up, 71,026 objects against the checker's 70,000. The lookahead is bounded in blocks and bytes, not in entries | Open |
 | Six seeds, and 59827202 | P8, and a deposed leader | See the next section | Six fixed; 59827202 open |

@@ -42,6 +42,8 @@ import org.balvane.auditlog.format.Signer;
 import org.balvane.auditlog.ledger.LeaderRing;
 import org.balvane.auditlog.testkit.liar.Lie;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Bugs that the simulator found; journal/simulator.md describes them. */
 class RegressionTest {
@@ -377,14 +379,17 @@ class RegressionTest {
         assertThat(replica.getStatus().recentTermChanges().getLast().handover()).isEqualTo(Handover.OPERATOR);
     }
 
-    @Test
-    void refusalsOfAPrunedBlockStillCountAfterItsParentArrives() {
+    /** Between the root and the pruned block, the node may hold blocks for which it has no checkpoint. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void refusalsOfAPrunedBlockStillCountAfterTheRootMoves(int uncertifiedBlockCount) {
         Settings settings = Scenario.createSettings(7);
         settings.retainedBlockCount = 8;
         Scenario scenario = new Scenario(settings);
         int follower = scenario.getFollower();
         SimulatedNode node = scenario.shard.getNode(follower);
         long parentHeight = scenario.shard.getNewestHeader().height() + 5;
+        long prunedHeight = parentHeight + uncertifiedBlockCount + 1;
         List<Proposal> withheld = new ArrayList<>();
         scenario.network.setFilter((_, recipient, message) -> {
             long height = switch (message) {
@@ -395,8 +400,17 @@ class RegressionTest {
             if (recipient == follower && height == parentHeight && message instanceof Proposal proposal) {
                 withheld.add(proposal);
             }
+            long certifiedHeight = switch (message) {
+                case TentativeCheckpointVote vote -> vote.checkpoint().height();
+                case CheckpointVote vote -> vote.checkpoint().height();
+                case RangeReply reply -> reply.range().last().header().height();
+                default -> 0;
+            };
             return recipient != follower
-                    || !(height == parentHeight || height == parentHeight + 1 || message instanceof SnapshotReply);
+                    || !(height == parentHeight
+                            || height == prunedHeight
+                            || (certifiedHeight > parentHeight && certifiedHeight < prunedHeight)
+                            || message instanceof SnapshotReply);
         });
         scenario.runFor(20_000);
         node.receive(scenario.shard.getLeader(), withheld.getFirst());
