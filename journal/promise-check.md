@@ -77,10 +77,48 @@ election in it costs more time. Not yet separated: the workload's processor time
 (1.5 a second), the spools' replays, and the backlog that cold nodes meet. The next step is to add these to `bench` one at a time, and to keep
 inclusion timers from deposing a leader while every member is slow.
 
-The P6 alarm is a race in the check, and is still there: the runner saw its node lead at 05.479 s, the term ended at 05.490 s, and the lie began
+The P6 alarm was a race in the check (see the review below): the runner saw its node lead at 05.479 s, the term ended at 05.490 s, and the lie began
 at 05.568 s. No node logged conflicting headers. The 127 late lines are of a gateway that was killed at random on a host at 100%; whether they would
 have arrived was not observed.
 
 Six more local runs on four shared cores, late in the work, gave the two false alarms listed above, one pause of 10.4 s at a cold start in which JVMs
-took 15 s to listen, one of 14.2 s for a member that led just after most nodes had restarted (seed 402, 7 members, `65879e7`; not
-diagnosed), and two passes.
+took 15 s to listen, one of 14.2 s for a member that led just after most nodes had restarted (seed 402, 7 members, `65879e7`), and two passes.
+
+## Seed 402
+
+The shard made 6 blocks a second during that pause, but member 2's backlog entered at 1 to 8 entries per block. During the outage its client had signed one bundle
+per entry, and had to get several hundred that had timed out into the log before a new one. A node verified one bundle of a session per round trip between its event
+loop and a worker. With a counter in `BundleAdmission`, the same plan on four shared cores showed 43 ms per bundle at the median and 131 ms at p90, while up to 154 waited:
+23 bundles a second, and the member sent 17. That run paused for 7.0 s, and one with priority on 32 cores for 5.4 s.
+
+A prototype that verified a session's whole queue in one task did not help where the processor itself was saturated. Four members and their workloads on two cores,
+after an outage of 20 s at 270 entries a second, paused for 10.1 and 17.0 s without it, and for 15.9 and 18.8 s with it. Nine starting JVMs on two cores hide the effect.
+
+## Review of the check's corrections
+
+A second model, which wrote neither the product nor the check, read each change that followed a failing run. The limits (10 s, 60 s, 120 s) are those of the first commit.
+
+| Correction | As strict as the promise? |
+|---|---|
+| A member that lied may have entries of other clients | Yes. Its own admin key may certify them; its workload's entries, and all of honest members, are still checked |
+| A restored member is unhealthy until its new process is ready | Yes; it may not vote before. But the end of that fault, or of a lie, was not recorded after a reboot, which would have exempted the member from P8 for the rest of the run. Repaired; the plan for 45 machines did not reach it |
+| `append` lives longer with each attempt | Yes. The first attempts still die within 4 s, and the deadline stands |
+| P8 per member | Stricter |
+| Equivocation only while all peers are reachable | **No.** With one of 44 peers away, the step did nothing and P6 went unchecked. Replaced, below |
+| Liars never run the old release | Yes, but random plans now rarely restore an old release's disk under the new one, because the same members lie and lose disks. A plan without lies does that, and passed |
+| The remount retry, the late local start, the shorter plan of `PromiseCheckIT` | They change no verdict. The plan beyond the fault limit still violates P2, P3, P5 and `ORDER` |
+| Bounded probes | No, and the revert is complete |
+
+**P6.** The runner inferred an equivocation from the metric `is_leader`, which was both unsound and weak.
+
+| Rule | Verdict |
+|---|---|
+| Excuse a liar whose term ended soon after the step | Rejected: a working detection also ends the term at once, so a proof that never reaches the log would pass |
+| Require a proof once honest nodes have voted for both blocks | Rejected: it misses a leader whose term ends before any vote, a bug that the product had |
+| The lying node records the headers that it sends, and to whom | Chosen. A term that ends within 400 ms excuses it only if no peer named equivocation as the cause |
+
+Two bugs planted in `Convictions` (evidence is ignored; evidence is never offered to the log) each violated P6 on real processes. A conviction in one log must now be in
+every log of every shard. The `equivocate` step no longer exempts a member from P8 while it lasts.
+
+P6 was also rarely exercised. On the 45 busy machines only 3 of 17 `handover` commands started in time to find their member leading. The plans keep those steps, and gain
+handovers from the workload's warm client, once a second until someone is banned. Eleven leaders in a row are all honest in 0.8% of the rings of 45.
