@@ -88,6 +88,14 @@ final class ClusterCheckTest {
         assertThat(findViolations()).isEqualTo(isViolation ? Set.of(Promise.P6) : Set.of());
     }
 
+    @ParameterizedTest
+    @CsvSource({"STARTING, true", "LYING, false"})
+    void catchesAnEquivocatorWithoutAProofUnlessPeersMayStillIgnoreIt(FaultKind earlierFault, boolean isViolation) {
+        addFault(2, earlierFault, List.of(), 8000, 9900);
+        addEquivocation(false, false);
+        assertThat(findViolations()).isEqualTo(isViolation ? Set.of(Promise.P6) : Set.of());
+    }
+
     @Test
     void acceptsTheConvictionOfAnEquivocator() {
         addEquivocation(true, true);

@@ -52,7 +52,7 @@ public sealed interface Event {
     /**
      * A leader sent different headers of one height.
      *
-     * @param recipients the members that were sent each header
+     * @param recipients the members that were sent each header, and were heard from within {@link #DELIVERY_MILLIS} of it
      * @param hasTermEnded whether the leader left the term within {@link #DELIVERY_MILLIS}
      * @param isAccused whether a peer suspected it of equivocation within that time
      */

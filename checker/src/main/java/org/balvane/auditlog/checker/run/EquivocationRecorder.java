@@ -20,6 +20,7 @@ import org.balvane.auditlog.consensus.message.Status;
 import org.balvane.auditlog.consensus.message.Suspicion;
 import org.balvane.auditlog.consensus.message.TermEndCause;
 import org.balvane.auditlog.format.BlockHeader;
+import org.balvane.auditlog.format.Limits;
 import org.balvane.auditlog.format.MemberSet;
 
 /** Stands between a lying replica and its network, and records the first conflicting proposals of each of its terms. */
@@ -33,6 +34,7 @@ final class EquivocationRecorder implements ReplicaHost {
     /** The recipients of each header that this member proposed in {@code proposedTerm}, by height. */
     private final NavigableMap<Long, Map<BlockHeader, MemberSet>> proposals = new TreeMap<>();
 
+    private final long[] heardMillis = new long[Limits.MAX_MEMBER_COUNT];
     private long proposedTerm = -1;
     private long recordedTerm = -1;
     private long newestTerm = -1;
@@ -44,7 +46,8 @@ final class EquivocationRecorder implements ReplicaHost {
         this.history = history;
     }
 
-    void observeIncoming(Message message) {
+    void observeIncoming(int sender, Message message) {
+        heardMillis[sender] = host.getWallClockMillis();
         if (message instanceof Suspicion suspicion && suspicion.cause() == TermEndCause.EQUIVOCATION) {
             accusedTerm = Math.max(accusedTerm, suspicion.complaint().term());
         }
@@ -112,7 +115,10 @@ final class EquivocationRecorder implements ReplicaHost {
         }
         host.schedule(Event.Equivocation.DELIVERY_MILLIS, () -> {
             List<List<Integer>> recipients = versions.values().stream()
-                    .map(members -> IntStream.of(members.toArray()).boxed().toList())
+                    .map(members -> IntStream.of(members.toArray())
+                            .filter(peer -> heardMillis[peer] >= timeMillis - Event.Equivocation.DELIVERY_MILLIS)
+                            .boxed()
+                            .toList())
                     .toList();
             history.accept(
                     new Event.Equivocation(member, timeMillis, recipients, newestTerm > term, accusedTerm >= term));

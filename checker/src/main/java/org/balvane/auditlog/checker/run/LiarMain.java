@@ -38,7 +38,7 @@ public final class LiarMain implements NodeDecorator {
 
     @Override
     public boolean shouldDeliver(int sender, Message message) {
-        Objects.requireNonNull(recorder).observeIncoming(message);
+        Objects.requireNonNull(recorder).observeIncoming(sender, message);
         return liar.shouldDeliver(sender, message);
     }
 }

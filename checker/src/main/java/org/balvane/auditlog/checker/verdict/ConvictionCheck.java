@@ -9,10 +9,11 @@ import org.balvane.auditlog.checker.history.FaultKind;
 
 /** P6 across members: every log of every shard convicts and bans each provable equivocator, and no honest member. */
 final class ConvictionCheck {
-    /** Peers ignore a member for this long after another lie, and need time to reconnect after a fault. */
-    private static final long STABLE_BEFORE_MILLIS = 5000;
+    /** Peers ignore a member for this long after another lie. */
+    private static final long IGNORED_MILLIS = 5000;
 
-    private static final long STABLE_AFTER_MILLIS = 2000;
+    /** Time for the recipients to compare their headers, and to store and relay the proof. */
+    private static final long PROOF_MILLIS = 2000;
 
     private ConvictionCheck() {}
 
@@ -55,12 +56,13 @@ final class ConvictionCheck {
      * already ending for another reason may have ended before they arrived, and nodes drop the proposals of ended terms.
      */
     private static boolean isProvable(Event.Equivocation equivocation, FaultTimeline timeline) {
-        BitSet quorum = timeline.findStableQuorum(
-                equivocation.timeMillis() - STABLE_BEFORE_MILLIS, equivocation.timeMillis() + STABLE_AFTER_MILLIS);
+        long timeMillis = equivocation.timeMillis();
+        BitSet quorum = timeline.findStableQuorum(timeMillis, timeMillis + PROOF_MILLIS);
         long deliveredCount = equivocation.recipients().stream()
                 .filter(members -> members.stream().anyMatch(quorum::get))
                 .count();
         return quorum.get(equivocation.member())
+                && !timeline.mayHaveLied(equivocation.member(), timeMillis - IGNORED_MILLIS, timeMillis)
                 && deliveredCount >= 2
                 && (equivocation.isAccused() || !equivocation.hasTermEnded());
     }

@@ -82,9 +82,14 @@ final class FaultTimeline {
 
     /** Returns the members that formed a connected quorum throughout the interval, with no fault but equivocation. */
     BitSet findStableQuorum(long startMillis, long endMillis) {
-        return findHealthyQuorum(findFaults(span -> span.begin().kind() != FaultKind.EQUIVOCATED
-                && span.begin().startMillis() - clockErrorMillis <= endMillis
-                && startMillis <= span.latestEndMillis() + clockErrorMillis));
+        return findHealthyQuorum(findPossibleFaults(startMillis, endMillis).stream()
+                .filter(fault -> fault.kind() != FaultKind.EQUIVOCATED)
+                .toList());
+    }
+
+    boolean mayHaveLied(int member, long startMillis, long endMillis) {
+        return !findMembersWithout(findPossibleFaults(startMillis, endMillis), EnumSet.of(FaultKind.LYING))
+                .get(member);
     }
 
     List<HealthyPeriod> findHealthyPeriods() {
@@ -97,8 +102,7 @@ final class FaultTimeline {
         Map<Integer, Long> startsByMember = new HashMap<>();
         BitSet previousSide = new BitSet();
         for (long time : boundaries.headSet(NEVER_MILLIS)) {
-            List<Event.Fault> faults = findFaults(span -> span.begin().startMillis() - clockErrorMillis <= time
-                    && time < span.latestEndMillis() + clockErrorMillis);
+            List<Event.Fault> faults = findPossibleFaults(time, time);
             BitSet side = findHealthyQuorum(faults);
             BitSet senders = findMembersWithout(faults, EnumSet.of(FaultKind.CLIENT_DOWN));
             senders.and(side);
@@ -128,6 +132,12 @@ final class FaultTimeline {
             }
         }
         return new BitSet();
+    }
+
+    /** Returns the faults that may have been active at any time of the interval. */
+    private List<Event.Fault> findPossibleFaults(long startMillis, long endMillis) {
+        return findFaults(span -> span.begin().startMillis() - clockErrorMillis <= endMillis
+                && startMillis < span.latestEndMillis() + clockErrorMillis);
     }
 
     private List<Event.Fault> findFaults(Predicate<Span> filter) {

@@ -79,7 +79,10 @@ final class EquivocationRecorderTest {
         sendProposal(HEADER.parentHash(), 4);
         sendProposal(new Hash(1, 2, 3, 4), 5);
         sendProposal(HEADER.parentHash(), 6);
-        recorder.observeIncoming(new Suspicion(new Complaint(0, HEADER.term(), 0), cause, SIGNATURE));
+        sendProposal(HEADER.parentHash(), 7); // Nothing is heard from this member.
+        for (int sender : List.of(4, 5, 6)) {
+            recorder.observeIncoming(sender, new Suspicion(new Complaint(0, HEADER.term(), 0), cause, SIGNATURE));
+        }
         sendStatus(HEADER.term() + (hasTermEnded ? 1 : 0));
         timers.forEach(Runnable::run);
         assertThat(history)
