@@ -9,7 +9,7 @@ final class BlockPacer {
     static final long MAX_WINDOW_BYTES = 24 * 1024 * 1024;
     static final long IDLE_INTERVAL_MILLIS = 250;
 
-    private static final long MIN_WINDOW_BYTES = 3 * 1024 * 1024;
+    static final long MIN_WINDOW_BYTES = 3 * 1024 * 1024;
     private static final int MAX_WINDOW_BLOCKS = 32;
 
     /** Leaves room below the payload limit for records and for the bundle that crosses this size. */

@@ -1,5 +1,9 @@
 package org.balvane.auditlog.consensus;
 
+import org.balvane.auditlog.consensus.message.EscalationNotice;
+import org.balvane.auditlog.consensus.message.ForwardRequest;
+import org.balvane.auditlog.format.ProducerId;
+
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -17,11 +21,15 @@ final class Escalations {
     private static final long REPEAT_MILLIS = 2000;
     private static final int SHARE_PERIOD_MILLIS = 2000;
 
-    /** The size of an escalation, and the least that a member must be given while one is open. */
-    private static final long MIN_SHARE_BYTES = 128 * 1024;
+    /** The size of a repeated escalation, and the least that a member must be given while one is open. */
+private static final long MIN_SHARE_BYTES = 128 * 1024;
+
+/** Every peer gets a copy, so an escalation takes one bundle unless another of this term came this shortly before. */
+private static final long FOLLOW_UP_MILLIS = 5000;
 
     private final Context context;
     private final BlockTree tree;
+private final VoteJournal votes;
     private final CertifiedHead head;
     private final HealthClock health;
     private final PipelineMetrics metrics;
@@ -40,6 +48,11 @@ final class Escalations {
         private final Escalation escalation;
         private boolean closed;
 
+/** The term in which the leader was sent a notice, and the term in which it requested the bundle. */
+private long noticeTerm = -1;
+
+private long requestTerm = -1;
+
         OpenEscalation(Escalation escalation) {
             this.escalation = escalation;
         }
@@ -55,19 +68,36 @@ final class Escalations {
 
         @Override
         public void offerToLeader() {
-            forwarder.sendToLeader(escalation.certificate(), escalation.bundle());
-        }
+if (votes.getLeader() == context.self) {
+forwardBundle();
+} else {
+noticeTerm = votes.getTerm();
+context.send(votes.getLeader(), new EscalationNotice(getProducer(), escalation.bundle().getEndSequence()));
+}
+}
+
+@Override
+public int getOfferHopCount() {
+return requestTerm == votes.getTerm() ? 3 : 1;
+}
+
+ProducerId getProducer() {
+return escalation.bundle().getProducer();
+}
+
+void forwardBundle() {
+forwarder.sendToLeader(escalation.certificate(), escalation.bundle());
+}
 
         @Override
         public boolean isExcused() {
-            return hasFairShare(escalation.bundle().getProducer().member(), 2 * MIN_SHARE_BYTES);
+            return hasFairShare(getProducer().member());
         }
     }
 
     Escalations(
             Context context,
-            BlockTree tree,
-            CertifiedHead head,
+            BlockTree tree, VoteJournal votes, CertifiedHead head,
             HealthClock health,
             PipelineMetrics metrics,
             TimeoutScale scale,
@@ -75,6 +105,7 @@ final class Escalations {
             InclusionTimers timers) {
         this.context = context;
         this.tree = tree;
+this.votes = votes;
         this.head = head;
         this.health = health;
         this.metrics = metrics;
@@ -104,7 +135,37 @@ final class Escalations {
         }
         openBySender.put(sender, open);
         timers.start(open);
-    }
+if (votes.getLeader() == context.self) {
+open.forwardBundle();
+}
+}
+
+/** The leader usually has the escalation too. Copies from all peers would fill its link when it is already short. */
+void onNotice(int sender, EscalationNotice notice) {
+LedgerState tip = tree.getTipState(votes.getTerm());
+long nextSequence = tip.getProducerState(notice.producer()).nextSequence();
+if (votes.getLeader() != context.self || notice.endSequence() <= nextSequence || !context.peers.tryServe(sender, 0)) {
+return;
+}
+for (OpenEscalation open : openBySender.values()) {
+if (open.getProducer().equals(notice.producer()) && open.escalation.bundle().getEndSequence() >= notice.endSequence() && open.isOpen(tip)) {
+open.forwardBundle();
+return;
+}
+}
+context.send(sender, new ForwardRequest(notice.producer(), nextSequence, notice.endSequence()));
+}
+
+/** Answers one request for each notice. */
+void onForwardRequest(int sender, ForwardRequest request) {
+for (OpenEscalation open : openBySender.values()) {
+if (sender == votes.getLeader() && open.noticeTerm == votes.getTerm() && open.getProducer().equals(request.producer())) {
+open.noticeTerm = -1;
+open.requestTerm = votes.getTerm();
+open.forwardBundle();
+}
+}
+}
 
     void onCheckpoint(List<Block> blocks, boolean isNewEpoch) {
         for (Block block : blocks) {
@@ -128,16 +189,17 @@ final class Escalations {
                 || head.getHeight() > tree.getRootHeight() + 8) {
             unestablishedMillis = now;
         }
-        // In a stalled run no term lasts long enough. Every home node then escalates, so each takes only one bundle.
+        // In a stalled run no term lasts long enough.
         boolean isTermSettled = now - unestablishedMillis >= NEW_LEADER_DELAY_MILLIS;
         if (!context.canVote() || !(isTermSettled || scale.isInStalledRun())) {
             return;
         }
         OpenEscalation open = openBySender.get(context.self);
-        Forwarder.Backlog backlog = open == null ? forwarder.findBacklog(isTermSettled ? MIN_SHARE_BYTES : 1) : null;
+        boolean isFollowUp = sentMillis > unestablishedMillis && now - sentMillis < FOLLOW_UP_MILLIS;
+Forwarder.Backlog backlog = open == null ? forwarder.findBacklog(isFollowUp ? MIN_SHARE_BYTES : 1) : null;
         if (backlog != null
                 && backlog.waitedMillis() >= ESCALATION_DELAY_MILLIS + metrics.getStretchMillis()
-                && !hasFairShare(backlog.certificate().client().member(), getMinServedBytes(now))) {
+                && !hasFairShare(backlog.certificate().client().member())) {
             Escalation escalation = new Escalation(backlog.certificate(), Bundle.concatenate(backlog.run()));
             sentMillis = now;
             context.broadcast(escalation);
@@ -148,14 +210,14 @@ final class Escalations {
         }
     }
 
-    /** After a pause every member has a backlog, and no leader can have served each in full before one period ends. */
-    private long getMinServedBytes(long now) {
-        return now - unestablishedMillis < SHARE_PERIOD_MILLIS ? 1 : 2 * MIN_SHARE_BYTES;
-    }
+    /** A leader cannot give each member the full minimum while the shard is saturated, or right after a pause. */
+private long getMinServedBytes() {
+return metrics.isSaturated() || health.getMillis() - unestablishedMillis < SHARE_PERIOD_MILLIS ? 1 : 2 * MIN_SHARE_BYTES;
+}
 
-    /** Returns whether the member got {@code minBytes} and half of an equal share of the log in the last two seconds. */
-    private boolean hasFairShare(int member, long minBytes) {
+    /** Returns whether the member got its minimum and half of an equal share of the log in the last two seconds. */
+    private boolean hasFairShare(int member) {
         long equalShareBytes = 2 * metrics.getBytesPerSecond() / servedByMember.size();
-        return servedByMember.get(member).get(context.getTimeMillis()) >= Math.max(minBytes, equalShareBytes / 2);
+        return servedByMember.get(member).get(context.getTimeMillis()) >= Math.max(getMinServedBytes(), equalShareBytes / 2);
     }
 }

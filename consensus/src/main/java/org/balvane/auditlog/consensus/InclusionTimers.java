@@ -15,8 +15,8 @@ final class InclusionTimers {
     private static final long NEW_LEADER_OFFER_SPREAD_MILLIS = 300;
     private static final long OFFER_GRACE_MILLIS = 700;
 
-    /** The offer, the block's chunks, their relay and the prepare votes. */
-    private static final int OFFER_HOP_COUNT = 4;
+    /** The block's chunks, their relay and the prepare votes. */
+private static final int INCLUSION_HOP_COUNT = 3;
 
     /** Something that the log should take. */
     interface Claim {
@@ -25,7 +25,12 @@ final class InclusionTimers {
 
         void offerToLeader();
 
-        /** Returns whether overload explains the delay. */
+        /** Returns how many message delays the offer needs to reach the leader. */
+default int getOfferHopCount() {
+return 1;
+}
+
+/** Returns whether overload explains the delay. */
         default boolean isExcused() {
             return false;
         }
@@ -108,7 +113,7 @@ final class InclusionTimers {
         // A node that is behind cannot know what the log holds.
         boolean isCurrent = tree.getBlocks().stream().noneMatch(block -> block.checkpointSignatures != null);
         long stretchMillis = metrics.getStretchMillis() + metrics.getBlockMillis();
-        // One offer per tick: all peers offering all escalations at once overflow the leader's link.
+        // One offer per tick bounds what the leader receives when it lacks many items.
         boolean hasOffered = false;
         for (Timer timer : timers) {
             long offerMillis = Math.max(
@@ -125,7 +130,7 @@ final class InclusionTimers {
             }
             expired |= isCurrent
                     && now - timer.startedMillis >= TIMEOUT_MILLIS + stretchMillis
-                    && now - timer.firstOfferMillis >= scale.limit(OFFER_GRACE_MILLIS + stretchMillis, OFFER_HOP_COUNT)
+                    && now - timer.firstOfferMillis >= scale.limit(OFFER_GRACE_MILLIS + stretchMillis, timer.claim.getOfferHopCount() + INCLUSION_HOP_COUNT)
                     && timer.claim.isOpen(prepared)
                     && !timer.claim.isExcused();
         }

@@ -12,7 +12,12 @@ final class PipelineMetrics {
     private static final long USUAL_VOTE_MILLIS = 150;
     private static final long MAX_STRETCH_MILLIS = 3000;
 
-    /** Several times what a block takes in a wide area. */
+    /** An honest leader's block takes at most as long as this many rounds of votes. */
+private static final int MAX_BLOCK_ROUND_COUNT = 6;
+
+private static final long SATURATED_BYTES = BlockPacer.MIN_WINDOW_BYTES / 4;
+
+/** Several times what a block takes in a wide area. */
     private static final long CONGESTED_BLOCK_MILLIS = 400;
 
     /** The longer idle interval applies once the shard has logged no entry for this long. */
@@ -66,7 +71,7 @@ final class PipelineMetrics {
      */
     void onTermChange() {
         voteMillis = Math.min(voteMillis, 4 * commitMillis);
-        blockMillis = Math.min(blockMillis, 6 * commitMillis);
+        blockMillis = Math.min(blockMillis, MAX_BLOCK_ROUND_COUNT * commitMillis);
     }
 
     /** Returns the time from first seeing a block to its certified checkpoint. */
@@ -126,7 +131,15 @@ final class PipelineMetrics {
         return blockMillis >= CONGESTED_BLOCK_MILLIS;
     }
 
-    boolean isThroughputSufficient() {
+    /**
+ * Returns whether a good part of the smallest window is in flight, so that the shard and not its leader limits the
+ * throughput. A leader can delay its blocks, but not a round of votes, which therefore caps the block time.
+ */
+boolean isSaturated() {
+return getBytesPerSecond() * Math.min(blockMillis, MAX_BLOCK_ROUND_COUNT * commitMillis) / 1000 >= SATURATED_BYTES;
+}
+
+boolean isThroughputSufficient() {
         return getBytesPerSecond() >= SUFFICIENT_BYTES_PER_SECOND;
     }
 

@@ -1,5 +1,7 @@
 package org.balvane.auditlog.consensus;
 
+import org.balvane.auditlog.consensus.message.EscalationNotice;
+
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -150,7 +152,7 @@ public final class Replica {
         pool = new BundlePool(context, tree, votes);
         forwarder = new Forwarder(context, tree, votes, metrics, pool);
         proposer = new Proposer(context, tree, votes, headers, validator, pool, records, pacer);
-        escalations = new Escalations(context, tree, head, health, metrics, timeoutScale, forwarder, inclusion);
+        escalations = new Escalations(context, tree, votes, head, health, metrics, timeoutScale, forwarder, inclusion);
         reporter = new Reporter(context, tree, votes, head, health, metrics, records, forwarder, recovery);
         handoverPolicy = new HandoverPolicy(context, tree, votes, health, metrics, proposer);
         retransmitter = new Retransmitter(
@@ -196,7 +198,11 @@ public final class Replica {
             case CheckpointVote vote -> checkpointTally.onFinalVote(sender, vote);
             case TentativeCheckpointVote vote -> checkpointTally.onTentativeVote(sender, vote);
             case VoteRequest _ -> retransmitter.onVoteRequest(sender);
-            case ForwardRequest request -> forwarder.onForwardRequest(sender, request);
+            case ForwardRequest request -> {
+forwarder.onForwardRequest(sender, request);
+escalations.onForwardRequest(sender, request);
+}
+case EscalationNotice notice -> escalations.onNotice(sender, notice);
             case LockRequest request -> freshness.onRequest(sender, request);
             case HeaderRequest request -> server.onHeaderRequest(sender, request);
             case RangeRequest request -> server.onRangeRequest(sender, request);
