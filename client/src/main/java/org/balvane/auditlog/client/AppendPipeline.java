@@ -38,7 +38,15 @@ final class AppendPipeline {
     /** An entry after an idle period is sent at once; under load, entries within this interval share a bundle. */
     private static final long MIN_BUNDLE_INTERVAL_NANOS = 4_000_000;
 
-    private static final long TICK_MILLIS = 50;
+    /**
+ * The interval is at least the wait for a receipt over this number. Slow receipts mean a busy shard or an outage,
+ * and each bundle costs a signature check and a packet, again after every change of node or leader.
+ */
+private static final int TARGET_OUTSTANDING_BUNDLE_COUNT = 32;
+
+private static final long MAX_BUNDLE_INTERVAL_NANOS = 100_000_000;
+
+private static final long TICK_MILLIS = 50;
     private static final long OVERLOAD_PAUSE_MILLIS = 25;
 
     private final ShardContext shard;
@@ -48,7 +56,7 @@ final class AppendPipeline {
     private final Semaphore bufferBytes;
     private final Queue<PendingEntry> inbox = new ConcurrentLinkedQueue<>();
     private final AtomicBoolean flushScheduled = new AtomicBoolean();
-    private volatile long lastFlushNanos = System.nanoTime() - MIN_BUNDLE_INTERVAL_NANOS;
+    private volatile long nextFlushNanos = System.nanoTime();
 
     /** Set once, when the pipeline stops: the error of each entry that was never signed. */
     private volatile @Nullable AppendException terminalError;
@@ -97,7 +105,7 @@ final class AppendPipeline {
         if (error != null) {
             failInbox(error);
         } else if (!flushScheduled.get() && flushScheduled.compareAndSet(false, true)) {
-            shard.scheduleNanos(lastFlushNanos + MIN_BUNDLE_INTERVAL_NANOS - System.nanoTime(), this::flushInbox);
+            shard.scheduleNanos(nextFlushNanos - System.nanoTime(), this::flushInbox);
         }
         return pending.future;
     }
@@ -125,7 +133,7 @@ final class AppendPipeline {
     }
 
     private void flushInbox() {
-        lastFlushNanos = System.nanoTime();
+        nextFlushNanos = System.nanoTime() + Math.clamp(TimeUnit.MILLISECONDS.toNanos(window.getWaitedMillis()) / TARGET_OUTSTANDING_BUNDLE_COUNT, MIN_BUNDLE_INTERVAL_NANOS, MAX_BUNDLE_INTERVAL_NANOS);
         flushScheduled.set(false);
         if (isStopped()) {
             return;

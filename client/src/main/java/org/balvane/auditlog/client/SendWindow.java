@@ -28,7 +28,12 @@ final class SendWindow {
         return sent.isEmpty() ? 0 : sent.getLast().bundle.getEndSequence();
     }
 
-    void add(SignedBundle signed) {
+    /** Returns how long the oldest outstanding bundle has waited, or 0 if there is none. */
+long getWaitedMillis() {
+return sent.isEmpty() ? 0 : Futures.getTimeMillis() - sent.getFirst().sentMillis;
+}
+
+void add(SignedBundle signed) {
         signed.sentMillis = Futures.getTimeMillis();
         sent.addLast(signed);
         sentBytes += signed.bundle.getEncodedLength();

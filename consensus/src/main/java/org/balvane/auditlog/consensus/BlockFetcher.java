@@ -33,16 +33,20 @@ final class BlockFetcher {
     private final Context context;
     private final BlockTree tree;
     private final VoteJournal votes;
-    private final PipelineMetrics metrics;
+    private final HealthClock health;
+private final PipelineMetrics metrics;
     private final CatchUpPacer pacer;
-    private final Alarm alarm;
+    private final PayloadWindow window;
+private final Alarm alarm;
 
-    BlockFetcher(Context context, BlockTree tree, VoteJournal votes, PipelineMetrics metrics, CatchUpPacer pacer) {
+    BlockFetcher(Context context, BlockTree tree, VoteJournal votes, HealthClock health, PipelineMetrics metrics, CatchUpPacer pacer) {
         this.context = context;
         this.tree = tree;
         this.votes = votes;
         this.metrics = metrics;
-        this.pacer = pacer;
+        this.health = health;
+this.pacer = pacer;
+this.window = new PayloadWindow(context);
         this.alarm = new Alarm(context);
     }
 
@@ -55,7 +59,12 @@ final class BlockFetcher {
         long precedingBytes = 0;
         boolean passedCheckpoint = false;
         int outstandingCount = 0;
-        for (PendingBlock block : tree.getBlocks()) {
+long outstandingBytes = 0;
+for (PendingBlock block : tree.getBlocks()) {
+if (block.block != null && block.pulledMillis != Peers.NEVER) {
+window.recordPayload(block.getPayloadLength(), block.pulledMillis);
+block.pulledMillis = Peers.NEVER;
+}
             precedingBytes += block.getPayloadLength();
             boolean isInReach = block.header == null
                     ? block.getHeight() <= tree.getRootHeight() + BlockTree.MAX_PROPOSAL_DEPTH
@@ -68,14 +77,15 @@ final class BlockFetcher {
             if (++outstandingCount > MAX_OUTSTANDING_COUNT) {
                 return;
             }
-            long dueMillis = Math.max(
-                    block.retryMillis + (block.source < 0 ? 0 : (outstandingCount - 1) * QUEUED_MILLIS_PER_BLOCK),
-                    getFirstDueMillis(block));
-            if (dueMillis <= now) {
-                request(block, now);
-            } else if (isRequired(block) && dueMillis < now + HealthClock.TICK_MILLIS) {
-                alarm.setNoLaterThan(dueMillis);
-            }
+            long dueMillis = Math.max(getRetryMillis(block, outstandingCount - 1), getFirstDueMillis(block));
+if (dueMillis > now) {
+if (isRequired(block) && dueMillis < now + HealthClock.TICK_MILLIS) {
+alarm.setNoLaterThan(dueMillis);
+}
+} else if (!needsWholePayload(block) || (pacer.hasCapacity() && window.hasRoom(outstandingBytes))) {
+request(block, now);
+}
+outstandingBytes += block.pulledMillis == Peers.NEVER ? 0 : block.getPayloadLength();
         }
     }
 
@@ -118,7 +128,20 @@ final class BlockFetcher {
                         : block.isInTerm(context.getEpoch(), votes.getTerm()));
     }
 
-    /** Chunks that are merely late are worth waiting for, the more so the more congested the shard is. */
+    /** Pulled chunks have no path, so after two failures only a whole block is worth asking for. */
+private static boolean needsWholePayload(PendingBlock block) {
+return block.header != null && (block.chunks == null || block.attemptCount >= 2);
+}
+
+private long getRetryMillis(PendingBlock block, int precedingCount) {
+if (block.source < 0 || block.retryMillis == Peers.NEVER) {
+return block.retryMillis;
+}
+long retryMillis = block.retryMillis + precedingCount * QUEUED_MILLIS_PER_BLOCK + health.getLoopDelayMillis();
+return block.pulledMillis == Peers.NEVER ? retryMillis : Math.max(retryMillis, block.pulledMillis + window.getTimeoutMillis());
+}
+
+/** Chunks that are merely late are worth waiting for, the more so the more congested the shard is. */
     private long getFirstDueMillis(PendingBlock block) {
         long congestionMillis = metrics.getBlockMillis() / 4;
         if (block.header == null) {
@@ -129,8 +152,8 @@ final class BlockFetcher {
         }
         long unrequiredDueMillis = block.firstSeenMillis + UNREQUIRED_DELAY_MILLIS + 4 * congestionMillis;
         return isRequired(block)
-                ? Math.min(unrequiredDueMillis, block.requiredMillis + REQUIRED_DELAY_MILLIS + congestionMillis)
-                : unrequiredDueMillis;
+                ? Math.min(unrequiredDueMillis, block.requiredMillis + REQUIRED_DELAY_MILLIS + congestionMillis) + health.getLoopDelayMillis()
+: unrequiredDueMillis + health.getLoopDelayMillis();
     }
 
     private boolean tryRequestPayload(PendingBlock block) {
@@ -142,10 +165,7 @@ final class BlockFetcher {
     }
 
     private void request(PendingBlock block, long now) {
-        boolean isWholePayload = block.header != null && block.chunks == null;
-        if (isWholePayload && !pacer.hasCapacity()) {
-            return;
-        }
+        boolean isWholePayload = needsWholePayload(block);
         if (block.source >= 0) {
             context.peers.avoid(block.source);
         }
@@ -172,12 +192,12 @@ final class BlockFetcher {
         if (block.header == null) {
             context.send(block.source, new HeaderRequest(block.getHeight(), block.key.hash(), tree.getRootHeight()));
         } else {
-            // Pulled chunks have no path, so after two failures only a whole block is worth asking for.
-            MemberSet indexes = block.chunks != null && block.attemptCount < 2
-                    ? block.chunks.selectMissingIndexes()
-                    : MemberSet.EMPTY;
+            MemberSet indexes = block.chunks == null || isWholePayload ? MemberSet.EMPTY : block.chunks.selectMissingIndexes();
             context.send(block.source, new PayloadRequest(block.getHeight(), block.key.hash(), indexes));
         }
-        block.attemptCount++;
+        if (isWholePayload && block.pulledMillis == Peers.NEVER) {
+block.pulledMillis = now;
+}
+block.attemptCount++;
     }
 }

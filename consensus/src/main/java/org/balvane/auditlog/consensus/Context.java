@@ -35,6 +35,7 @@ final class Context {
     private boolean recovered;
     private boolean changed;
     private boolean advancing;
+private boolean isAdvanceScheduled;
 
     Context(ReplicaConfig config, ReplicaHost host, ReplicaStore store, ReplicaListener listener) {
         this.config = config;
@@ -175,7 +176,15 @@ final class Context {
         changed = true;
     }
 
-    /** Advances the replica until its state is stable. A call from a listener during that loop only extends it. */
+    /** Like {@link #finishEvent}, after the events that the host has queued already. */
+void finishEventLater() {
+if (changed && !isAdvanceScheduled) {
+isAdvanceScheduled = true;
+schedule(0, () -> isAdvanceScheduled = false);
+}
+}
+
+/** Advances the replica until its state is stable. A call from a listener during that loop only extends it. */
     void finishEvent() {
         if (advancing) {
             return;

@@ -13,6 +13,7 @@ final class HealthClock {
 
     private static final long STALLED_WRITE_MILLIS = 250;
     private static final long QUORUM_SILENCE_MILLIS = 800;
+private static final long MAX_LOOP_DELAY_MILLIS = 1000;
 
     private final Context context;
     private final NavigableMap<Long, Long> writeStartMillisBySequence = new TreeMap<>();
@@ -21,7 +22,8 @@ final class HealthClock {
     private long healthyMillis;
     private long isolatedMillis;
     private long rejoinedMillis;
-    private boolean running;
+    private long loopDelayMillis;
+private boolean running;
 
     HealthClock(Context context) {
         this.context = context;
@@ -40,7 +42,12 @@ final class HealthClock {
         return rejoinedMillis;
     }
 
-    /** Notes the start of a write, and returns the callback for its end. */
+    /** Returns how late recent ticks were. A message may have waited as long in this node's own socket. */
+long getLoopDelayMillis() {
+return loopDelayMillis;
+}
+
+/** Notes the start of a write, and returns the callback for its end. */
     Runnable trackWrite(Runnable onDurable) {
         long sequence = nextWriteSequence++;
         writeStartMillisBySequence.put(sequence, context.getTimeMillis());
@@ -60,7 +67,9 @@ final class HealthClock {
     void tick() {
         long now = context.getTimeMillis();
         long elapsedMillis = Math.min(now - previousTickMillis, 2 * TICK_MILLIS);
-        previousTickMillis = now;
+        long latenessMillis = previousTickMillis == Peers.NEVER ? 0 : Math.min(now - previousTickMillis - TICK_MILLIS, MAX_LOOP_DELAY_MILLIS);
+loopDelayMillis = Math.max(latenessMillis, loopDelayMillis * 7 / 8);
+previousTickMillis = now;
         boolean hearsQuorum = context.peers.getHeard(QUORUM_SILENCE_MILLIS).size() + 1 >= context.getQuorum();
         if (hearsQuorum && isolatedMillis >= QUORUM_SILENCE_MILLIS) {
             rejoinedMillis = healthyMillis;

@@ -101,6 +101,9 @@ final class PendingBlock {
     long retryMillis = Peers.NEVER;
     int attemptCount;
 
+/** When the whole payload was first requested, until it has arrived. */
+long pulledMillis = Peers.NEVER;
+
     PendingBlock(BlockKey key, long firstSeenMillis) {
         this.key = key;
         this.firstSeenMillis = firstSeenMillis;

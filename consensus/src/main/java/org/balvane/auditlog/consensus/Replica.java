@@ -59,7 +59,10 @@ import org.jspecify.annotations.Nullable;
  * wires the parts together and routes events to them; docs/protocol.md gives the rules. Not thread-safe.
  */
 public final class Replica {
-    private final Context context;
+    /** Advancing visits every pending block, so with this many it runs once for all the messages that have arrived. */
+private static final int MIN_DEFERRING_BLOCK_COUNT = 40;
+
+private final Context context;
     private final BlockTree tree;
     private final PipelineMetrics metrics;
     private final HealthClock health;
@@ -123,7 +126,7 @@ public final class Replica {
         validator = new BlockValidator(context, tree, health);
         receiver = new BlockReceiver(context, tree, votes, head, headers, validator, status);
         earlyBlocks = new EarlyBlocks(context, votes, receiver);
-        fetcher = new BlockFetcher(context, tree, votes, metrics, new CatchUpPacer(context, head, health));
+        fetcher = new BlockFetcher(context, tree, votes, health, metrics, new CatchUpPacer(context, head, health));
         committer = new Committer(context, tree, head, metrics, voteLoss, this::onCheckpoint);
         catchUp = new CatchUp(context, tree, head, committer, health);
         lag = new LagMonitor(tree, head);
@@ -156,7 +159,7 @@ public final class Replica {
         reporter = new Reporter(context, tree, votes, head, health, metrics, records, forwarder, recovery);
         handoverPolicy = new HandoverPolicy(context, tree, votes, health, metrics, proposer);
         retransmitter = new Retransmitter(
-                context, tree, metrics, committer, status, prepareVoter, commitVoter, checkpointVoter, elector);
+context, tree, head, health, metrics, committer, status, prepareVoter, commitVoter, checkpointVoter, elector);
         voteRequester = new VoteRequester(
                 context, head, committer, prepareVoter, prepareTally, commitVoter, checkpointVoter, checkpointTally);
         freshness = new FreshnessCheck(context, tree, votes);
@@ -212,9 +215,13 @@ case EscalationNotice notice -> escalations.onNotice(sender, notice);
             default -> {
                 onStateMessage(sender, message);
                 context.markChanged();
-            }
-        }
-        context.finishEvent();
+}
+}
+if (tree.getBlocks().size() < MIN_DEFERRING_BLOCK_COUNT) {
+context.finishEvent();
+} else {
+context.finishEventLater();
+}
     }
 
     /** Repeats what {@code member} may have missed while it was disconnected. */

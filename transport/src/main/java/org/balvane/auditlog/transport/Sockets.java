@@ -100,8 +100,8 @@ public final class Sockets {
         ChannelConfig config = channel.config();
         config.setOption(ChannelOption.TCP_NODELAY, true);
         config.setOption(EpollChannelOption.TCP_NOTSENT_LOWAT, MAX_UNSENT_BYTES);
-        // At most four reads in a row, so that one busy connection cannot starve the others.
-        config.setRecvByteBufAllocator(new FixedRecvByteBufAllocator(64 * 1024).maxMessagesPerRead(4));
+        // One read per turn of the event loop. Longer turns on a busy host overflow the datagram socket and delay timers.
+        config.setRecvByteBufAllocator(new FixedRecvByteBufAllocator(64 * 1024).maxMessagesPerRead(1));
         config.setWriteBufferWaterMark(new WriteBufferWaterMark(64 * 1024, 128 * 1024));
         String problem = selectBbr(channel);
         if (problem != null && !IS_BBR_PROBLEM_LOGGED.getAndSet(true)) {

@@ -1,0 +1,55 @@
+package org.balvane.auditlog.consensus;
+
+import java.util.Arrays;
+
+/**
+ * Congestion control for pulled payloads. A node that is short of processor time or bandwidth answers its own timeouts
+ * with more requests unless the timeouts and the bytes in flight follow what it receives (journal/catch-up-pacing.md).
+ */
+final class PayloadWindow {
+    private static final long MIN_WINDOW_BYTES = 4 * 1024 * 1024;
+
+    /** The window grows by what arrived in this period, so it stops growing when replies take about this long. */
+    private static final int PERIOD_MILLIS = 1200;
+
+    private static final int SAMPLE_COUNT = 9;
+    private static final long SAMPLE_EXPIRY_MILLIS = 5000;
+    private static final long MAX_TIMEOUT_MILLIS = 4000;
+
+    private final Context context;
+    private final SlidingSum receivedBytes = new SlidingSum(PERIOD_MILLIS);
+    private final long[] sampleMillis = new long[SAMPLE_COUNT];
+    private int nextSampleIndex;
+    private long sampledMillis = Peers.NEVER;
+    private long medianMillis;
+
+    PayloadWindow(Context context) {
+        this.context = context;
+    }
+
+    boolean hasRoom(long outstandingBytes) {
+        return outstandingBytes < MIN_WINDOW_BYTES + receivedBytes.get(context.getTimeMillis());
+    }
+
+    /** Notes a payload that was first requested at {@code requestedMillis}. */
+    void recordPayload(long byteCount, long requestedMillis) {
+        long now = context.getTimeMillis();
+        if (hasExpired()) {
+            Arrays.fill(sampleMillis, 0);
+        }
+        receivedBytes.add(now, byteCount);
+        sampleMillis[nextSampleIndex] = now - requestedMillis;
+        nextSampleIndex = (nextSampleIndex + 1) % SAMPLE_COUNT;
+        sampledMillis = now;
+        medianMillis = Arrays.stream(sampleMillis).sorted().toArray()[SAMPLE_COUNT / 2];
+    }
+
+    /** Returns the least time to wait for a payload. Peers that do not answer are too few to raise the median. */
+    long getTimeoutMillis() {
+        return hasExpired() ? 0 : Math.min(3 * medianMillis, MAX_TIMEOUT_MILLIS);
+    }
+
+    private boolean hasExpired() {
+        return context.getTimeMillis() - sampledMillis > SAMPLE_EXPIRY_MILLIS;
+    }
+}
