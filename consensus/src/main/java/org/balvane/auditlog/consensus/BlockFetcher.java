@@ -151,8 +151,9 @@ return block.pulledMillis == Peers.NEVER ? retryMillis : Math.max(retryMillis, b
             return Peers.NEVER;
         }
         long unrequiredDueMillis = block.firstSeenMillis + UNREQUIRED_DELAY_MILLIS + 4 * congestionMillis;
-        return isRequired(block)
-                ? Math.min(unrequiredDueMillis, block.requiredMillis + REQUIRED_DELAY_MILLIS + congestionMillis) + health.getLoopDelayMillis()
+        // Early votes can certify a block before anyone has decoded it, and every follower would then ask the leader.
+return isRequired(block) && block.holders.size() > context.getCommittee().getFaultLimit()
+? Math.min(unrequiredDueMillis, block.requiredMillis + REQUIRED_DELAY_MILLIS + congestionMillis) + health.getLoopDelayMillis()
 : unrequiredDueMillis + health.getLoopDelayMillis();
     }
 
@@ -172,8 +173,8 @@ return block.pulledMillis == Peers.NEVER ? retryMillis : Math.max(retryMillis, b
         MemberSet holders = block.holders
                 .union(context.peers.select(peer -> isRequired(block) && peer.committedHeight >= block.getHeight()))
                 .subtract(block.lackingPeers);
-        // Liars can claim to hold a block and not answer, so after one timeout a new block is pulled from its leader.
-        boolean asksLeader = holders.isEmpty() || (block.proposed && block.attemptCount == 1);
+        // Liars can claim to hold a block and not answer, so after one timeout an uncommitted one is pulled from its leader.
+boolean asksLeader = holders.isEmpty() || (block.proposed && !block.committed && block.attemptCount == 1);
         block.source = context.peers.chooseSource(
                 asksLeader && block.header != null ? MemberSet.of(block.header.leader()) : holders);
         if (block.source >= 0 && isWholePayload && !tryRequestPayload(block)) {

@@ -19,6 +19,9 @@ final class Escalations {
     private static final long ESCALATION_DELAY_MILLIS = 1000;
     private static final long NEW_LEADER_DELAY_MILLIS = 500;
     private static final long REPEAT_MILLIS = 2000;
+
+/** For each peer. Over a congested link every notice overtakes its escalation, and any one copy is enough. */
+private static final long REQUEST_INTERVAL_MILLIS = 500;
     private static final int SHARE_PERIOD_MILLIS = 2000;
 
     /** The size of a repeated escalation, and the least that a member must be given while one is open. */
@@ -26,6 +29,9 @@ private static final long MIN_SHARE_BYTES = 128 * 1024;
 
 /** Every peer gets a copy, so an escalation takes one bundle unless another of this term came this shortly before. */
 private static final long FOLLOW_UP_MILLIS = 5000;
+
+/** A slower round of votes means congestion, which large escalations would worsen. */
+private static final long MAX_FOLLOW_UP_COMMIT_MILLIS = 75;
 
     private final Context context;
     private final BlockTree tree;
@@ -153,7 +159,11 @@ open.forwardBundle();
 return;
 }
 }
+Peers.Peer peer = context.peers.get(sender);
+if (context.getTimeMillis() - peer.bundleRequestedMillis >= REQUEST_INTERVAL_MILLIS) {
+peer.bundleRequestedMillis = context.getTimeMillis();
 context.send(sender, new ForwardRequest(notice.producer(), nextSequence, notice.endSequence()));
+}
 }
 
 /** Answers one request for each notice. */
@@ -195,7 +205,7 @@ open.forwardBundle();
             return;
         }
         OpenEscalation open = openBySender.get(context.self);
-        boolean isFollowUp = sentMillis > unestablishedMillis && now - sentMillis < FOLLOW_UP_MILLIS;
+        boolean isFollowUp = sentMillis > unestablishedMillis && now - sentMillis < FOLLOW_UP_MILLIS && metrics.getCommitMillis() < MAX_FOLLOW_UP_COMMIT_MILLIS;
 Forwarder.Backlog backlog = open == null ? forwarder.findBacklog(isFollowUp ? MIN_SHARE_BYTES : 1) : null;
         if (backlog != null
                 && backlog.waitedMillis() >= ESCALATION_DELAY_MILLIS + metrics.getStretchMillis()
