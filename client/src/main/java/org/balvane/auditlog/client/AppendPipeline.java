@@ -42,7 +42,7 @@ final class AppendPipeline {
  * The interval is at least the wait for a receipt over this number. Slow receipts mean a busy shard or an outage,
  * and each bundle costs a signature check and a packet, again after every change of node or leader.
  */
-private static final int TARGET_OUTSTANDING_BUNDLE_COUNT = 32;
+private static final int TARGET_OUTSTANDING_BUNDLE_COUNT = 16;
 
 private static final long MAX_BUNDLE_INTERVAL_NANOS = 100_000_000;
 

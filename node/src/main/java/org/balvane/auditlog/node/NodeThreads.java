@@ -13,7 +13,8 @@ import org.balvane.auditlog.transport.Sockets;
 
 /**
  * The threads of a node, sized by {@link Runtime#availableProcessors}. The task queues are unbounded because their
- * callers bound the work that they have outstanding.
+ * callers bound the work that they have outstanding. The threads that a vote waits for have the highest priority, so that
+ * readers and other programs on the host do not make the node lag (journal/busy-hosts.md).
  */
 final class NodeThreads implements AutoCloseable {
     private static final int MAX_COMPUTE_THREAD_COUNT = 4;
@@ -26,10 +27,11 @@ final class NodeThreads implements AutoCloseable {
 
     NodeThreads() {
         int coreCount = Runtime.getRuntime().availableProcessors();
-        // Without a spare core, another thread would only add context switches.
+        eventLoop.execute(() -> Thread.currentThread().setPriority(Thread.MAX_PRIORITY));
+// Without a spare core, another thread would only add context switches.
         computeExecutor =
-                coreCount == 1 ? eventLoop : createPool("compute-", Math.min(coreCount - 1, MAX_COMPUTE_THREAD_COUNT));
-        blockingExecutor = createPool("read-", Math.clamp(coreCount, 2, 4));
+                coreCount == 1 ? eventLoop : createPool("compute-", Math.min(coreCount - 1, MAX_COMPUTE_THREAD_COUNT), Thread.MAX_PRIORITY);
+        blockingExecutor = createPool("read-", Math.clamp(coreCount, 2, 4), Thread.NORM_PRIORITY);
     }
 
     /** Returns the thread of the sockets and the replica. */
@@ -58,14 +60,14 @@ final class NodeThreads implements AutoCloseable {
     }
 
     /** The threads are daemons that start on demand and end when idle, so the pool needs no shutdown. */
-    private static Executor createPool(String namePrefix, int threadCount) {
+    private static Executor createPool(String namePrefix, int threadCount, int priority) {
         ThreadPoolExecutor pool = new ThreadPoolExecutor(
                 threadCount,
                 threadCount,
                 30,
                 TimeUnit.SECONDS,
                 new LinkedBlockingQueue<>(),
-                Thread.ofPlatform().name(namePrefix, 0).daemon().factory());
+                Thread.ofPlatform().name(namePrefix, 0).daemon().priority(priority).factory());
         pool.allowCoreThreadTimeOut(true);
         return pool;
     }

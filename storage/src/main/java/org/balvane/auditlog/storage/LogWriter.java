@@ -40,7 +40,7 @@ final class LogWriter {
         syncedPosition = position;
         output =
                 new FileAppender(catalog.getDisk(), catalog.getLayout().getOpenSegment(startHeight), position.offset());
-        thread = health.startThread("log-writer", this::writeBatches);
+        thread = health.startThread("log-writer", Thread.MAX_PRIORITY, this::writeBatches);
     }
 
     /** Atomically creates an open segment whose first record is a START record. */
@@ -90,7 +90,7 @@ final class LogWriter {
                 output = createSegment(catalog, newStartHeight, records);
                 startHeight = newStartHeight;
                 publishPosition();
-                sealer = health.startThread("segment-sealer", seal);
+                sealer = health.startThread("segment-sealer", Thread.NORM_PRIORITY, seal);
             }
         });
     }

@@ -28,7 +28,7 @@ final class VoteWriter {
         this.slot = slot;
         this.syncedPosition = syncedPosition;
         this.health = health;
-        thread = health.startThread("vote-writer", this::writeRequests);
+        thread = health.startThread("vote-writer", Thread.MAX_PRIORITY, this::writeRequests);
     }
 
     void write(Bytes voteState, Runnable onDurable) {

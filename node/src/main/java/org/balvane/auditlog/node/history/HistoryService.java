@@ -76,7 +76,7 @@ public final class HistoryService implements AutoCloseable {
     }
 
     private static Thread startLoop(String name, Step step) {
-        return Thread.ofPlatform().name(name).daemon().start(() -> {
+        return Thread.ofPlatform().name(name).daemon().priority(Thread.NORM_PRIORITY).start(() -> {
             try {
                 while (!Thread.interrupted()) {
                     runStep(step);
