@@ -39,14 +39,14 @@ final class AppendPipeline {
     private static final long MIN_BUNDLE_INTERVAL_NANOS = 4_000_000;
 
     /**
- * The interval is at least the wait for a receipt over this number. Slow receipts mean a busy shard or an outage,
- * and each bundle costs a signature check and a packet, again after every change of node or leader.
- */
-private static final int TARGET_OUTSTANDING_BUNDLE_COUNT = 16;
+     * The interval is at least the wait for a receipt over this number. Slow receipts mean a busy shard or an outage,
+     * and each bundle costs a signature check and a packet, again after every change of node or leader.
+     */
+    private static final int TARGET_OUTSTANDING_BUNDLE_COUNT = 16;
 
-private static final long MAX_BUNDLE_INTERVAL_NANOS = 100_000_000;
+    private static final long MAX_BUNDLE_INTERVAL_NANOS = 100_000_000;
 
-private static final long TICK_MILLIS = 50;
+    private static final long TICK_MILLIS = 50;
     private static final long OVERLOAD_PAUSE_MILLIS = 25;
 
     private final ShardContext shard;
@@ -71,6 +71,9 @@ private static final long TICK_MILLIS = 50;
     private long firstUnexpiredSequence;
     private boolean paused;
     private boolean ticking;
+
+    /** Whether a caller of {@link #prepare} waits for the state query, which must then keep its timeout. */
+    private boolean isPreparing;
 
     AppendPipeline(
             ShardContext shard, ProducerId producer, ProducerCredential credential, @Nullable ProducerState start) {
@@ -113,7 +116,12 @@ private static final long TICK_MILLIS = 50;
     /** Connects and finds the producer's state ahead of the first entry. */
     CompletableFuture<ProducerState> prepare() {
         return CompletableFuture.runAsync(link::connect, shard.getLoop())
-                .thenComposeAsync(_ -> queryState(), shard.getLoop());
+                .thenComposeAsync(
+                        _ -> {
+                            isPreparing = true;
+                            return queryState();
+                        },
+                        shard.getLoop());
     }
 
     boolean isStopped() {
@@ -133,7 +141,11 @@ private static final long TICK_MILLIS = 50;
     }
 
     private void flushInbox() {
-        nextFlushNanos = System.nanoTime() + Math.clamp(TimeUnit.MILLISECONDS.toNanos(window.getWaitedMillis()) / TARGET_OUTSTANDING_BUNDLE_COUNT, MIN_BUNDLE_INTERVAL_NANOS, MAX_BUNDLE_INTERVAL_NANOS);
+        nextFlushNanos = System.nanoTime()
+                + Math.clamp(
+                        TimeUnit.MILLISECONDS.toNanos(window.getWaitedMillis()) / TARGET_OUTSTANDING_BUNDLE_COUNT,
+                        MIN_BUNDLE_INTERVAL_NANOS,
+                        MAX_BUNDLE_INTERVAL_NANOS);
         flushScheduled.set(false);
         if (isStopped()) {
             return;
@@ -155,14 +167,18 @@ private static final long TICK_MILLIS = 50;
 
     private CompletableFuture<ProducerState> queryState() {
         if (stateQuery == null) {
-            stateQuery = ProducerStateQuery.start(shard, producer, link::recordProblem);
+            stateQuery =
+                    ProducerStateQuery.start(shard, producer, link::recordProblem, () -> !isIdle() && !isPreparing);
             shard.handle(
                     stateQuery,
                     state -> {
                         startSequence(state);
                         sendBundles();
                     },
-                    _ -> stateQuery = null);
+                    _ -> {
+                        stateQuery = null;
+                        isPreparing = false;
+                    });
         }
         return stateQuery;
     }

@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.Iterator;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.balvane.auditlog.format.ProducerId;
 import org.balvane.auditlog.format.ProducerState;
@@ -21,6 +22,9 @@ final class ProducerStateQuery {
     private static final long RETRY_DELAY_MILLIS = 250;
     private static final long WIDENING_INTERVAL_MILLIS = 1_000;
 
+    /** While no node answers, the shard is probably unavailable, and more handshakes would only delay its start. */
+    private static final int SLOW_WIDENING_COUNT = 2;
+
     private final ShardContext shard;
     private final ProducerId producer;
     private final int requiredCount;
@@ -29,9 +33,12 @@ final class ProducerStateQuery {
     private final Map<Integer, NodeConnection> connections = new HashMap<>();
     private final Map<Integer, ProducerState> answers = new HashMap<>();
     private final Consumer<Throwable> onProblem;
+    private final BooleanSupplier isStillNeeded;
     private @Nullable Throwable lastProblem;
 
-    private ProducerStateQuery(ShardContext shard, ProducerId producer, Consumer<Throwable> onProblem) {
+    private ProducerStateQuery(
+            ShardContext shard, ProducerId producer, Consumer<Throwable> onProblem, BooleanSupplier isStillNeeded) {
+        this.isStillNeeded = isStillNeeded;
         this.shard = shard;
         this.producer = producer;
         this.onProblem = onProblem;
@@ -39,31 +46,43 @@ final class ProducerStateQuery {
         this.candidates = shard.getSelector().listCandidates().iterator();
     }
 
-    /** Starts a query that fails with {@link UnavailableException}. Cancelling the result stops it. */
+    /**
+     * Starts a query that fails with {@link UnavailableException} after the timeout, but keeps its connections and
+     * answers for as long as {@code isStillNeeded} holds. Cancelling the result stops it.
+     */
     static CompletableFuture<ProducerState> start(
-            ShardContext shard, ProducerId producer, Consumer<Throwable> onProblem) {
-        ProducerStateQuery query = new ProducerStateQuery(shard, producer, onProblem);
+            ShardContext shard, ProducerId producer, Consumer<Throwable> onProblem, BooleanSupplier isStillNeeded) {
+        ProducerStateQuery query = new ProducerStateQuery(shard, producer, onProblem, isStillNeeded);
         shard.getLoop().execute(query::run);
         return query.result;
     }
 
     private void run() {
         shard.handle(result, _ -> closeConnections(), _ -> closeConnections());
-        shard.schedule(
-                shard.getTimeoutMillis(),
-                () -> result.completeExceptionally(new UnavailableException("shard " + shard.getShard()
-                        + " is unavailable: fewer than " + requiredCount
-                        + " nodes confirmed the state of producer " + producer + " within " + shard.getTimeoutMillis()
-                        + " ms" + (lastProblem == null ? "" : " (" + lastProblem.getMessage() + ")"))));
-        widenPeriodically();
+        shard.schedule(shard.getTimeoutMillis(), this::expire);
+        widenPeriodically(requiredCount);
     }
 
-    private void widenPeriodically() {
+    private void expire() {
+        if (!result.isDone() && isStillNeeded.getAsBoolean()) {
+            shard.schedule(WIDENING_INTERVAL_MILLIS, this::expire);
+            return;
+        }
+        result.completeExceptionally(new UnavailableException("shard " + shard.getShard()
+                + " is unavailable: fewer than " + requiredCount
+                + " nodes confirmed the state of producer " + producer + " within " + shard.getTimeoutMillis()
+                + " ms" + (lastProblem == null ? "" : " (" + lastProblem.getMessage() + ")")));
+    }
+
+    private void widenPeriodically(int count) {
         if (!result.isDone() && candidates.hasNext()) {
-            for (int i = 0; i < requiredCount; i++) {
+            for (int i = 0; i < count; i++) {
                 addCandidate();
             }
-            shard.schedule(WIDENING_INTERVAL_MILLIS, this::widenPeriodically);
+            shard.schedule(
+                    WIDENING_INTERVAL_MILLIS,
+                    () -> widenPeriodically(SLOW_WIDENING_COUNT
+                            + (answers.isEmpty() ? 0 : Math.max(0, requiredCount - answers.size()))));
         }
     }
 
@@ -119,7 +138,9 @@ final class ProducerStateQuery {
             lastProblem = error;
             onProblem.accept(error);
         }
-        addCandidate();
+        if (!answers.isEmpty() || !(error instanceof RefusedException)) {
+            addCandidate();
+        }
         shard.schedule(
                 error instanceof RefusedException ? RETRY_DELAY_MILLIS : 4 * RETRY_DELAY_MILLIS, () -> askNode(member));
     }

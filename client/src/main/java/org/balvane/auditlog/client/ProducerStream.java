@@ -44,7 +44,7 @@ public final class ProducerStream implements AutoCloseable {
 
     /** Asks f+1 nodes for the end of this producer's sequence in {@code shard}; fails with {@link UnavailableException}. */
     public CompletableFuture<ProducerState> fetchState(int shard) {
-        return ProducerStateQuery.start(shards.apply(shard), id, _ -> {});
+        return ProducerStateQuery.start(shards.apply(shard), id, _ -> {}, () -> false);
     }
 
     /**

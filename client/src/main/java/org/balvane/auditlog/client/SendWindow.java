@@ -29,11 +29,11 @@ final class SendWindow {
     }
 
     /** Returns how long the oldest outstanding bundle has waited, or 0 if there is none. */
-long getWaitedMillis() {
-return sent.isEmpty() ? 0 : Futures.getTimeMillis() - sent.getFirst().sentMillis;
-}
+    long getWaitedMillis() {
+        return sent.isEmpty() ? 0 : Futures.getTimeMillis() - sent.getFirst().sentMillis;
+    }
 
-void add(SignedBundle signed) {
+    void add(SignedBundle signed) {
         signed.sentMillis = Futures.getTimeMillis();
         sent.addLast(signed);
         sentBytes += signed.bundle.getEncodedLength();

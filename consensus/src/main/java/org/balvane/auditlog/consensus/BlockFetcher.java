@@ -34,19 +34,25 @@ final class BlockFetcher {
     private final BlockTree tree;
     private final VoteJournal votes;
     private final HealthClock health;
-private final PipelineMetrics metrics;
+    private final PipelineMetrics metrics;
     private final CatchUpPacer pacer;
     private final PayloadWindow window;
-private final Alarm alarm;
+    private final Alarm alarm;
 
-    BlockFetcher(Context context, BlockTree tree, VoteJournal votes, HealthClock health, PipelineMetrics metrics, CatchUpPacer pacer) {
+    BlockFetcher(
+            Context context,
+            BlockTree tree,
+            VoteJournal votes,
+            HealthClock health,
+            PipelineMetrics metrics,
+            CatchUpPacer pacer) {
         this.context = context;
         this.tree = tree;
         this.votes = votes;
         this.metrics = metrics;
         this.health = health;
-this.pacer = pacer;
-this.window = new PayloadWindow(context);
+        this.pacer = pacer;
+        this.window = new PayloadWindow(context);
         this.alarm = new Alarm(context);
     }
 
@@ -59,12 +65,12 @@ this.window = new PayloadWindow(context);
         long precedingBytes = 0;
         boolean passedCheckpoint = false;
         int outstandingCount = 0;
-long outstandingBytes = 0;
-for (PendingBlock block : tree.getBlocks()) {
-if (block.block != null && block.pulledMillis != Peers.NEVER) {
-window.recordPayload(block.getPayloadLength(), block.pulledMillis);
-block.pulledMillis = Peers.NEVER;
-}
+        long outstandingBytes = 0;
+        for (PendingBlock block : tree.getBlocks()) {
+            if (block.block != null && block.pulledMillis != Peers.NEVER) {
+                window.recordPayload(block.getPayloadLength(), block.pulledMillis);
+                block.pulledMillis = Peers.NEVER;
+            }
             precedingBytes += block.getPayloadLength();
             boolean isInReach = block.header == null
                     ? block.getHeight() <= tree.getRootHeight() + BlockTree.MAX_PROPOSAL_DEPTH
@@ -78,14 +84,14 @@ block.pulledMillis = Peers.NEVER;
                 return;
             }
             long dueMillis = Math.max(getRetryMillis(block, outstandingCount - 1), getFirstDueMillis(block));
-if (dueMillis > now) {
-if (isRequired(block) && dueMillis < now + HealthClock.TICK_MILLIS) {
-alarm.setNoLaterThan(dueMillis);
-}
-} else if (!needsWholePayload(block) || (pacer.hasCapacity() && window.hasRoom(outstandingBytes))) {
-request(block, now);
-}
-outstandingBytes += block.pulledMillis == Peers.NEVER ? 0 : block.getPayloadLength();
+            if (dueMillis > now) {
+                if (isRequired(block) && dueMillis < now + HealthClock.TICK_MILLIS) {
+                    alarm.setNoLaterThan(dueMillis);
+                }
+            } else if (!needsWholePayload(block) || (pacer.hasCapacity() && window.hasRoom(outstandingBytes))) {
+                request(block, now);
+            }
+            outstandingBytes += block.pulledMillis == Peers.NEVER ? 0 : block.getPayloadLength();
         }
     }
 
@@ -129,19 +135,21 @@ outstandingBytes += block.pulledMillis == Peers.NEVER ? 0 : block.getPayloadLeng
     }
 
     /** Pulled chunks have no path, so after two failures only a whole block is worth asking for. */
-private static boolean needsWholePayload(PendingBlock block) {
-return block.header != null && (block.chunks == null || block.attemptCount >= 2);
-}
+    private static boolean needsWholePayload(PendingBlock block) {
+        return block.header != null && (block.chunks == null || block.attemptCount >= 2);
+    }
 
-private long getRetryMillis(PendingBlock block, int precedingCount) {
-if (block.source < 0 || block.retryMillis == Peers.NEVER) {
-return block.retryMillis;
-}
-long retryMillis = block.retryMillis + precedingCount * QUEUED_MILLIS_PER_BLOCK + health.getLoopDelayMillis();
-return block.pulledMillis == Peers.NEVER ? retryMillis : Math.max(retryMillis, block.pulledMillis + window.getTimeoutMillis());
-}
+    private long getRetryMillis(PendingBlock block, int precedingCount) {
+        if (block.source < 0 || block.retryMillis == Peers.NEVER) {
+            return block.retryMillis;
+        }
+        long retryMillis = block.retryMillis + precedingCount * QUEUED_MILLIS_PER_BLOCK + health.getLoopDelayMillis();
+        return block.pulledMillis == Peers.NEVER
+                ? retryMillis
+                : Math.max(retryMillis, block.pulledMillis + window.getTimeoutMillis());
+    }
 
-/** Chunks that are merely late are worth waiting for, the more so the more congested the shard is. */
+    /** Chunks that are merely late are worth waiting for, the more so the more congested the shard is. */
     private long getFirstDueMillis(PendingBlock block) {
         long congestionMillis = metrics.getBlockMillis() / 4;
         if (block.header == null) {
@@ -152,9 +160,11 @@ return block.pulledMillis == Peers.NEVER ? retryMillis : Math.max(retryMillis, b
         }
         long unrequiredDueMillis = block.firstSeenMillis + UNREQUIRED_DELAY_MILLIS + 4 * congestionMillis;
         // Early votes can certify a block before anyone has decoded it, and every follower would then ask the leader.
-return isRequired(block) && block.holders.size() > context.getCommittee().getFaultLimit()
-? Math.min(unrequiredDueMillis, block.requiredMillis + REQUIRED_DELAY_MILLIS + congestionMillis) + health.getLoopDelayMillis()
-: unrequiredDueMillis + health.getLoopDelayMillis();
+        return isRequired(block)
+                        && block.holders.size() > context.getCommittee().getFaultLimit()
+                ? Math.min(unrequiredDueMillis, block.requiredMillis + REQUIRED_DELAY_MILLIS + congestionMillis)
+                        + health.getLoopDelayMillis()
+                : unrequiredDueMillis + health.getLoopDelayMillis();
     }
 
     private boolean tryRequestPayload(PendingBlock block) {
@@ -173,8 +183,9 @@ return isRequired(block) && block.holders.size() > context.getCommittee().getFau
         MemberSet holders = block.holders
                 .union(context.peers.select(peer -> isRequired(block) && peer.committedHeight >= block.getHeight()))
                 .subtract(block.lackingPeers);
-        // Liars can claim to hold a block and not answer, so after one timeout an uncommitted one is pulled from its leader.
-boolean asksLeader = holders.isEmpty() || (block.proposed && !block.committed && block.attemptCount == 1);
+        // Liars can claim to hold a block and not answer, so after one timeout an uncommitted one is pulled from its
+        // leader.
+        boolean asksLeader = holders.isEmpty() || (block.proposed && !block.committed && block.attemptCount == 1);
         block.source = context.peers.chooseSource(
                 asksLeader && block.header != null ? MemberSet.of(block.header.leader()) : holders);
         if (block.source >= 0 && isWholePayload && !tryRequestPayload(block)) {
@@ -193,12 +204,13 @@ boolean asksLeader = holders.isEmpty() || (block.proposed && !block.committed &&
         if (block.header == null) {
             context.send(block.source, new HeaderRequest(block.getHeight(), block.key.hash(), tree.getRootHeight()));
         } else {
-            MemberSet indexes = block.chunks == null || isWholePayload ? MemberSet.EMPTY : block.chunks.selectMissingIndexes();
+            MemberSet indexes =
+                    block.chunks == null || isWholePayload ? MemberSet.EMPTY : block.chunks.selectMissingIndexes();
             context.send(block.source, new PayloadRequest(block.getHeight(), block.key.hash(), indexes));
         }
         if (isWholePayload && block.pulledMillis == Peers.NEVER) {
-block.pulledMillis = now;
-}
-block.attemptCount++;
+            block.pulledMillis = now;
+        }
+        block.attemptCount++;
     }
 }

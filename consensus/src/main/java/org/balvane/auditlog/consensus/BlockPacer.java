@@ -27,8 +27,8 @@ final class BlockPacer {
     private static final long MAX_WINDOW_MILLIS = 1000;
     private static final int QUEUEING_DIVISOR = 3;
 
-/** Bounds the latency that liars can add by pretending to lag. */
-private static final int LAGGING_INTERVAL_FACTOR = 4;
+    /** Bounds the latency that liars can add by pretending to lag. */
+    private static final int LAGGING_INTERVAL_FACTOR = 4;
 
     /** The code rate far above the peak load. */
     private static final int MAX_DATA_CHUNK_PERCENT = 87;
@@ -84,8 +84,11 @@ private static final int LAGGING_INTERVAL_FACTOR = 4;
                 (long) (minimumMillis * Math.pow(metrics.getBytesPerSecond() / LOW_LATENCY_BYTES_PER_SECOND, 4));
         long fullBlockMillis = 1000 * getMaxBlockBytes() * 3 / 4 / Math.max(1, metrics.getBytesPerSecond());
         // The quorum hides the slowest third of the shard, which would never catch up at the full block rate.
-boolean hasLaggingPeers = context.peers.getLagging(tree.getRootHeight()).size() > context.getCommittee().getFaultLimit() / 4;
-long efficientMillis = Math.max(Math.max(loadMillis, hasLaggingPeers ? LAGGING_INTERVAL_FACTOR * minimumMillis : 0), metrics.getQueueingMillis() / QUEUEING_DIVISOR);
+        boolean hasLaggingPeers = context.peers.getLagging(tree.getRootHeight()).size()
+                > context.getCommittee().getFaultLimit() / 4;
+        long efficientMillis = Math.max(
+                Math.max(loadMillis, hasLaggingPeers ? LAGGING_INTERVAL_FACTOR * minimumMillis : 0),
+                metrics.getQueueingMillis() / QUEUEING_DIVISOR);
         return Math.max(
                 Math.max(minimumMillis, rateLimitedMillis),
                 Math.min(efficientMillis, Math.min(fullBlockMillis, IDLE_INTERVAL_MILLIS)));

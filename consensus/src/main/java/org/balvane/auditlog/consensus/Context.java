@@ -35,7 +35,7 @@ final class Context {
     private boolean recovered;
     private boolean changed;
     private boolean advancing;
-private boolean isAdvanceScheduled;
+    private boolean isAdvanceScheduled;
 
     Context(ReplicaConfig config, ReplicaHost host, ReplicaStore store, ReplicaListener listener) {
         this.config = config;
@@ -177,14 +177,14 @@ private boolean isAdvanceScheduled;
     }
 
     /** Like {@link #finishEvent}, after the events that the host has queued already. */
-void finishEventLater() {
-if (changed && !isAdvanceScheduled) {
-isAdvanceScheduled = true;
-schedule(0, () -> isAdvanceScheduled = false);
-}
-}
+    void finishEventLater() {
+        if (changed && !isAdvanceScheduled) {
+            isAdvanceScheduled = true;
+            schedule(0, () -> isAdvanceScheduled = false);
+        }
+    }
 
-/** Advances the replica until its state is stable. A call from a listener during that loop only extends it. */
+    /** Advances the replica until its state is stable. A call from a listener during that loop only extends it. */
     void finishEvent() {
         if (advancing) {
             return;

@@ -13,7 +13,7 @@ final class HealthClock {
 
     private static final long STALLED_WRITE_MILLIS = 250;
     private static final long QUORUM_SILENCE_MILLIS = 800;
-private static final long MAX_LOOP_DELAY_MILLIS = 1000;
+    private static final long MAX_LOOP_DELAY_MILLIS = 1000;
 
     private final Context context;
     private final NavigableMap<Long, Long> writeStartMillisBySequence = new TreeMap<>();
@@ -23,7 +23,7 @@ private static final long MAX_LOOP_DELAY_MILLIS = 1000;
     private long isolatedMillis;
     private long rejoinedMillis;
     private long loopDelayMillis;
-private boolean running;
+    private boolean running;
 
     HealthClock(Context context) {
         this.context = context;
@@ -43,11 +43,11 @@ private boolean running;
     }
 
     /** Returns how late recent ticks were. A message may have waited as long in this node's own socket. */
-long getLoopDelayMillis() {
-return loopDelayMillis;
-}
+    long getLoopDelayMillis() {
+        return loopDelayMillis;
+    }
 
-/** Notes the start of a write, and returns the callback for its end. */
+    /** Notes the start of a write, and returns the callback for its end. */
     Runnable trackWrite(Runnable onDurable) {
         long sequence = nextWriteSequence++;
         writeStartMillisBySequence.put(sequence, context.getTimeMillis());
@@ -67,9 +67,11 @@ return loopDelayMillis;
     void tick() {
         long now = context.getTimeMillis();
         long elapsedMillis = Math.min(now - previousTickMillis, 2 * TICK_MILLIS);
-        long latenessMillis = previousTickMillis == Peers.NEVER ? 0 : Math.min(now - previousTickMillis - TICK_MILLIS, MAX_LOOP_DELAY_MILLIS);
-loopDelayMillis = Math.max(latenessMillis, loopDelayMillis * 7 / 8);
-previousTickMillis = now;
+        long latenessMillis = previousTickMillis == Peers.NEVER
+                ? 0
+                : Math.min(now - previousTickMillis - TICK_MILLIS, MAX_LOOP_DELAY_MILLIS);
+        loopDelayMillis = Math.max(latenessMillis, loopDelayMillis * 7 / 8);
+        previousTickMillis = now;
         boolean hearsQuorum = context.peers.getHeard(QUORUM_SILENCE_MILLIS).size() + 1 >= context.getQuorum();
         if (hearsQuorum && isolatedMillis >= QUORUM_SILENCE_MILLIS) {
             rejoinedMillis = healthyMillis;

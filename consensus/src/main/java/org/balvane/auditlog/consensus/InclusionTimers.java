@@ -16,7 +16,7 @@ final class InclusionTimers {
     private static final long OFFER_GRACE_MILLIS = 700;
 
     /** The block's chunks, their relay and the prepare votes. */
-private static final int INCLUSION_HOP_COUNT = 3;
+    private static final int INCLUSION_HOP_COUNT = 3;
 
     /** Something that the log should take. */
     interface Claim {
@@ -26,11 +26,11 @@ private static final int INCLUSION_HOP_COUNT = 3;
         void offerToLeader();
 
         /** Returns how many message delays the offer needs to reach the leader. */
-default int getOfferHopCount() {
-return 1;
-}
+        default int getOfferHopCount() {
+            return 1;
+        }
 
-/** Returns whether overload explains the delay. */
+        /** Returns whether overload explains the delay. */
         default boolean isExcused() {
             return false;
         }
@@ -130,7 +130,10 @@ return 1;
             }
             expired |= isCurrent
                     && now - timer.startedMillis >= TIMEOUT_MILLIS + stretchMillis
-                    && now - timer.firstOfferMillis >= scale.limit(OFFER_GRACE_MILLIS + stretchMillis, timer.claim.getOfferHopCount() + INCLUSION_HOP_COUNT)
+                    && now - timer.firstOfferMillis
+                            >= scale.limit(
+                                    OFFER_GRACE_MILLIS + stretchMillis,
+                                    timer.claim.getOfferHopCount() + INCLUSION_HOP_COUNT)
                     && timer.claim.isOpen(prepared)
                     && !timer.claim.isExcused();
         }

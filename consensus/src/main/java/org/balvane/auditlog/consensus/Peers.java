@@ -49,8 +49,9 @@ final class Peers {
         long committedHeight;
         long probedMillis = NEVER;
 
-/** When this node, as the leader, last asked it for an escalated bundle. */
-long bundleRequestedMillis = NEVER;
+        /** When this node, as the leader, last asked it for an escalated bundle. */
+        long bundleRequestedMillis = NEVER;
+
         private long heardMillis = NEVER;
         private long mutedUntilMillis = NEVER;
         private long avoidedUntilMillis = NEVER;
@@ -128,12 +129,12 @@ long bundleRequestedMillis = NEVER;
     }
 
     /** Returns the peers that are running but do not keep up with {@code rootHeight}. */
-MemberSet getLagging(long rootHeight) {
-return getReachable().subtract(getVoting(rootHeight));
-}
+    MemberSet getLagging(long rootHeight) {
+        return getReachable().subtract(getVoting(rootHeight));
+    }
 
-/**
- * Returns the peers that are too far below {@code rootHeight} to hold new blocks until they get there. Chunks for
+    /**
+     * Returns the peers that are too far below {@code rootHeight} to hold new blocks until they get there. Chunks for
      * them would only take the bandwidth that their catch-up needs.
      */
     MemberSet getFarBehind(long rootHeight) {

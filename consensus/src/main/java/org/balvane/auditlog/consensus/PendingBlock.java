@@ -101,8 +101,8 @@ final class PendingBlock {
     long retryMillis = Peers.NEVER;
     int attemptCount;
 
-/** When the whole payload was first requested, until it has arrived. */
-long pulledMillis = Peers.NEVER;
+    /** When the whole payload was first requested, until it has arrived. */
+    long pulledMillis = Peers.NEVER;
 
     PendingBlock(BlockKey key, long firstSeenMillis) {
         this.key = key;

@@ -13,11 +13,11 @@ final class PipelineMetrics {
     private static final long MAX_STRETCH_MILLIS = 3000;
 
     /** An honest leader's block takes at most as long as this many rounds of votes. */
-private static final int MAX_BLOCK_ROUND_COUNT = 6;
+    private static final int MAX_BLOCK_ROUND_COUNT = 6;
 
-private static final long SATURATED_BYTES = BlockPacer.MIN_WINDOW_BYTES / 4;
+    private static final long SATURATED_BYTES = BlockPacer.MIN_WINDOW_BYTES / 4;
 
-/** Several times what a block takes in a wide area. */
+    /** Several times what a block takes in a wide area. */
     private static final long CONGESTED_BLOCK_MILLIS = 400;
 
     /** The longer idle interval applies once the shard has logged no entry for this long. */
@@ -132,14 +132,15 @@ private static final long SATURATED_BYTES = BlockPacer.MIN_WINDOW_BYTES / 4;
     }
 
     /**
- * Returns whether a good part of the smallest window is in flight, so that the shard and not its leader limits the
- * throughput. A leader can delay its blocks, but not a round of votes, which therefore caps the block time.
- */
-boolean isSaturated() {
-return getBytesPerSecond() * Math.min(blockMillis, MAX_BLOCK_ROUND_COUNT * commitMillis) / 1000 >= SATURATED_BYTES;
-}
+     * Returns whether a good part of the smallest window is in flight, so that the shard and not its leader limits the
+     * throughput. A leader can delay its blocks, but not a round of votes, which therefore caps the block time.
+     */
+    boolean isSaturated() {
+        return getBytesPerSecond() * Math.min(blockMillis, MAX_BLOCK_ROUND_COUNT * commitMillis) / 1000
+                >= SATURATED_BYTES;
+    }
 
-boolean isThroughputSufficient() {
+    boolean isThroughputSufficient() {
         return getBytesPerSecond() >= SUFFICIENT_BYTES_PER_SECOND;
     }
 

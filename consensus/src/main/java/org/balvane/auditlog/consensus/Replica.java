@@ -1,7 +1,5 @@
 package org.balvane.auditlog.consensus;
 
-import org.balvane.auditlog.consensus.message.EscalationNotice;
-
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -12,6 +10,7 @@ import org.balvane.auditlog.consensus.message.ChunkReply;
 import org.balvane.auditlog.consensus.message.Commit;
 import org.balvane.auditlog.consensus.message.EarlyPrepare;
 import org.balvane.auditlog.consensus.message.Escalation;
+import org.balvane.auditlog.consensus.message.EscalationNotice;
 import org.balvane.auditlog.consensus.message.Forward;
 import org.balvane.auditlog.consensus.message.ForwardRequest;
 import org.balvane.auditlog.consensus.message.HeaderReply;
@@ -60,9 +59,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Replica {
     /** Advancing visits every pending block, so with this many it runs once for all the messages that have arrived. */
-private static final int MIN_DEFERRING_BLOCK_COUNT = 40;
+    private static final int MIN_DEFERRING_BLOCK_COUNT = 40;
 
-private final Context context;
+    private final Context context;
     private final BlockTree tree;
     private final PipelineMetrics metrics;
     private final HealthClock health;
@@ -159,7 +158,17 @@ private final Context context;
         reporter = new Reporter(context, tree, votes, head, health, metrics, records, forwarder, recovery);
         handoverPolicy = new HandoverPolicy(context, tree, votes, health, metrics, proposer);
         retransmitter = new Retransmitter(
-context, tree, head, health, metrics, committer, status, prepareVoter, commitVoter, checkpointVoter, elector);
+                context,
+                tree,
+                head,
+                health,
+                metrics,
+                committer,
+                status,
+                prepareVoter,
+                commitVoter,
+                checkpointVoter,
+                elector);
         voteRequester = new VoteRequester(
                 context, head, committer, prepareVoter, prepareTally, commitVoter, checkpointVoter, checkpointTally);
         freshness = new FreshnessCheck(context, tree, votes);
@@ -202,10 +211,10 @@ context, tree, head, health, metrics, committer, status, prepareVoter, commitVot
             case TentativeCheckpointVote vote -> checkpointTally.onTentativeVote(sender, vote);
             case VoteRequest _ -> retransmitter.onVoteRequest(sender);
             case ForwardRequest request -> {
-forwarder.onForwardRequest(sender, request);
-escalations.onForwardRequest(sender, request);
-}
-case EscalationNotice notice -> escalations.onNotice(sender, notice);
+                forwarder.onForwardRequest(sender, request);
+                escalations.onForwardRequest(sender, request);
+            }
+            case EscalationNotice notice -> escalations.onNotice(sender, notice);
             case LockRequest request -> freshness.onRequest(sender, request);
             case HeaderRequest request -> server.onHeaderRequest(sender, request);
             case RangeRequest request -> server.onRangeRequest(sender, request);
@@ -215,13 +224,13 @@ case EscalationNotice notice -> escalations.onNotice(sender, notice);
             default -> {
                 onStateMessage(sender, message);
                 context.markChanged();
-}
-}
-if (tree.getBlocks().size() < MIN_DEFERRING_BLOCK_COUNT) {
-context.finishEvent();
-} else {
-context.finishEventLater();
-}
+            }
+        }
+        if (tree.getBlocks().size() < MIN_DEFERRING_BLOCK_COUNT) {
+            context.finishEvent();
+        } else {
+            context.finishEventLater();
+        }
     }
 
     /** Repeats what {@code member} may have missed while it was disconnected. */

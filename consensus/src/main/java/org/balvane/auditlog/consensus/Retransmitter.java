@@ -9,13 +9,13 @@ import org.jspecify.annotations.Nullable;
 final class Retransmitter {
     private static final long IDLE_SLACK_MILLIS = 150;
     private static final long MIN_BUSY_STALL_MILLIS = 150;
-private static final long BEHIND_INTERVAL_MILLIS = 600;
+    private static final long BEHIND_INTERVAL_MILLIS = 600;
 
     private final Context context;
     private final BlockTree tree;
     private final CertifiedHead head;
-private final HealthClock health;
-private final PipelineMetrics metrics;
+    private final HealthClock health;
+    private final PipelineMetrics metrics;
     private final Committer committer;
     private final StatusExchange status;
     private final PrepareVoter prepareVoter;
@@ -26,8 +26,10 @@ private final PipelineMetrics metrics;
 
     Retransmitter(
             Context context,
-            BlockTree tree, CertifiedHead head, HealthClock health,
-PipelineMetrics metrics,
+            BlockTree tree,
+            CertifiedHead head,
+            HealthClock health,
+            PipelineMetrics metrics,
             Committer committer,
             StatusExchange status,
             PrepareVoter prepareVoter,
@@ -36,8 +38,9 @@ PipelineMetrics metrics,
             Elector elector) {
         this.context = context;
         this.tree = tree;
-        this.head = head; this.health = health;
-this.metrics = metrics;
+        this.head = head;
+        this.health = health;
+        this.metrics = metrics;
         this.committer = committer;
         this.status = status;
         this.prepareVoter = prepareVoter;
@@ -49,8 +52,11 @@ this.metrics = metrics;
     void tick() {
         long now = context.getTimeMillis();
         // A node that is merely behind is not needed for the quorum, and every peer would answer each status.
-boolean isShardAdvancing = head.getHeight() > tree.getRootHeight() && health.getMillis() - head.getAdvancedHealthMillis() < MIN_BUSY_STALL_MILLIS + metrics.getBlockMillis() / 4;
-if (now - sentMillis >= (isShardAdvancing ? BEHIND_INTERVAL_MILLIS : StatusExchange.INTERVAL_MILLIS) && isStalled(now)) {
+        boolean isShardAdvancing = head.getHeight() > tree.getRootHeight()
+                && health.getMillis() - head.getAdvancedHealthMillis()
+                        < MIN_BUSY_STALL_MILLIS + metrics.getBlockMillis() / 4;
+        if (now - sentMillis >= (isShardAdvancing ? BEHIND_INTERVAL_MILLIS : StatusExchange.INTERVAL_MILLIS)
+                && isStalled(now)) {
             sentMillis = now;
             resend(context.others);
             elector.resendVote();

@@ -28,9 +28,10 @@ final class NodeThreads implements AutoCloseable {
     NodeThreads() {
         int coreCount = Runtime.getRuntime().availableProcessors();
         eventLoop.execute(() -> Thread.currentThread().setPriority(Thread.MAX_PRIORITY));
-// Without a spare core, another thread would only add context switches.
-        computeExecutor =
-                coreCount == 1 ? eventLoop : createPool("compute-", Math.min(coreCount - 1, MAX_COMPUTE_THREAD_COUNT), Thread.MAX_PRIORITY);
+        // Without a spare core, another thread would only add context switches.
+        computeExecutor = coreCount == 1
+                ? eventLoop
+                : createPool("compute-", Math.min(coreCount - 1, MAX_COMPUTE_THREAD_COUNT), Thread.MAX_PRIORITY);
         blockingExecutor = createPool("read-", Math.clamp(coreCount, 2, 4), Thread.NORM_PRIORITY);
     }
 
@@ -67,7 +68,11 @@ final class NodeThreads implements AutoCloseable {
                 30,
                 TimeUnit.SECONDS,
                 new LinkedBlockingQueue<>(),
-                Thread.ofPlatform().name(namePrefix, 0).daemon().priority(priority).factory());
+                Thread.ofPlatform()
+                        .name(namePrefix, 0)
+                        .daemon()
+                        .priority(priority)
+                        .factory());
         pool.allowCoreThreadTimeOut(true);
         return pool;
     }

@@ -28,8 +28,9 @@ final class StoreHealth {
 
     /** Starts a thread in which any exception fails the store. */
     Thread startThread(String name, int priority, Task task) {
-return Thread.ofPlatform()
-.name(name).priority(priority)
+        return Thread.ofPlatform()
+                .name(name)
+                .priority(priority)
                 .daemon()
                 .uncaughtExceptionHandler((thread, error) -> fail(new IOException(name + " failed: " + error, error)))
                 .start(() -> {

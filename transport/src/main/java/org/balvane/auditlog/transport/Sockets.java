@@ -100,7 +100,8 @@ public final class Sockets {
         ChannelConfig config = channel.config();
         config.setOption(ChannelOption.TCP_NODELAY, true);
         config.setOption(EpollChannelOption.TCP_NOTSENT_LOWAT, MAX_UNSENT_BYTES);
-        // One read per turn of the event loop. Longer turns on a busy host overflow the datagram socket and delay timers.
+        // One read per turn of the event loop. Longer turns on a busy host overflow the datagram socket and delay
+        // timers.
         config.setRecvByteBufAllocator(new FixedRecvByteBufAllocator(64 * 1024).maxMessagesPerRead(1));
         config.setWriteBufferWaterMark(new WriteBufferWaterMark(64 * 1024, 128 * 1024));
         String problem = selectBbr(channel);

@@ -1,6 +1,5 @@
 package org.balvane.auditlog.consensus.message;
 
-import org.balvane.auditlog.consensus.message.Message;
 import org.balvane.auditlog.format.Decoder;
 import org.balvane.auditlog.format.Encoder;
 import org.balvane.auditlog.format.ProducerId;

@@ -14,7 +14,8 @@ public sealed interface Message extends Encodable
                 TentativeCheckpointVote,
                 Forward,
                 ForwardRequest,
-                Escalation, EscalationNotice,
+                Escalation,
+                EscalationNotice,
                 RecordOffer,
                 Status,
                 Suspicion,
@@ -66,7 +67,8 @@ public sealed interface Message extends Encodable
             .register(26, SnapshotReply.class, SnapshotReply::readFrom)
             .register(27, VoteRequest.class, decoder -> new VoteRequest())
             .register(28, TentativeCheckpointVote.class, TentativeCheckpointVote::readFrom)
-            .register(29, EarlyPrepare.class, EarlyPrepare::readFrom).register(30, EscalationNotice.class, EscalationNotice::readFrom);
+            .register(29, EarlyPrepare.class, EarlyPrepare::readFrom)
+            .register(30, EscalationNotice.class, EscalationNotice::readFrom);
 
     default Delivery getDelivery() {
         return Delivery.CONTROL;

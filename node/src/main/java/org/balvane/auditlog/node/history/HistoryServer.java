@@ -34,7 +34,11 @@ final class HistoryServer {
             30,
             TimeUnit.SECONDS,
             new LinkedBlockingQueue<>(),
-            Thread.ofPlatform().name("history-server").daemon().priority(Thread.NORM_PRIORITY).factory(),
+            Thread.ofPlatform()
+                    .name("history-server")
+                    .daemon()
+                    .priority(Thread.NORM_PRIORITY)
+                    .factory(),
             new ThreadPoolExecutor.DiscardPolicy());
 
     HistoryServer(LogHistory history, HistoryNetwork network) {

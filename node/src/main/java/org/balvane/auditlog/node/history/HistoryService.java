@@ -76,15 +76,19 @@ public final class HistoryService implements AutoCloseable {
     }
 
     private static Thread startLoop(String name, Step step) {
-        return Thread.ofPlatform().name(name).daemon().priority(Thread.NORM_PRIORITY).start(() -> {
-            try {
-                while (!Thread.interrupted()) {
-                    runStep(step);
-                }
-            } catch (InterruptedException e) {
-                LOG.debug("{} stopped", name);
-            }
-        });
+        return Thread.ofPlatform()
+                .name(name)
+                .daemon()
+                .priority(Thread.NORM_PRIORITY)
+                .start(() -> {
+                    try {
+                        while (!Thread.interrupted()) {
+                            runStep(step);
+                        }
+                    } catch (InterruptedException e) {
+                        LOG.debug("{} stopped", name);
+                    }
+                });
     }
 
     private static void runStep(Step step) throws InterruptedException {

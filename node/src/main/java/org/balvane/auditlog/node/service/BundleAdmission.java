@@ -1,9 +1,8 @@
 package org.balvane.auditlog.node.service;
 
-import java.util.List;
-
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.List;
 import org.balvane.auditlog.format.Bundle;
 import org.balvane.auditlog.format.ClientCertificate;
 import org.balvane.auditlog.format.Committee;
@@ -23,9 +22,9 @@ final class BundleAdmission {
     private static final int ENTRY_OVERHEAD_BYTES = 64;
 
     /** Bounds how long one session holds a compute thread. */
-private static final int MAX_BATCH_BUNDLE_COUNT = 32;
+    private static final int MAX_BATCH_BUNDLE_COUNT = 32;
 
-private record Submission(long requestId, ClientCertificate certificate, Bundle bundle) {
+    private record Submission(long requestId, ClientCertificate certificate, Bundle bundle) {
         long getHeapBytes() {
             return bundle.getEncodedLength() + (bundle.getEntries().size() + 4L) * ENTRY_OVERHEAD_BYTES;
         }
@@ -67,7 +66,7 @@ private record Submission(long requestId, ClientCertificate certificate, Bundle 
         queuedBytes += submission.getHeapBytes();
         session.setAppendQueueFull(queuedBytes >= MAX_QUEUED_BYTES);
         if (queue.size() == 1) {
-verifyBatch();
+            verifyBatch();
         }
     }
 
@@ -104,41 +103,45 @@ verifyBatch();
     }
 
     /** One task per bundle would limit a producer to one bundle per turn of the event loop, which is slow on a busy host. */
-private void verifyBatch() {
-List<Submission> batch = queue.stream().limit(MAX_BATCH_BUNDLE_COUNT).toList();
-LedgerState state = context.replica().getState();
-context.verifications()
-.submit(
-session,
-() -> batch.stream().map(submission -> createOutcome(submission, state)).toList(),
-this::finishBatch,
-refusal -> finishBatch(batch.stream().<Runnable>map(submission -> () -> refuse(submission, refusal)).toList()));
-}
+    private void verifyBatch() {
+        List<Submission> batch = queue.stream().limit(MAX_BATCH_BUNDLE_COUNT).toList();
+        LedgerState state = context.replica().getState();
+        context.verifications()
+                .submit(
+                        session,
+                        () -> batch.stream()
+                                .map(submission -> createOutcome(submission, state))
+                                .toList(),
+                        this::finishBatch,
+                        refusal -> finishBatch(batch.stream()
+                                .<Runnable>map(submission -> () -> refuse(submission, refusal))
+                                .toList()));
+    }
 
-private void finishBatch(List<Runnable> outcomes) {
-for (int index = 0; index < outcomes.size(); index++) {
-long heapBytes = queue.removeFirst().getHeapBytes();
-queuedBytes -= heapBytes;
-context.appendBudget().release(producer.member(), heapBytes);
-}
-if (!queue.isEmpty()) {
-verifyBatch();
-}
-outcomes.stream().takeWhile(_ -> session.isOpen()).forEach(Runnable::run);
-session.setAppendQueueFull(queuedBytes >= MAX_QUEUED_BYTES);
-}
+    private void finishBatch(List<Runnable> outcomes) {
+        for (int index = 0; index < outcomes.size(); index++) {
+            long heapBytes = queue.removeFirst().getHeapBytes();
+            queuedBytes -= heapBytes;
+            context.appendBudget().release(producer.member(), heapBytes);
+        }
+        if (!queue.isEmpty()) {
+            verifyBatch();
+        }
+        outcomes.stream().takeWhile(_ -> session.isOpen()).forEach(Runnable::run);
+        session.setAppendQueueFull(queuedBytes >= MAX_QUEUED_BYTES);
+    }
 
-/** Runs on any thread, and returns what the event loop must do with {@code submission}. */
-private Runnable createOutcome(Submission submission, LedgerState state) {
-try {
-verify(submission, state);
-return () -> admit(submission);
-} catch (RefusalException e) {
-return () -> refuse(submission, e.toRefusal());
-}
-}
+    /** Runs on any thread, and returns what the event loop must do with {@code submission}. */
+    private Runnable createOutcome(Submission submission, LedgerState state) {
+        try {
+            verify(submission, state);
+            return () -> admit(submission);
+        } catch (RefusalException e) {
+            return () -> refuse(submission, e.toRefusal());
+        }
+    }
 
-private static void verify(Submission submission, LedgerState state) {
+    private static void verify(Submission submission, LedgerState state) {
         int shard = state.getHeader().origin().shard();
         Committee committee = state.getConfigurations().getCommittee(shard);
         ClientCertificate certificate = submission.certificate();
@@ -157,7 +160,6 @@ private static void verify(Submission submission, LedgerState state) {
             throw new RefusalException(
                     RefusalReason.INVALID, "a key of " + submission.bundle() + " does not route to shard " + shard);
         }
-        
     }
 
     private void admit(Submission submission) {

@@ -170,7 +170,7 @@ final class UdpSocket {
     /** Reuses one buffer for every read, and reads again only if the last {@code recvmmsg} call may have filled it. */
     private final class ReadBufferAllocator extends DefaultMaxMessagesRecvByteBufAllocator {
         /** Drains most of the socket buffer in one turn of the event loop, however long the connections make that turn. */
-private static final int MAX_READ_COUNT = 96;
+        private static final int MAX_READ_COUNT = 96;
 
         private final ByteBuf buffer = Unpooled.unreleasableBuffer(
                 Unpooled.wrappedBuffer(ByteBuffer.allocateDirect(READ_SLOT_COUNT * READ_SLOT_LENGTH)));
