@@ -28,6 +28,7 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.Random;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ExecutionException;
@@ -55,6 +56,8 @@ import picocli.CommandLine.Option;
                 "Sends open-loop HTTP load to a running gateway, and compares its latency with the client library's at the same time.")
 public final class GatewayLoadCommand implements Callable<Integer> {
     private static final int DIRECT_RATE = 1000;
+    private static final int DIRECT_BATCH_RATE = 50;
+    private static final int MAX_HANDSHAKE_COUNT = 32;
     private static final int KEY_COUNT = 100_000;
     private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(20);
 
@@ -85,6 +88,9 @@ public final class GatewayLoadCommand implements Callable<Integer> {
 
     private final Latencies viaGateway = new Latencies();
     private final Latencies direct = new Latencies();
+    /** A batch waits for the slowest of its shards, with or without a gateway. */
+    private final Latencies directBatches = new Latencies();
+
     private final Random random = new Random();
     private volatile long startNanos;
 
@@ -113,7 +119,7 @@ public final class GatewayLoadCommand implements Callable<Integer> {
         void print(String name, int entriesPerRequest) {
             System.out.printf(
                     Locale.ROOT,
-                    "%-8s %6d entries/s  p50 %6.1f ms  p99 %6.1f ms  p99.9 %6.1f ms  errors %d  unanswered %d%n",
+                    "%-15s %6d entries/s  p50 %6.1f ms  p99 %6.1f ms  p99.9 %6.1f ms  errors %d  unanswered %d%n",
                     name,
                     micros.getTotalCount() * entriesPerRequest / durationSeconds,
                     getMillis(50),
@@ -158,15 +164,23 @@ public final class GatewayLoadCommand implements Callable<Integer> {
             var _ = loops.shutdownGracefully();
         }
         viaGateway.print("gateway", batchSize);
-        direct.print("library", 1);
-        System.out.printf(
-                Locale.ROOT,
-                "added: p50 %.1f ms, p99 %.1f ms%n",
-                viaGateway.getMillis(50) - direct.getMillis(50),
-                viaGateway.getMillis(99) - direct.getMillis(99));
+        printComparison("library", direct, 1);
+        if (batchSize > 1) {
+            printComparison("library batches", directBatches, batchSize);
+        }
         return viaGateway.errorCount.sum() + viaGateway.pendingCount.get() == 0
                 ? ExitCode.SUCCESS
                 : ExitCode.UNAVAILABLE;
+    }
+
+    private void printComparison(String name, Latencies baseline, int entriesPerRequest) {
+        baseline.print(name, entriesPerRequest);
+        System.out.printf(
+                Locale.ROOT,
+                "added to %s: p50 %.1f ms, p99 %.1f ms%n",
+                name,
+                viaGateway.getMillis(50) - baseline.getMillis(50),
+                viaGateway.getMillis(99) - baseline.getMillis(99));
     }
 
     private List<Channel> openConnections(EventLoopGroup loops, GatewaySettings.Http http)
@@ -188,13 +202,20 @@ public final class GatewayLoadCommand implements Callable<Integer> {
                 });
         List<Channel> channels = new ArrayList<>();
         while (channels.size() < connectionCount) {
-            Channel channel = bootstrap.connect(http.host(), http.port()).sync().channel();
-            if (http.useTls()) {
-                channel.pipeline().get(SslHandler.class).handshakeFuture().sync();
-            }
-            channels.add(channel);
+            channels.add(bootstrap.connect(http.host(), http.port()).sync().channel());
+            awaitHandshake(channels.get(Math.max(0, channels.size() - MAX_HANDSHAKE_COUNT)));
+        }
+        for (Channel channel : channels) {
+            awaitHandshake(channel);
         }
         return channels;
+    }
+
+    private static void awaitHandshake(Channel channel) throws InterruptedException {
+        SslHandler handler = channel.pipeline().get(SslHandler.class);
+        if (handler != null) {
+            handler.handshakeFuture().sync();
+        }
     }
 
     private void generateLoad(AuditLogClient client, List<Channel> channels) throws IOException, InterruptedException {
@@ -207,10 +228,14 @@ public final class GatewayLoadCommand implements Callable<Integer> {
                 + Duration.ofSeconds((long) warmupSeconds + durationSeconds).toNanos();
         long directNanos = startNanos;
         int count = 0;
+        int directCount = 0;
         for (long planned = startNanos; planned < endNanos; planned += computeInterval(planned)) {
             for (; directNanos <= planned; directNanos += 1_000_000_000 / DIRECT_RATE) {
                 sleepUntil(directNanos);
-                sendDirect(client, events.get(random.nextInt(events.size())), directNanos);
+                sendDirect(client, events, 1, direct, directNanos);
+                if (batchSize > 1 && ++directCount % (DIRECT_RATE / DIRECT_BATCH_RATE) == 0) {
+                    sendDirect(client, events, batchSize, directBatches, directNanos);
+                }
             }
             sleepUntil(planned);
             StringBuilder body = new StringBuilder();
@@ -225,19 +250,25 @@ public final class GatewayLoadCommand implements Callable<Integer> {
             channel.pipeline().get(Caller.class).plannedTimes.add(planned);
             var _ = channel.writeAndFlush(Unpooled.wrappedBuffer(request.getBytes(StandardCharsets.ISO_8859_1)));
         }
-        while (viaGateway.pendingCount.get() + direct.pendingCount.get() > 0
+        while (viaGateway.pendingCount.get() + direct.pendingCount.get() + directBatches.pendingCount.get() > 0
                 && System.nanoTime() < endNanos + DRAIN_TIMEOUT.toNanos()) {
             Thread.sleep(10);
         }
     }
 
-    private void sendDirect(AuditLogClient client, String event, long plannedNanos)
+    private void sendDirect(
+            AuditLogClient client, List<String> events, int entryCount, Latencies latencies, long plannedNanos)
             throws IOException, InterruptedException {
-        direct.pendingCount.incrementAndGet();
-        var _ = client.append(
-                        new Entry(Bytes.fromUtf8(Integer.toString(random.nextInt(KEY_COUNT))), Bytes.fromUtf8(event)),
-                        Duration.ZERO)
-                .whenComplete((_, error) -> direct.record(plannedNanos, error == null));
+        latencies.pendingCount.incrementAndGet();
+        CompletableFuture<?>[] results = new CompletableFuture<?>[entryCount];
+        for (int i = 0; i < entryCount; i++) {
+            Entry entry = new Entry(
+                    Bytes.fromUtf8(Integer.toString(random.nextInt(KEY_COUNT))),
+                    Bytes.fromUtf8(events.get(random.nextInt(events.size()))));
+            results[i] = client.append(entry, Duration.ZERO);
+        }
+        var _ = CompletableFuture.allOf(results)
+                .whenComplete((_, error) -> latencies.record(plannedNanos, error == null));
     }
 
     private long computeInterval(long plannedNanos) {
