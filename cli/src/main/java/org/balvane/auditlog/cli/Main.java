@@ -1,5 +1,11 @@
 package org.balvane.auditlog.cli;
 
+import java.io.IOException;
+import java.io.PrintStream;
+import java.nio.charset.StandardCharsets;
+import java.time.Instant;
+import java.time.OffsetDateTime;
+import java.time.format.DateTimeParseException;
 import org.balvane.auditlog.cli.archive.ArchiveCommand;
 import org.balvane.auditlog.cli.archive.DownloadCommand;
 import org.balvane.auditlog.cli.archive.PruneCommand;
@@ -59,7 +65,16 @@ public final class Main extends RootCommand {
     private Main() {}
 
     public static void main(String[] arguments) {
-        System.exit(selectCommandLine(arguments.length == 0 ? "" : arguments[0]).execute(arguments));
+        StandardOutput output = new StandardOutput();
+        System.setOut(new PrintStream(output, true, StandardCharsets.UTF_8));
+        int exitCode =
+                selectCommandLine(arguments.length == 0 ? "" : arguments[0]).execute(arguments);
+        IOException failure = output.getFailure();
+        if (exitCode == ExitCode.SUCCESS && failure != null) {
+            System.err.println("auditlog: " + failure.getMessage());
+            exitCode = ExitCode.UNAVAILABLE;
+        }
+        System.exit(exitCode);
     }
 
     /** Returns a parser for the command {@code name} alone if there is one, since inspecting all commands is slow. */
@@ -88,8 +103,18 @@ public final class Main extends RootCommand {
                 // A routing key or file name may start with '@'.
                 .setExpandAtFiles(false)
                 .setCaseInsensitiveEnumValuesAllowed(true)
+                .registerConverter(Instant.class, Main::parseTime)
                 .setParameterExceptionHandler(errorHandler)
                 .setExecutionExceptionHandler(errorHandler);
+    }
+
+    private static Instant parseTime(String text) {
+        try {
+            return OffsetDateTime.parse(text).toInstant();
+        } catch (DateTimeParseException _) {
+            throw new CommandLine.TypeConversionException("'" + text
+                    + "'; expected a date, time and zone, such as 2027-01-08T00:00Z or 2027-01-08T09:30:00+01:00");
+        }
     }
 
     static final class ManifestVersion implements CommandLine.IVersionProvider {

@@ -22,6 +22,7 @@ import org.balvane.auditlog.format.VerificationException;
 import org.balvane.auditlog.format.json.AtomicFiles;
 import org.balvane.auditlog.format.json.GenesisFile;
 import org.balvane.auditlog.format.json.Json;
+import org.balvane.auditlog.format.json.TextFiles;
 import org.balvane.auditlog.format.json.Toml;
 import org.balvane.auditlog.transport.tls.Credentials;
 import org.balvane.auditlog.transport.tls.Identity;
@@ -184,8 +185,8 @@ public final class ClientConfig {
     }
 
     private ProducerCredential readProducerCredential(Settings settings) throws IOException {
-        String keyText = Bytes.wrap(Files.readAllBytes(file.resolveSibling(settings.producerKey())))
-                .toUtf8();
+        String keyText =
+                TextFiles.read(file.resolveSibling(settings.producerKey())).toUtf8();
         try {
             Ed25519 key = Ed25519.importPrivateKey(keyText);
             ClientCertificate certificate =

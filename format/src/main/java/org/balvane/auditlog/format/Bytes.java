@@ -62,6 +62,10 @@ public final class Bytes implements Encodable {
         return length;
     }
 
+    public boolean startsWith(Bytes prefix) {
+        return length >= prefix.length && slice(0, prefix.length).equals(prefix);
+    }
+
     public Bytes slice(int start, int sliceLength) {
         Objects.checkFromIndexSize(start, sliceLength, length);
         return new Bytes(array, offset + start, sliceLength);

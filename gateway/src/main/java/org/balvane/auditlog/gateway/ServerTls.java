@@ -5,7 +5,6 @@ import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
 import java.io.IOException;
 import java.io.StringReader;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.PrivateKey;
@@ -16,6 +15,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.FormatException;
+import org.balvane.auditlog.format.json.TextFiles;
 import org.balvane.auditlog.transport.tls.Credentials;
 import org.bouncycastle.asn1.pkcs.PrivateKeyInfo;
 import org.bouncycastle.cert.X509CertificateHolder;
@@ -77,9 +77,9 @@ public final class ServerTls {
 
     private Contents readContents() throws IOException {
         return new Contents(
-                Bytes.wrap(Files.readAllBytes(certificateFile)),
-                Bytes.wrap(Files.readAllBytes(keyFile)),
-                authorityFile == null ? Bytes.EMPTY : Bytes.wrap(Files.readAllBytes(authorityFile)));
+                TextFiles.read(certificateFile),
+                TextFiles.read(keyFile),
+                authorityFile == null ? Bytes.EMPTY : TextFiles.read(authorityFile));
     }
 
     private Loaded loadContents(Contents contents) {
@@ -127,8 +127,7 @@ public final class ServerTls {
 
     private static List<Object> parseBlocks(Bytes pem, Path file) {
         List<Object> blocks = new ArrayList<>();
-        // A byte order mark would hide the first block.
-        try (PEMParser parser = new PEMParser(new StringReader(pem.toUtf8().replace("\uFEFF", "")))) {
+        try (PEMParser parser = new PEMParser(new StringReader(pem.toUtf8()))) {
             for (Object block = parser.readObject(); block != null; block = parser.readObject()) {
                 blocks.add(block);
             }

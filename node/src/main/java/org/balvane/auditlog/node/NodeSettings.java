@@ -1,13 +1,13 @@
 package org.balvane.auditlog.node;
 
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
 import org.balvane.auditlog.consensus.Tuning;
 import org.balvane.auditlog.format.FormatException;
 import org.balvane.auditlog.format.Limits;
 import org.balvane.auditlog.format.json.Json;
+import org.balvane.auditlog.format.json.TextFiles;
 import org.balvane.auditlog.format.json.Toml;
 import org.balvane.auditlog.node.history.HistoryService;
 import org.balvane.auditlog.storage.LogStore;
@@ -62,7 +62,7 @@ public record NodeSettings(
     }
 
     public static NodeSettings read(Path file) throws IOException {
-        return parse(file.toString(), Files.readAllBytes(file));
+        return parse(file.toString(), TextFiles.read(file).toByteArray());
     }
 
     /** Parses {@code content}; {@code source} names it in error messages. */

@@ -3,6 +3,7 @@ package org.balvane.auditlog.testkit;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.balvane.auditlog.transport.TestNetwork.waitUntil;
 
+import java.io.File;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
@@ -134,6 +135,14 @@ final class ClientCommandsIT {
         Path oversized = writeInput("a\n" + "x".repeat(Limits.MAX_ENTRY_BYTES + 1) + "\nb\n");
         assertThat(append(oversized).expectExitCode(2).errors()).contains("line 2", "262144");
         append(directory.resolve("missing")).expectExitCode(2);
+        assertThat(Auditlog.run("status", "--client", directory)
+                        .expectExitCode(2)
+                        .errors())
+                .contains(directory + " is a directory");
+        assertThat(Auditlog.run("lookup", "--client", clientFile, "--key", "k", "--since", "2027-01-08")
+                        .expectExitCode(2)
+                        .errors())
+                .contains("expected a date, time and zone");
         Path input = writeInput("a\n");
         Auditlog.run("append", "--client", clientFile, "--key", "k".repeat(257), "--receipts", receiptsFile, input)
                 .expectExitCode(2);
@@ -152,6 +161,41 @@ final class ClientCommandsIT {
         Auditlog.run("read", "--client", clientFile, "--shard", 0, "--receipts", input)
                 .expectExitCode(2);
         assertThat(readLog()).isEmpty();
+    }
+
+    @Test
+    void keysAreUtf8InTheCLocale() throws Exception {
+        assertThat(appendInCLocale("M\\374ller")).isEqualTo(2);
+        assertThat(appendInCLocale("M\\303\\274ller")).isZero();
+
+        JsonNode entry = JSON.readTree(Auditlog.runSuccessfully("read", "--client", clientFile, "--shard", 0));
+        assertThat(entry.get("key").asString())
+                .isEqualTo(Bytes.fromUtf8("Müller").toBase64());
+    }
+
+    /** The shell expands the octal escapes of {@code key}, so this JVM's own locale does not matter. */
+    private int appendInCLocale(String key) throws Exception {
+        ProcessBuilder builder =
+                Auditlog.createProcess("append", "--client", clientFile, "--receipts", receiptsFile, writeInput("a"));
+        List<String> command = new ArrayList<>(List.of("sh", "-c", "LC_ALL=C \"$@\" --key \"$(printf \"$0\")\"", key));
+        command.addAll(builder.command());
+        return builder.command(command).start().waitFor();
+    }
+
+    @Test
+    void resultsReachStandardOutputOrTheCommandFails() throws Exception {
+        Files.writeString(clientFile, "\uFEFF" + Files.readString(clientFile));
+        Files.writeString(
+                receiptsFile,
+                Auditlog.runSuccessfully(
+                        "append", "--client", clientFile, "--key", "k", "--receipts", "-", writeInput("a")));
+        assertReceipts(receiptsFile, List.of("a"), readLog());
+
+        Process proof = Auditlog.createProcess("prove", "inclusion", "--client", clientFile, "--shard", 0, "--index", 0)
+                .redirectOutput(new File("/dev/full"))
+                .start();
+        assertThat(proof.errorReader().readLine()).contains("cannot write to standard output");
+        assertThat(proof.waitFor()).isEqualTo(3);
     }
 
     @Test

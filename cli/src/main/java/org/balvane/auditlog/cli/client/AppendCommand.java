@@ -45,7 +45,8 @@ public final class AppendCommand implements Callable<Integer> {
             names = "--receipts",
             required = true,
             paramLabel = "R",
-            description = "The JSON Lines file to write. If an append to it was interrupted, that append continues.")
+            description =
+                    "The JSON Lines file to write; - is standard output. If an append to it was interrupted, that append continues.")
     Path receiptsFile;
 
     @Option(
@@ -62,6 +63,13 @@ public final class AppendCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, InterruptedException, ExecutionException {
+        // The JVM replaces each undecodable byte of an argument, so different keys would become one.
+        if (key.contains("\ufffd")) {
+            throw new FormatException("--key is not valid UTF-8, or the system lacks the locale C.UTF-8");
+        }
+        if (receiptsFile.toString().equals("-")) {
+            receiptsFile = Path.of("/dev/stdout");
+        }
         Bytes keyBytes = Bytes.fromUtf8(key);
         FormatException.checkRange("the length of --key in bytes", keyBytes.length(), 0, Limits.MAX_KEY_BYTES);
         boolean isStandardInput = inputFile.toString().equals("-");
@@ -79,7 +87,7 @@ public final class AppendCommand implements Callable<Integer> {
         return ExitCode.SUCCESS;
     }
 
-    /** Rejects a file with an oversized or malformed record before any of it is appended. Returns its size, or 0 for a pipe. */
+    /** Returns the size of the input file, or 0 for a pipe, which cannot be checked in advance. */
     private long checkInputFile() throws IOException {
         if (Files.isDirectory(inputFile)) {
             throw new FormatException(inputFile + " is a directory; expected a file");
@@ -90,13 +98,8 @@ public final class AppendCommand implements Callable<Integer> {
         if (Files.exists(receiptsFile) && Files.isSameFile(inputFile, receiptsFile)) {
             throw new FormatException("--receipts names the input file " + inputFile);
         }
-        try (InputStream input = Files.newInputStream(inputFile)) {
-            LineReader lines = new LineReader(input, inputFile.toString(), format);
-            while (lines.readLine() != null) {}
-            return lines.getPosition();
-        } catch (FormatException e) {
-            throw new FormatException(e.getMessage() + "; nothing was appended", e);
-        }
+        InputCheck.checkRecords(inputFile, format);
+        return Files.size(inputFile);
     }
 
     private void appendLines(AuditLogClient client, LineReader lines, Bytes keyBytes, long totalBytes)

@@ -2,9 +2,12 @@ package org.balvane.auditlog.cli.client;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
@@ -24,6 +27,9 @@ import org.jspecify.annotations.Nullable;
 final class AppendJob {
     /** Bounds the entries between the input and the receipts file. */
     static final int MAX_PENDING_BYTES = 16 << 20;
+
+    /** The share of {@link #MAX_PENDING_BYTES} that one write of receipts frees at most. */
+    private static final int MAX_WRITE_BYTES = 4 << 20;
 
     private static final int ENTRY_OVERHEAD_BYTES = 512;
 
@@ -67,14 +73,22 @@ final class AppendJob {
     void run(EntrySource input, LongConsumer onProgress) throws IOException, InterruptedException, ExecutionException {
         Thread.ofPlatform().name("append-submit").daemon().start(() -> submitAll(new EntryPrefetcher(input)));
         while (true) {
-            if (events.isEmpty()) {
-                receipts.flush();
-            }
             switch (events.take()) {
-                case Submitted submitted -> {
-                    receipts.write(awaitSaved(submitted).getReceipt());
-                    pendingBytes.release(getPendingBytes(submitted.entry));
-                    onProgress.accept(submitted.inputPosition);
+                case Submitted first -> {
+                    List<SavedEntry> saved = new ArrayList<>(List.of(awaitSaved(first)));
+                    int byteCount = getPendingBytes(first.entry);
+                    Submitted last = first;
+                    while (byteCount < MAX_WRITE_BYTES
+                            && events.peek() instanceof Submitted next
+                            && next.result.state() == Future.State.SUCCESS) {
+                        events.remove();
+                        saved.add(next.result.resultNow());
+                        byteCount += getPendingBytes(next.entry);
+                        last = next;
+                    }
+                    receipts.write(saved);
+                    pendingBytes.release(byteCount);
+                    onProgress.accept(last.inputPosition);
                 }
                 case InputEnded(Exception error) -> {
                     if (error != null) {
@@ -124,9 +138,6 @@ final class AppendJob {
 
     private SavedEntry awaitSaved(Submitted first) throws IOException, InterruptedException, ExecutionException {
         while (true) {
-            if (!first.result.isDone()) {
-                receipts.flush();
-            }
             try {
                 return first.result.get(timeout.toMillis(), TimeUnit.MILLISECONDS);
             } catch (TimeoutException e) {

@@ -1,9 +1,8 @@
 package org.balvane.auditlog.cli.client;
 
-import java.io.FileDescriptor;
-import java.io.FileOutputStream;
 import java.io.IOException;
 import java.util.List;
+import org.balvane.auditlog.cli.StandardOutput;
 import org.balvane.auditlog.client.LogEntry;
 import org.balvane.auditlog.client.seal.EntryPrinter;
 import org.balvane.auditlog.client.seal.Opener;
@@ -12,9 +11,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Opens one page and prints it to standard output, while the caller fetches and verifies the next. */
 final class BackgroundPrinter {
-    /** As with other filters, a consumer such as head may stop reading. */
-    private static final class BrokenPipeException extends IOException {}
-
     /** Passes pages to {@link #print}. */
     interface Source {
         void printPages(BackgroundPrinter printer) throws IOException, VerificationException, InterruptedException;
@@ -24,7 +20,7 @@ final class BackgroundPrinter {
     private @Nullable BackgroundTask<@Nullable Void> pending;
 
     private BackgroundPrinter(Opener opener) {
-        printer = new EntryPrinter(new FileOutputStream(FileDescriptor.out), opener);
+        printer = new EntryPrinter(new StandardOutput(), opener);
     }
 
     /** Returns false if the consumer stopped reading. The pages before a failure of {@code source} are printed. */
@@ -38,7 +34,7 @@ final class BackgroundPrinter {
                 printer.flush();
             }
             return true;
-        } catch (BrokenPipeException _) {
+        } catch (StandardOutput.BrokenPipeException _) {
             return false;
         }
     }
@@ -59,10 +55,8 @@ final class BackgroundPrinter {
             if (task != null) {
                 task.await();
             }
-        } catch (IOException | VerificationException | InterruptedException e) {
-            throw "Broken pipe".equals(e.getMessage())
-                    ? new BrokenPipeException()
-                    : new IOException("cannot write to standard output: " + e.getMessage(), e);
+        } catch (VerificationException | InterruptedException e) {
+            throw new IOException("cannot print the entries: " + e.getMessage(), e);
         }
     }
 }

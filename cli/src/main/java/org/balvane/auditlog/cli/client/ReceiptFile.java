@@ -1,18 +1,22 @@
 package org.balvane.auditlog.cli.client;
 
-import java.io.BufferedOutputStream;
+import java.io.ByteArrayOutputStream;
 import java.io.Closeable;
 import java.io.IOException;
-import java.io.OutputStream;
 import java.io.PrintWriter;
+import java.io.UncheckedIOException;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.Iterator;
+import java.util.List;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
+import java.util.stream.Gatherers;
 import java.util.stream.Stream;
+import org.balvane.auditlog.client.SavedEntry;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.ClientId;
 import org.balvane.auditlog.format.ConfigurationChain;
@@ -27,7 +31,6 @@ import org.balvane.auditlog.format.ProducerState;
 import org.balvane.auditlog.format.VerificationException;
 import org.balvane.auditlog.format.json.AtomicFiles;
 import org.balvane.auditlog.format.json.Json;
-import org.balvane.auditlog.format.receipt.Receipt;
 import org.balvane.auditlog.format.receipt.ReceiptJson;
 import org.jspecify.annotations.Nullable;
 
@@ -36,7 +39,9 @@ import org.jspecify.annotations.Nullable;
  * how the entries are numbered and sealed, so that running the command again continues it without duplicates.
  */
 final class ReceiptFile implements Closeable {
-    private static final int BUFFER_BYTES = 256 * 1024;
+    private static final int THREAD_COUNT = 4;
+    private static final int CHUNK_RECEIPT_COUNT = 128;
+    private static final int EXPECTED_RECEIPT_BYTES = 2048;
 
     /** These name an open stream, even if it is redirected to a regular file. */
     private static final Pattern DESCRIPTOR_PATH = Pattern.compile("/dev/(stdout|stderr|fd/.*)|/proc/.*");
@@ -68,7 +73,6 @@ final class ReceiptFile implements Closeable {
     private final boolean regular;
 
     private FileChannel channel;
-    private OutputStream output;
     private long receiptCount;
     private Bytes sealingSession = Bytes.EMPTY;
 
@@ -81,7 +85,6 @@ final class ReceiptFile implements Closeable {
                 || (Files.isRegularFile(file)
                         && !DESCRIPTOR_PATH.matcher(file.toString()).matches());
         this.channel = openChannel();
-        this.output = createOutput();
     }
 
     long getReceiptCount() {
@@ -146,13 +149,16 @@ final class ReceiptFile implements Closeable {
         }
     }
 
-    void write(Receipt receipt) throws IOException {
-        json.write(receipt, configurations.get(), output);
-        receiptCount++;
-    }
-
-    void flush() throws IOException {
-        output.flush();
+    /** Builds and formats the receipts of {@code entries} in parallel, and writes them in order. */
+    void write(List<SavedEntry> entries) throws IOException {
+        try (Stream<ByteArrayOutputStream> chunks = entries.stream()
+                .gather(Gatherers.windowFixed(CHUNK_RECEIPT_COUNT))
+                .gather(Gatherers.mapConcurrent(THREAD_COUNT, this::formatReceipts))) {
+            for (Iterator<ByteArrayOutputStream> iterator = chunks.iterator(); iterator.hasNext(); ) {
+                iterator.next().writeTo(Channels.newOutputStream(channel));
+            }
+        }
+        receiptCount += entries.size();
     }
 
     /** Makes the receipts durable and ends the append. */
@@ -165,11 +171,10 @@ final class ReceiptFile implements Closeable {
 
     @Override
     public void close() throws IOException {
-        output.close();
+        channel.close();
     }
 
     private void sync() throws IOException {
-        output.flush();
         if (regular) {
             channel.force(true);
         }
@@ -188,8 +193,17 @@ final class ReceiptFile implements Closeable {
         return opened;
     }
 
-    private OutputStream createOutput() {
-        return new BufferedOutputStream(Channels.newOutputStream(channel), BUFFER_BYTES);
+    private ByteArrayOutputStream formatReceipts(List<SavedEntry> entries) {
+        ReceiptJson formatter = new ReceiptJson();
+        ByteArrayOutputStream lines = new ByteArrayOutputStream(entries.size() * EXPECTED_RECEIPT_BYTES);
+        try {
+            for (SavedEntry entry : entries) {
+                formatter.write(entry.getReceipt(), configurations.get(), lines);
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        return lines;
     }
 
     private Path moveToBackup() throws IOException {
@@ -202,7 +216,6 @@ final class ReceiptFile implements Closeable {
         Files.move(target, backup);
         channel.close();
         channel = openChannel();
-        output = createOutput();
         return backup;
     }
 

@@ -96,7 +96,7 @@ public final class CheckCommand implements Callable<Integer> {
         ClientConfig client = files.client();
         report.run(
                 "settings",
-                () -> client.getIdentity() + " of cluster "
+                () -> "member " + client.getHomeMember() + " of cluster "
                         + client.getConfigurations().getGenesisHash() + ", "
                         + files.settings().callers().size() + " callers, "
                         + files.settings().files().size() + " file sources");

@@ -1,20 +1,19 @@
 package org.balvane.auditlog.cli.verify;
 
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
 import org.balvane.auditlog.audit.ReceiptVerifier;
 import org.balvane.auditlog.client.seal.Disclosure;
 import org.balvane.auditlog.format.BlockHeader;
-import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.ConfigurationChain;
 import org.balvane.auditlog.format.Entry;
 import org.balvane.auditlog.format.FormatException;
 import org.balvane.auditlog.format.VerificationException;
 import org.balvane.auditlog.format.json.EvidenceFile;
 import org.balvane.auditlog.format.json.Json;
+import org.balvane.auditlog.format.json.TextFiles;
 import org.balvane.auditlog.format.receipt.ConsistencyFile;
 import org.balvane.auditlog.format.receipt.Receipt;
 import picocli.CommandLine.Command;
@@ -71,7 +70,7 @@ public final class VerifyCommand {
     void verifyContent(@Mixin GenesisOption genesis, @Parameters(paramLabel = "FILE") Path file)
             throws IOException, VerificationException {
         ConfigurationChain chain = genesis.readChain();
-        Disclosure disclosure = Disclosure.parse(Bytes.wrap(Files.readAllBytes(file)), chain);
+        Disclosure disclosure = Disclosure.parse(TextFiles.read(file), chain);
         Entry entry = disclosure.verify(chain);
         Receipt receipt = disclosure.receipt();
         System.out.writeBytes(entry.data().toByteArray());

@@ -3,9 +3,13 @@ package org.balvane.auditlog.client.input;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.Arrays;
+import java.util.HexFormat;
+import java.util.Map;
+import java.util.Optional;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.FormatException;
 import org.balvane.auditlog.format.Limits;
+import org.balvane.auditlog.format.json.TextFiles;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,7 +17,14 @@ import org.jspecify.annotations.Nullable;
  * CRLF, skips empty lines, and keeps every other byte. The input may grow after its end was reached. Not thread-safe.
  */
 public final class RecordReader {
-    private static final Bytes BYTE_ORDER_MARK = Bytes.fromUtf8("\ufeff");
+    /** By their first bytes, the inputs that a split at newline bytes would turn into unreadable entries. */
+    private static final Map<Bytes, String> UNSPLITTABLE_INPUTS = Map.of(
+            parseHex("fffe"), "UTF-16; convert it to UTF-8",
+            parseHex("feff"), "UTF-16; convert it to UTF-8",
+            parseHex("1f8b"), "compressed with gzip; decompress it",
+            parseHex("28b52ffd"), "compressed with zstd; decompress it",
+            parseHex("504b0304"), "a ZIP archive or a spreadsheet; extract or export it as text");
+
     private static final int INITIAL_BUFFER_BYTES = 16 * 1024;
     private static final int MAX_BUFFER_BYTES = 2 * Limits.MAX_ENTRY_BYTES;
 
@@ -107,6 +118,10 @@ public final class RecordReader {
         }
         long length = discardedLength + end - start;
         String problem = csv == null ? null : csv.finishRecord();
+        if (!isWhole && offset == 0 && discardedLength == 0) {
+            problem =
+                    describeUnsplittable(Bytes.wrap(buffer, start, end - start)).orElse(problem);
+        }
         InputRecord record = null;
         if (length > Limits.MAX_ENTRY_BYTES) {
             record = new InputRecord(line, offset, length, null, describeOversize(length));
@@ -155,8 +170,11 @@ public final class RecordReader {
             return false;
         }
         limit += count;
-        if (!isWhole && offset == 0 && discardedLength == 0 && startsWithByteOrderMark()) {
-            start = position = BYTE_ORDER_MARK.length();
+        if (!isWhole
+                && offset == 0
+                && discardedLength == 0
+                && Bytes.wrap(buffer, 0, limit).startsWith(TextFiles.BYTE_ORDER_MARK)) {
+            start = position = TextFiles.BYTE_ORDER_MARK.length();
             offset = start;
             if (csv != null) {
                 var _ = csv.finishRecord();
@@ -165,8 +183,14 @@ public final class RecordReader {
         return position < limit || fillBuffer();
     }
 
-    private boolean startsWithByteOrderMark() {
-        return limit >= BYTE_ORDER_MARK.length()
-                && Bytes.wrap(buffer, 0, BYTE_ORDER_MARK.length()).equals(BYTE_ORDER_MARK);
+    private static Optional<String> describeUnsplittable(Bytes firstRecord) {
+        return UNSPLITTABLE_INPUTS.entrySet().stream()
+                .filter(input -> firstRecord.startsWith(input.getKey()))
+                .map(input -> "the input is " + input.getValue())
+                .findFirst();
+    }
+
+    private static Bytes parseHex(String text) {
+        return Bytes.wrap(HexFormat.of().parseHex(text));
     }
 }

@@ -12,6 +12,7 @@ import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.Domain;
 import org.balvane.auditlog.format.FormatException;
 import org.balvane.auditlog.format.json.AtomicFiles;
+import org.balvane.auditlog.format.json.TextFiles;
 import org.bouncycastle.crypto.AsymmetricCipherKeyPair;
 
 /**
@@ -138,7 +139,7 @@ public record SealingDirectory(Path path) {
     }
 
     private static Bytes readKey(Path file, String kind) throws IOException {
-        String text = Bytes.wrap(Files.readAllBytes(file)).toUtf8().strip();
+        String text = TextFiles.read(file).toUtf8().strip();
         try {
             if (!text.startsWith(getLabel(kind))) {
                 throw new FormatException("expected a line that starts with '" + getLabel(kind) + "'");

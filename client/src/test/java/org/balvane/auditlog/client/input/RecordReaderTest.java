@@ -9,6 +9,7 @@ import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.stream.Collectors;
 import net.jqwik.api.ForAll;
@@ -18,6 +19,7 @@ import org.balvane.auditlog.format.Limits;
 import org.balvane.auditlog.format.Samples;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class RecordReaderTest {
@@ -83,6 +85,19 @@ class RecordReaderTest {
                 .hasMessageContaining("262144");
         assertThat(records.getLast().requireData().toUtf8()).isEqualTo(largest);
         assertThat(records.getLast().offset()).isEqualTo(length + 2);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"fffe61000a00, UTF-16", "feff0061000a, UTF-16", "1f8b080a00, gzip", "504b03040a00, ZIP"})
+    void splitsNeitherUtf16NorAnArchive(String hex, String expectedName) throws IOException {
+        byte[] content = HexFormat.of().parseHex(hex);
+
+        for (RecordFormat format : List.of(RecordFormat.LINES, RecordFormat.CSV)) {
+            InputRecord first = new RecordReader(new ByteArrayInputStream(content), format).readNext();
+            assertThatThrownBy(first::requireData).hasMessageContainingAll("line 1", expectedName);
+        }
+        InputRecord whole = new RecordReader(new ByteArrayInputStream(content), RecordFormat.WHOLE).readNext();
+        assertThat(whole.requireData().toByteArray()).isEqualTo(content);
     }
 
     private static List<InputRecord> readAll(String text, RecordFormat format, int readSize) throws IOException {

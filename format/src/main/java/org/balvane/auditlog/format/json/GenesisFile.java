@@ -27,9 +27,13 @@ public final class GenesisFile {
     /** Reads genesis and, if their file exists, the successors. Content that does not verify is a FormatException. */
     public static ConfigurationChain read(Path genesisFile) throws IOException {
         Genesis genesis = Json.read(genesisFile, Genesis.class);
-        Json.checkVersion(genesis.version());
-        ConfigurationChain chain =
-                ConfigurationChain.fromGenesis(genesis.configuration().toConfiguration());
+        ConfigurationChain chain;
+        try {
+            Json.checkVersion(genesis.version());
+            chain = ConfigurationChain.fromGenesis(genesis.configuration().toConfiguration());
+        } catch (FormatException e) {
+            throw new FormatException(genesisFile + ": " + e.getMessage(), e);
+        }
         if (!genesis.shards().equals(listShards(chain.getNewest()))) {
             throw new FormatException(
                     genesisFile + ": the origins or verifier_keys do not follow from the configuration");

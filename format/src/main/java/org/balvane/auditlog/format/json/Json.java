@@ -3,7 +3,6 @@ package org.balvane.auditlog.format.json;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Objects;
 import java.util.stream.Collectors;
@@ -57,8 +56,9 @@ public final class Json {
     }
 
     public static <T> T read(Path file, Class<T> type) throws IOException {
+        Bytes content = TextFiles.read(file);
         try {
-            return parse(Bytes.wrap(Files.readAllBytes(file)), type);
+            return parse(content, type);
         } catch (FormatException e) {
             throw new FormatException(file + ": " + e.getMessage(), e);
         }

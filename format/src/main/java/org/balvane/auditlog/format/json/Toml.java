@@ -1,7 +1,6 @@
 package org.balvane.auditlog.format.json;
 
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -29,7 +28,7 @@ public final class Toml {
 
     /** Reads {@code file}; {@code defaults} supplies the settings that it omits, also inside tables. */
     public static <T> T read(Path file, Class<T> type, Map<String, ?> defaults) throws IOException {
-        return parse(file.toString(), Files.readAllBytes(file), type, defaults);
+        return parse(file.toString(), TextFiles.read(file).toByteArray(), type, defaults);
     }
 
     /** Parses {@code content}; {@code source} names it in error messages. */
@@ -68,8 +67,10 @@ public final class Toml {
 
     private static String describe(JacksonException error) {
         String name = error.getPath().stream()
-                .map(JacksonException.Reference::getPropertyName)
-                .collect(Collectors.joining("."));
+                .map(step ->
+                        step.getPropertyName() == null ? "[" + step.getIndex() + "]" : "." + step.getPropertyName())
+                .collect(Collectors.joining())
+                .replaceFirst("^\\.", "");
         if (error instanceof UnrecognizedPropertyException unknown) {
             return "unknown setting '" + name + "'; expected one of " + unknown.getKnownPropertyIds();
         }
@@ -77,7 +78,7 @@ public final class Toml {
             return String.valueOf(invalid.getMessage());
         }
         if (name.isEmpty()) {
-            return "line " + error.getLocation().getLineNr() + ": " + error.getOriginalMessage();
+            return "line " + error.getLocation().getLineNr() + ": invalid TOML: " + error.getOriginalMessage();
         }
         return "setting '" + name + "' is missing or has the wrong type";
     }

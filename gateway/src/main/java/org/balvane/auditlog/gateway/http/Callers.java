@@ -4,7 +4,6 @@ import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collections;
 import java.util.HashMap;
@@ -16,6 +15,7 @@ import java.util.regex.Pattern;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.FormatException;
 import org.balvane.auditlog.format.Hash;
+import org.balvane.auditlog.format.json.TextFiles;
 import org.balvane.auditlog.gateway.GatewaySettings;
 import org.balvane.auditlog.gateway.GatewaySettings.Permission;
 
@@ -29,7 +29,7 @@ public final class Callers {
     public Callers(Path settingsFile, List<GatewaySettings.Caller> callers) throws IOException {
         for (GatewaySettings.Caller caller : callers) {
             Path file = settingsFile.resolveSibling(caller.tokenFile());
-            String token = Bytes.wrap(Files.readAllBytes(file)).toUtf8().strip();
+            String token = TextFiles.read(file).toUtf8().strip();
             if (!TOKEN.matcher(token).matches()) {
                 throw new FormatException(
                         file + ": expected a token that matches " + TOKEN + ", as 'openssl rand -hex 32' prints");

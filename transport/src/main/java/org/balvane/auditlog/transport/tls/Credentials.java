@@ -3,7 +3,6 @@ package org.balvane.auditlog.transport.tls;
 import com.amazon.corretto.crypto.provider.AmazonCorrettoCryptoProvider;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
@@ -23,6 +22,7 @@ import java.util.regex.Pattern;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.FormatException;
 import org.balvane.auditlog.format.json.AtomicFiles;
+import org.balvane.auditlog.format.json.TextFiles;
 
 /** An X.509 certificate and its P-256 private key. Both are stored in one PEM file, so that a renewal is atomic. */
 public record Credentials(X509Certificate certificate, PrivateKey privateKey) {
@@ -33,7 +33,7 @@ public record Credentials(X509Certificate certificate, PrivateKey privateKey) {
     private static final String KEY_LABEL = "PRIVATE KEY";
 
     public static Credentials read(Path file) throws IOException {
-        String text = Files.readString(file, StandardCharsets.ISO_8859_1);
+        String text = TextFiles.read(file).toUtf8();
         try {
             Credentials credentials = new Credentials(
                     parseCertificate(Bytes.wrap(decodePem(text, CERTIFICATE_LABEL))),
