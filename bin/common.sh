@@ -5,7 +5,6 @@ LIBRARY_DIRECTORY=$ROOT/lib
 if [[ -f $ROOT/pom.xml ]]; then
   LIBRARY_DIRECTORY=$ROOT/cli/target/lib
 fi
-CACHE_FILE=$LIBRARY_DIRECTORY/commands.aot
 
 # The version is exact because the node uses an incubator module, whose API changes with each JDK release.
 find_jdk() {
@@ -37,11 +36,11 @@ get_class_path() {
   echo "${jars[*]}"
 }
 
-# A cache that is older than a jar holds that jar's earlier classes.
+# Takes a cache file. One that is older than a jar holds that jar's earlier classes.
 is_cache_current() {
   local jar
   for jar in "$LIBRARY_DIRECTORY"/*.jar; do
-    [[ ! $jar -nt $CACHE_FILE ]] || return 1
+    [[ ! $jar -nt $1 ]] || return 1
   done
 }
 

@@ -1,12 +1,17 @@
 package org.balvane.auditlog.cli;
 
 import java.io.IOException;
+import java.io.OutputStream;
 import java.io.PrintWriter;
 import java.io.Writer;
+import java.net.ConnectException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
 import org.balvane.auditlog.cli.client.LibraryPreloader;
@@ -16,12 +21,15 @@ import org.balvane.auditlog.cli.cluster.HostAssignment;
 import org.balvane.auditlog.cli.cluster.MemberDirectory;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.Entry;
+import org.balvane.auditlog.gateway.GatewaySetup;
 
-/** The run from which bin/create-cache records the classes that commands load. It needs no cluster. */
+/** The run from which bin/create-cache records the classes that commands or, with the argument "gateway", the gateway load. It needs no cluster. */
 public final class CacheTraining {
+    private static final int RESPONSE_TIMEOUT_MILLIS = 60_000;
+
     private CacheTraining() {}
 
-    public static void main(String[] arguments) throws IOException {
+    public static void main(String[] arguments) throws IOException, InterruptedException {
         LibraryPreloader.start();
         Path directory = Files.createTempDirectory("auditlog-training-");
         // A stub of node 0, which never responds.
@@ -34,12 +42,45 @@ public final class CacheTraining {
                     .createSealer(1)
                     .seal(new Entry(Bytes.EMPTY, Bytes.fromUtf8("training ".repeat(100))));
             var _ = member.getSealingDirectory().createOpener().open(sealed.key(), sealed.data());
+            if (arguments[0].equals("gateway")) {
+                runGateway(directory.resolve("gateway"), member.getClientFile());
+            }
             runCommand("read", "--client", member.getClientFile(), "--shard", 0, "--node", 0, "--timeout", 0.5);
             Path receiptsFile = Files.writeString(directory.resolve("receipts.jsonl"), "{}");
             runCommand("verify", "receipts", "--genesis", cluster.getGenesisFile(), receiptsFile);
             runCommand("audit", "--genesis", cluster.getGenesisFile(), directory);
         } finally {
             ClusterGenerator.deleteTree(directory);
+        }
+        System.exit(ExitCode.SUCCESS);
+    }
+
+    /** Starts a gateway that follows a file, and returns once it has answered a request or failed. */
+    private static void runGateway(Path directory, Path clientFile) throws IOException, InterruptedException {
+        int httpPort = findFreePort();
+        GatewaySetup.create(directory, clientFile, HostAssignment.LOOPBACK_HOST, httpPort, findFreePort());
+        Path settingsFile = directory.resolve(GatewaySetup.SETTINGS_FILE_NAME);
+        Files.writeString(
+                settingsFile,
+                "[[files]]\nname = 'training'\ndirectory = '.'\npattern = '*.crt'\nformat = 'lines'\n",
+                StandardOpenOption.APPEND);
+        Thread gateway = Thread.ofPlatform().start(() -> runCommand("gateway", "--config", settingsFile));
+        while (!gateway.join(Duration.ofMillis(100))) {
+            try (Socket socket = new Socket(InetAddress.ofLiteral(HostAssignment.LOOPBACK_HOST), httpPort)) {
+                socket.setSoTimeout(RESPONSE_TIMEOUT_MILLIS);
+                socket.getOutputStream()
+                        .write(Bytes.fromUtf8("GET /ready HTTP/1.0\r\n\r\n").array());
+                socket.getInputStream().transferTo(OutputStream.nullOutputStream());
+                return;
+            } catch (ConnectException _) {
+                // The gateway does not listen yet.
+            }
+        }
+    }
+
+    private static int findFreePort() throws IOException {
+        try (ServerSocket socket = new ServerSocket(0, 0, InetAddress.ofLiteral(HostAssignment.LOOPBACK_HOST))) {
+            return socket.getLocalPort();
         }
     }
 
