@@ -31,6 +31,7 @@ public final class MemberRunner {
     private final FaultRecorder faults;
     private final Firewall firewall;
     private final WorkloadProcess workload;
+    private final Pruner pruner;
     private final List<Node> nodes = new ArrayList<>();
     private final boolean mayLie;
     private long planDelayMillis;
@@ -44,6 +45,7 @@ public final class MemberRunner {
         faults = new FaultRecorder(host.member(), host.getHistoryDirectory());
         firewall = new Firewall(host, settings.hosts(), faults);
         workload = new WorkloadProcess(host, planStartMillis, faults);
+        pruner = new Pruner(host);
         for (int shard = 0; shard < settings.shardCount(); shard++) {
             nodes.add(new Node(host, shard));
         }
@@ -84,6 +86,7 @@ public final class MemberRunner {
 
     /** Stops the nodes, which seals their segments. */
     public void stopMember() throws IOException, InterruptedException {
+        pruner.stop();
         stopNodes("TERM");
         faults.close();
         if (host.isVirtual()) {
@@ -159,7 +162,7 @@ public final class MemberRunner {
                 }
             }
             case RESTART_CLIENT -> workload.restart();
-            case PRUNE -> forEachNode(Node::pruneDisk);
+            case PRUNE -> pruner.start();
             case ROTATE_KEYS -> submitRotation();
             case UPGRADE -> {
                 boolean needsRestart = !isUpgraded && !faults.isActive(FaultKind.DOWN);
@@ -189,6 +192,7 @@ public final class MemberRunner {
 
     private void changeDisks(NodeAction action) throws IOException, InterruptedException {
         stopNodes("KILL");
+        pruner.stop();
         forEachNode(action);
     }
 

@@ -147,21 +147,4 @@ final class Node {
         Programs.runProgram(List.of("cp", "-aT"), backupDirectory, dataDirectory);
         Programs.runProgram(List.of("sync", "--file-system"), dataDirectory);
     }
-
-    /** A command that fails, for example because the node is paused, is left in the log. */
-    void pruneDisk() throws IOException, InterruptedException {
-        List<String> command = List.of("timeout", "15", Programs.AUDITLOG.toString());
-        for (List<String> words :
-                List.of(List.of("archive"), List.of("prune", "--before-index", Long.toString(1L << 60)))) {
-            Programs.startProgram(
-                            host.outputDirectory().resolve("commands.log"),
-                            Programs.extendCommand(command, words.toArray()),
-                            "--genesis",
-                            host.run().getGenesisFile(),
-                            "--archive",
-                            host.getArchiveDirectory(),
-                            dataDirectory)
-                    .waitFor();
-        }
-    }
 }

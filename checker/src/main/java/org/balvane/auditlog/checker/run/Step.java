@@ -44,7 +44,7 @@ public record Step(double seconds, Action action, String members, String argumen
         HAND_OVER_UNTIL_BAN,
         /** Kills the workload's process and starts another. */
         RESTART_CLIENT,
-        /** Archives, and prunes everything that is archived. */
+        /** Archives, and prunes everything that is archived, while later steps continue. */
         PRUNE,
         /** Submits a configuration that replaces the signing keys of the members in the argument. */
         ROTATE_KEYS,
