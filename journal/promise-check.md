@@ -116,9 +116,24 @@ A second model, which wrote neither the product nor the check, read each change 
 | Excuse a liar whose term ended soon after the step | Rejected: a working detection also ends the term at once, so a proof that never reaches the log would pass |
 | Require a proof once honest nodes have voted for both blocks | Rejected: it misses a leader whose term ends before any vote, a bug that the product had |
 | The lying node records the headers that it sends, and to whom | Chosen. A term that ends within 400 ms excuses it only if no peer named equivocation as the cause |
+| The same, only after 5 s without any fault | Tried first. It excused a real equivocation 2 s after a slow start, which the old rule would have checked. The liar now records which recipients it hears |
 
 Two bugs planted in `Convictions` (evidence is ignored; evidence is never offered to the log) each violated P6 on real processes. A conviction in one log must now be in
 every log of every shard. The `equivocate` step no longer exempts a member from P8 while it lasts.
 
 P6 was also rarely exercised. On the 45 busy machines only 3 of 17 `handover` commands started in time to find their member leading. The plans keep those steps, and gain
 handovers from the workload's warm client, once a second until someone is banned. Eleven leaders in a row are all honest in 0.8% of the rings of 45.
+
+## Random plans on one machine
+
+| Commits | Runs | With an upgrade | Failures | Longest pause |
+|---|---|---|---|---|
+| Up to `a23bc99`, with idle cores or priority | 31 | 17, from 0.1.0 | The `append` that could not continue | 8.0 s |
+| `0da681c` and `a7d9131`: seeds 402, 501 to 503, 511 to 513 | 7 | 3, from `0da681c`, so nearly the same code | None | 7.0 s |
+| Around `461794f`: seeds 521 to 525, 531 to 535, 541, 542, and 533 again | 13 | 8, from `0da681c` | Seed 533 | 7.9 s |
+
+**Seed 533** (4 members, five runs at once, load average 150): 110 lines of a followed file missed their 60 s. Nothing was lost: started again from the same
+directories, the cluster and the gateway logged all 971 lines once and in order. The plan killed that member's workload four times in 42 s, and the gateway needed
+6 to 10 s to start. Then the shard had no quorum for the last 26 s, because of a mistake of the check: a runner waited for `archive` and `prune`, and performed its
+later steps up to 18 s late. That also kept planned faults from overlapping. Pruning now runs in the background, and the deadline is unchanged. The seed then passed, but with three
+runs at once, so that does not separate the two causes.
