@@ -6,7 +6,6 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.balvane.auditlog.checker.history.Event;
 import org.balvane.auditlog.checker.history.FaultKind;
@@ -22,13 +21,13 @@ import org.balvane.auditlog.consensus.message.TermEndCause;
 import org.balvane.auditlog.format.BlockHeader;
 import org.balvane.auditlog.format.Limits;
 import org.balvane.auditlog.format.MemberSet;
+import org.balvane.auditlog.testkit.liar.ForwardingHost;
 
 /** Stands between a lying replica and its network, and records the first conflicting proposals of each of its terms. */
-final class EquivocationRecorder implements ReplicaHost {
+final class EquivocationRecorder extends ForwardingHost {
     private static final int MAX_HEIGHT_COUNT = 64;
 
     private final int member;
-    private final ReplicaHost host;
     private final Consumer<Event> history;
 
     /** The recipients of each header that this member proposed in {@code proposedTerm}, by height. */
@@ -41,8 +40,8 @@ final class EquivocationRecorder implements ReplicaHost {
     private long accusedTerm = -1;
 
     EquivocationRecorder(int member, ReplicaHost host, Consumer<Event> history) {
+        super(host);
         this.member = member;
-        this.host = host;
         this.history = history;
     }
 
@@ -66,26 +65,6 @@ final class EquivocationRecorder implements ReplicaHost {
             default -> {}
         }
         host.send(recipients, message);
-    }
-
-    @Override
-    public long getTimeMillis() {
-        return host.getTimeMillis();
-    }
-
-    @Override
-    public long getWallClockMillis() {
-        return host.getWallClockMillis();
-    }
-
-    @Override
-    public void schedule(long delayMillis, Runnable callback) {
-        host.schedule(delayMillis, callback);
-    }
-
-    @Override
-    public <T> void compute(Supplier<T> task, Consumer<T> callback) {
-        host.compute(task, callback);
     }
 
     private void observeHeader(MemberSet recipients, BlockHeader header) {

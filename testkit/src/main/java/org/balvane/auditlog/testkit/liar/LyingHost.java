@@ -4,8 +4,6 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.Consumer;
-import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.balvane.auditlog.consensus.ReplicaConfig;
 import org.balvane.auditlog.consensus.ReplicaHost;
@@ -14,17 +12,16 @@ import org.balvane.auditlog.format.MemberSet;
 import org.balvane.auditlog.format.Signer;
 
 /** Stands between a real replica and its host. With no {@link Lie} switched on, it changes nothing. */
-public final class LyingHost implements ReplicaHost {
+public final class LyingHost extends ForwardingHost {
     static final int TICK_MILLIS = 100;
 
-    private final ReplicaHost host;
     private final Liar liar;
     private final Map<Lie, Behavior> behaviors = new EnumMap<>(Lie.class);
     private Behavior.Outlet outlet;
 
     /** {@code adminKey} is the member's own; with it the liar certifies a producer. */
     public LyingHost(ReplicaConfig config, ReplicaHost host, Signer adminKey, RandomGenerator random) {
-        this.host = host;
+        super(host);
         liar = new Liar(config, host, adminKey, random);
         outlet = liar::send;
         host.schedule(TICK_MILLIS, this::tick);
@@ -57,26 +54,6 @@ public final class LyingHost implements ReplicaHost {
     public void send(MemberSet recipients, Message message) {
         liar.observeOutgoing(message);
         outlet.send(recipients, message);
-    }
-
-    @Override
-    public long getTimeMillis() {
-        return host.getTimeMillis();
-    }
-
-    @Override
-    public long getWallClockMillis() {
-        return host.getWallClockMillis();
-    }
-
-    @Override
-    public void schedule(long delayMillis, Runnable callback) {
-        host.schedule(delayMillis, callback);
-    }
-
-    @Override
-    public <T> void compute(Supplier<T> task, Consumer<T> callback) {
-        host.compute(task, callback);
     }
 
     private void tick() {

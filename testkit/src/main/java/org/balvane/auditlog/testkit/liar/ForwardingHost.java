@@ -1,0 +1,34 @@
+package org.balvane.auditlog.testkit.liar;
+
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.balvane.auditlog.consensus.ReplicaHost;
+
+/** Forwards everything but {@link #send} to another host. */
+public abstract class ForwardingHost implements ReplicaHost {
+    protected final ReplicaHost host;
+
+    protected ForwardingHost(ReplicaHost host) {
+        this.host = host;
+    }
+
+    @Override
+    public long getTimeMillis() {
+        return host.getTimeMillis();
+    }
+
+    @Override
+    public long getWallClockMillis() {
+        return host.getWallClockMillis();
+    }
+
+    @Override
+    public void schedule(long delayMillis, Runnable callback) {
+        host.schedule(delayMillis, callback);
+    }
+
+    @Override
+    public <T> void compute(Supplier<T> task, Consumer<T> callback) {
+        host.compute(task, callback);
+    }
+}
