@@ -124,6 +124,20 @@ every log of every shard. The `equivocate` step no longer exempts a member from 
 P6 was also rarely exercised. On the 45 busy machines only 3 of 17 `handover` commands started in time to find their member leading. The plans keep those steps, and gain
 handovers from the workload's warm client, once a second until someone is banned. Eleven leaders in a row are all honest in 0.8% of the rings of 45.
 
+### Second reading of these repairs
+
+A third model read the repairs in turn. No limit, rate, seed or time of an existing step changed.
+
+| Change | As strict as before, and as the promise? |
+|---|---|
+| A proof is required for recorded equivocations only | Yes. It excuses only what P6's known limit names, and applies to every lie that equivocates, which the old rule did not. Logs must now also agree on who is convicted |
+| The recorder marks the member as a liar | **No.** If a product bug had made a replica propose twice before its first lie was switched on, its ban would have passed as a conviction. That is now a defect, which fails the run |
+| An equivocation restarts P8's clock | Yes, as any further fault does; the `equivocate` step did so too. Liars that lead in a row restart it once each, within the step's 5 s |
+| More handovers | Stricter: they are not faults, so their pauses count |
+| Pruning in the background | Stricter in timing. A wipe or a stop drops a pending command, and as before no verdict requires that anything was pruned |
+
+A run in which no liar leads still passes, with P6 reported as `not exercised`, so a report must quote that line.
+
 ## Random plans on one machine
 
 | Commits | Runs | With an upgrade | Failures | Longest pause |

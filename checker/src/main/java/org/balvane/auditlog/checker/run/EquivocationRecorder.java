@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.balvane.auditlog.checker.history.Event;
@@ -28,6 +29,7 @@ final class EquivocationRecorder extends ForwardingHost {
     private static final int MAX_HEIGHT_COUNT = 64;
 
     private final int member;
+    private final BooleanSupplier hasLied;
     private final Consumer<Event> history;
 
     /** The recipients of each header that this member proposed in {@code proposedTerm}, by height. */
@@ -39,9 +41,10 @@ final class EquivocationRecorder extends ForwardingHost {
     private long newestTerm = -1;
     private long accusedTerm = -1;
 
-    EquivocationRecorder(int member, ReplicaHost host, Consumer<Event> history) {
+    EquivocationRecorder(int member, ReplicaHost host, BooleanSupplier hasLied, Consumer<Event> history) {
         super(host);
         this.member = member;
+        this.hasLied = hasLied;
         this.history = history;
     }
 
@@ -89,6 +92,12 @@ final class EquivocationRecorder extends ForwardingHost {
     /** {@code versions} gains recipients while the block's other chunks are sent. */
     private void recordEquivocation(long term, Map<BlockHeader, MemberSet> versions) {
         long timeMillis = host.getWallClockMillis();
+        if (!hasLied.getAsBoolean()) {
+            history.accept(new Event.Defect(
+                    timeMillis,
+                    "member %d sent conflicting proposals in term %d without a lie".formatted(member, term)));
+            return;
+        }
         for (boolean isActive : List.of(true, false)) {
             history.accept(new Event.Fault(member, FaultKind.EQUIVOCATED, isActive, List.of(), timeMillis, timeMillis));
         }

@@ -14,11 +14,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs testkit's lying node behind an {@link EquivocationRecorder}. */
 public final class LiarMain implements NodeDecorator {
-    private final NodeDecorator liar;
+    private final LyingNodeMain liar;
     private final HistoryFile history;
     private @Nullable EquivocationRecorder recorder;
 
-    private LiarMain(NodeDecorator liar, HistoryFile history) {
+    private LiarMain(LyingNodeMain liar, HistoryFile history) {
         this.liar = liar;
         this.history = history;
     }
@@ -32,7 +32,7 @@ public final class LiarMain implements NodeDecorator {
 
     @Override
     public ReplicaHost decorateHost(ReplicaConfig config, ReplicaHost host) {
-        recorder = new EquivocationRecorder(config.member(), host, history::writeEvent);
+        recorder = new EquivocationRecorder(config.member(), host, liar::hasLied, history::writeEvent);
         return liar.decorateHost(config, recorder);
     }
 

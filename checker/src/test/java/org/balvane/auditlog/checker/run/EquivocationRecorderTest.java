@@ -35,8 +35,9 @@ final class EquivocationRecorderTest {
 
     private final List<Event> history = new ArrayList<>();
     private final List<Runnable> timers = new ArrayList<>();
+    private boolean hasLied = true;
     private final EquivocationRecorder recorder =
-            new EquivocationRecorder(HEADER.leader(), new FakeHost(), history::add);
+            new EquivocationRecorder(HEADER.leader(), new FakeHost(), () -> hasLied, history::add);
 
     private final class FakeHost implements ReplicaHost {
         @Override
@@ -70,6 +71,15 @@ final class EquivocationRecorderTest {
         sendStatus(HEADER.term() + 1);
         timers.forEach(Runnable::run);
         assertThat(history).isEmpty();
+    }
+
+    @Test
+    void recordsADefectIfAReplicaEquivocatesWithoutALie() {
+        hasLied = false;
+        sendProposal(HEADER.parentHash(), 4);
+        sendProposal(new Hash(1, 2, 3, 4), 5);
+        timers.forEach(Runnable::run);
+        assertThat(history).singleElement().isInstanceOf(Event.Defect.class);
     }
 
     @ParameterizedTest

@@ -25,6 +25,7 @@ public final class LyingNodeMain implements NodeDecorator {
     private final Path controlFile;
     private final Signer adminKey;
     private @Nullable LyingHost lyingHost;
+    private boolean hasLied;
 
     public LyingNodeMain(Path settingsFile) throws IOException {
         MemberDirectory member = new MemberDirectory(settingsFile.resolveSibling("../.."));
@@ -59,11 +60,17 @@ public final class LyingNodeMain implements NodeDecorator {
         return Objects.requireNonNull(lyingHost).shouldDeliver(sender, message);
     }
 
+    /** Returns whether a lie has ever been on in this process. Must run on the replica's thread. */
+    public boolean hasLied() {
+        return hasLied;
+    }
+
     private void pollControlFile(LyingHost host, Conspiracy previous) {
         Conspiracy current = readControlFile();
         if (!current.equals(previous)) {
             System.err.println("lying node: " + current);
             host.setConspiracy(current);
+            hasLied |= !current.lies().isEmpty();
         }
         host.schedule(LyingHost.TICK_MILLIS, () -> pollControlFile(host, current));
     }
