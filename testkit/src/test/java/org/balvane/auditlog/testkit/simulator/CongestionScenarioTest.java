@@ -1,0 +1,98 @@
+package org.balvane.auditlog.testkit.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.balvane.auditlog.consensus.message.Escalation;
+import org.balvane.auditlog.consensus.message.Forward;
+import org.balvane.auditlog.consensus.message.PayloadReply;
+import org.balvane.auditlog.format.Limits;
+import org.junit.jupiter.api.Test;
+
+/** Delay must not create traffic: each of these loops once kept a busy shard congested (journal/busy-hosts.md). */
+class CongestionScenarioTest {
+    @Test
+    void peersSendNoCopyOfAnEscalationThatTheLeaderHas() {
+        Scenario scenario = Scenario.start(16);
+        int home = scenario.getFollower();
+        AtomicInteger copyCount = new AtomicInteger();
+        SimulatedProducer producer = scenario.shard.getWorkload().addProducer(home, 400);
+        scenario.network.setFilter((sender, _, message) -> {
+            if (message instanceof Forward forward
+                    && forward.bundle().getProducer().equals(producer.getId())) {
+                copyCount.addAndGet(sender == home ? 0 : 1);
+                return false;
+            }
+            return true;
+        });
+        long startMillis = scenario.getTimeMillis();
+
+        scenario.assertStableFor(2500);
+
+        assertThat(producer.hasReceiptSince(startMillis)).isTrue();
+        assertThat(copyCount).hasValue(0);
+    }
+
+    @Test
+    void leaderRequestsAnEscalationThatWasHiddenFromIt() {
+        Scenario scenario = Scenario.start(16);
+        int home = scenario.getFollower();
+        int leader = scenario.shard.getLeader();
+        List<Long> latenciesMillis =
+                Scenario.recordLatencies(List.of(scenario.shard.getWorkload().addProducer(home, 400)));
+        scenario.network.setFilter((sender, recipient, message) -> sender != home
+                || recipient != leader
+                || !(message instanceof Forward || message instanceof Escalation));
+
+        scenario.assertStableFor(8000);
+
+        assertThat(latenciesMillis).isNotEmpty();
+        assertThat(latenciesMillis.getFirst()).isLessThan(2500);
+    }
+
+    @Test
+    void nodeWithSlowRepliesRequestsMostPayloadsOnce() {
+        Settings settings = Scenario.createSettings(7);
+        settings.bundleIntervalMillis = 100;
+        settings.maxEntryBytes = Limits.MAX_ENTRY_BYTES;
+        Scenario scenario = new Scenario(settings);
+        int follower = scenario.getFollower();
+        scenario.shard.crash(follower);
+        scenario.runFor(20_000);
+        List<Long> heights = new ArrayList<>();
+        scenario.network.setExtraDelayMillis(follower, 600);
+        scenario.network.setFilter((_, recipient, message) -> {
+            if (recipient == follower && message instanceof PayloadReply reply) {
+                heights.add(reply.header().header().height());
+            }
+            return true;
+        });
+
+        scenario.shard.start(follower);
+        scenario.waitUntil(() -> heights.size() >= 300);
+
+        assertThat(heights.stream().distinct().count()).isGreaterThan(240);
+    }
+
+    @Test
+    void blocksAreRarerWhileSeveralPeersLag() {
+        Settings settings = Scenario.createSettings(16);
+        settings.bundleIntervalMillis = 4;
+        Scenario scenario = new Scenario(settings);
+        long usualCount = countBlocksPerSecond(scenario);
+
+        scenario.getFollowers(2)
+                .forEach(member -> scenario.shard.getNode(member).setExtraSyncMillis(5000));
+        scenario.runFor(1000);
+
+        assertThat(countBlocksPerSecond(scenario)).isBetween(usualCount / 5, usualCount / 2);
+    }
+
+    private static long countBlocksPerSecond(Scenario scenario) {
+        long height = scenario.shard.getNewestHeader().height();
+        scenario.assertStableFor(1000);
+        return scenario.shard.getNewestHeader().height() - height;
+    }
+}
