@@ -123,7 +123,7 @@ final class Forwarder {
     void tick() {
         long now = context.getTimeMillis();
         LedgerState tip = tree.getTipState(votes.getTerm());
-        long timeoutMillis = RESEND_MILLIS + 2 * metrics.getBlockMillis();
+        long timeoutMillis = RESEND_MILLIS + 2 * metrics.getBlockMillis() + getLeaderQueueMillis();
         queues.forEach((producer, queue) -> {
             queue.removeOlderThan(now - EXPIRY_MILLIS);
             long nextSequence = tip.getProducerState(producer).nextSequence();
@@ -145,7 +145,12 @@ final class Forwarder {
         advance();
     }
 
-    /** Drops the bundles of a producer that has left. It submits them elsewhere, and two copies would be forwarded. */
+    /** Returns how long a bundle may wait at an honest leader behind the windows of the other home nodes. */
+long getLeaderQueueMillis() {
+return metrics.getDrainMillis(INITIAL_WINDOWS_BYTES);
+}
+
+/** Drops the bundles of a producer that has left. It submits them elsewhere, and two copies would be forwarded. */
     void removeProducer(ProducerId producer) {
         ProducerQueue queue = queues.remove(producer);
         if (queue != null) {

@@ -11,6 +11,7 @@ final class PipelineMetrics {
     private static final double RISING_WEIGHT = 0.05;
     private static final long USUAL_VOTE_MILLIS = 150;
     private static final long MAX_STRETCH_MILLIS = 3000;
+private static final long MAX_DRAIN_MILLIS = 1500;
 
     /** An honest leader's block takes at most as long as this many rounds of votes. */
     private static final int MAX_BLOCK_ROUND_COUNT = 6;
@@ -140,7 +141,12 @@ final class PipelineMetrics {
                 >= SATURATED_BYTES;
     }
 
-    boolean isThroughputSufficient() {
+    /** Returns how long a saturated shard takes for {@code byteCount}, up to a cap, or 0 if it is not saturated. */
+long getDrainMillis(long byteCount) {
+return isSaturated() ? Math.min(1000 * byteCount / getBytesPerSecond(), MAX_DRAIN_MILLIS) : 0;
+}
+
+boolean isThroughputSufficient() {
         return getBytesPerSecond() >= SUFFICIENT_BYTES_PER_SECOND;
     }
 
