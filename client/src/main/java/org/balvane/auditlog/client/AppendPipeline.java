@@ -39,10 +39,12 @@ final class AppendPipeline {
     private static final long MIN_BUNDLE_INTERVAL_NANOS = 4_000_000;
 
     /**
-     * The interval is at least the wait for a receipt over this number. Slow receipts mean a busy shard or an outage,
+     * The interval is at least the unusual part of the wait for a receipt over this number. Slow receipts mean a busy shard or an outage,
      * and each bundle costs a signature check and a packet, again after every change of node or leader.
      */
-    private static final int TARGET_OUTSTANDING_BUNDLE_COUNT = 16;
+    private static final int TARGET_OUTSTANDING_BUNDLE_COUNT = 12;
+
+private static final long USUAL_WAIT_MILLIS = 120;
 
     private static final long MAX_BUNDLE_INTERVAL_NANOS = 100_000_000;
 
@@ -143,7 +145,7 @@ final class AppendPipeline {
     private void flushInbox() {
         nextFlushNanos = System.nanoTime()
                 + Math.clamp(
-                        TimeUnit.MILLISECONDS.toNanos(window.getWaitedMillis()) / TARGET_OUTSTANDING_BUNDLE_COUNT,
+                        TimeUnit.MILLISECONDS.toNanos(window.getWaitedMillis() - USUAL_WAIT_MILLIS) / TARGET_OUTSTANDING_BUNDLE_COUNT,
                         MIN_BUNDLE_INTERVAL_NANOS,
                         MAX_BUNDLE_INTERVAL_NANOS);
         flushScheduled.set(false);
@@ -212,7 +214,12 @@ final class AppendPipeline {
             }
             sendBundle(connection, sequence, signed);
         }
-        // Entries are signed as late as possible: until then, a timeout can say that they are not saved.
+        if (automatic && window.hasRoom()) {
+// Under overload the oldest entry is about to expire, so it would be saved and still fail, as would all after it.
+long marginMillis = Math.min(2 * window.getSteadyDelayMillis(), shard.getTimeoutMillis() / 2);
+expireUnsigned(Futures.getTimeMillis() - shard.getTimeoutMillis() + marginMillis);
+}
+// Entries are signed as late as possible: until then, a timeout can say that they are not saved.
         while (window.hasRoom() && !unsigned.isEmpty()) {
             sendBundle(connection, sequence, sequence.signNext(unsigned));
         }
@@ -353,7 +360,11 @@ final class AppendPipeline {
                 }
             }
         }
-        while (!unsigned.isEmpty() && unsigned.getFirst().createdMillis <= createdBeforeMillis) {
+        expireUnsigned(createdBeforeMillis);
+}
+
+private void expireUnsigned(long createdBeforeMillis) {
+while (!unsigned.isEmpty() && unsigned.getFirst().createdMillis <= createdBeforeMillis) {
             fail(unsigned.removeFirst(), createTimeout(false));
         }
     }

@@ -15,9 +15,14 @@ final class SendWindow {
     /** Below the stall timeout, so that a backlog waits in the client and is not taken for a failed node. */
     private static final long TARGET_DELAY_MILLIS = 1400;
 
-    private final Deque<SignedBundle> sent = new ArrayDeque<>();
+    /** The estimate of the delay rises with time, but by no more than this per receipt, so that one outage does not raise it. */
+private static final long MAX_DELAY_STEP_MILLIS = 100;
+
+private final Deque<SignedBundle> sent = new ArrayDeque<>();
     private long sentBytes;
     private long limitBytes = INITIAL_LIMIT_BYTES;
+private long steadyDelayMillis;
+private long savedMillis;
 
     boolean hasRoom() {
         return sentBytes < MIN_LIMIT_BYTES || (sentBytes < limitBytes && !isLate(sent.getFirst()));
@@ -33,7 +38,12 @@ final class SendWindow {
         return sent.isEmpty() ? 0 : Futures.getTimeMillis() - sent.getFirst().sentMillis;
     }
 
-    void add(SignedBundle signed) {
+    /** Returns the time from sending to the receipt that recent bundles have all needed. */
+long getSteadyDelayMillis() {
+return steadyDelayMillis;
+}
+
+void add(SignedBundle signed) {
         signed.sentMillis = Futures.getTimeMillis();
         sent.addLast(signed);
         sentBytes += signed.bundle.getEncodedLength();
@@ -42,6 +52,9 @@ final class SendWindow {
     void removeSaved(SignedBundle signed) {
         if (signed.equals(sent.peekFirst())) {
             int length = sent.removeFirst().bundle.getEncodedLength();
+long now = Futures.getTimeMillis();
+steadyDelayMillis = Math.min(now - signed.sentMillis, steadyDelayMillis + Math.clamp(now - savedMillis, 0, MAX_DELAY_STEP_MILLIS));
+savedMillis = now;
             if (isLate(signed)) {
                 limitBytes = Math.max(MIN_LIMIT_BYTES, limitBytes - length / 2);
             } else if (2 * sentBytes > limitBytes) {

@@ -2,8 +2,9 @@ package org.balvane.auditlog.consensus;
 
 /**
  * The leader's congestion control in a wide area. A quorum hides the slowest third of the shard, so the window alone
- * lets the leader outrun those nodes until their links collapse (journal/overload-control.md). The limit falls
- * multiplicatively while several peers lag, and otherwise rises additively.
+ * lets the leader outrun those nodes until their links collapse (journal/overload-control.md). The limit rises
+ * additively until several peers lag, and falls with each further one. Those cannot catch up during an overload, so a
+ * limit that fell for as long as they lag would end at its minimum.
  */
 final class RateLimit {
     /** Well above the peak load, because liars can pretend to lag. */
@@ -11,8 +12,8 @@ final class RateLimit {
 
     private static final double INITIAL_BYTES_PER_SECOND = 28e6;
     private static final long STEP_MILLIS = 250;
-    private static final double DECREASE_FACTOR = 0.96;
-    private static final double INCREASE_BYTES_PER_SECOND = 0.1e6;
+    private static final double DECREASE_FACTOR = 0.97;
+    private static final double INCREASE_BYTES_PER_SECOND = 0.25e6;
     private static final int MAX_LAG_BLOCKS = 6;
 
     private final Context context;
@@ -20,6 +21,9 @@ final class RateLimit {
     private final PipelineMetrics metrics;
     private double bytesPerSecond = INITIAL_BYTES_PER_SECOND;
     private long steppedMillis = Peers.NEVER;
+
+/** The most peers that have lagged at once since the limit last rose. */
+private int maxLaggingCount;
 
     RateLimit(Context context, BlockTree tree, PipelineMetrics metrics) {
         this.context = context;
@@ -33,9 +37,14 @@ final class RateLimit {
         // A limit that the load does not reach says nothing about the capacity, and stays as it is.
         if (now - steppedMillis >= STEP_MILLIS && metrics.getBytesPerSecond() >= bytesPerSecond * 3 / 4) {
             steppedMillis = now;
-            bytesPerSecond = countLaggingPeers() > context.getCommittee().getFaultLimit() / 4
-                    ? Math.max(MIN_BYTES_PER_SECOND, bytesPerSecond * DECREASE_FACTOR)
-                    : bytesPerSecond + INCREASE_BYTES_PER_SECOND;
+            int laggingCount = countLaggingPeers();
+if (laggingCount <= context.getCommittee().getFaultLimit() / 4) {
+bytesPerSecond += INCREASE_BYTES_PER_SECOND;
+maxLaggingCount = context.getCommittee().getFaultLimit() / 4;
+} else if (laggingCount > maxLaggingCount) {
+bytesPerSecond = Math.max(MIN_BYTES_PER_SECOND, bytesPerSecond * DECREASE_FACTOR);
+maxLaggingCount++;
+}
         }
         return (long) (1000.0 * payloadLength / bytesPerSecond);
     }
