@@ -139,7 +139,13 @@ final class BlockFetcher {
         return block.header != null && (block.chunks == null || block.attemptCount >= 2);
     }
 
-    private long getRetryMillis(PendingBlock block, int precedingCount) {
+    private static long getRequestedBytes(PendingBlock block) {
+return block.chunks == null || needsWholePayload(block)
+? block.getPayloadLength()
+: (long) block.getPayloadLength() * block.chunks.getMissingCount() / block.getHeader().payload().dataChunkCount();
+}
+
+private long getRetryMillis(PendingBlock block, int precedingCount) {
         if (block.source < 0 || block.retryMillis == Peers.NEVER) {
             return block.retryMillis;
         }
@@ -194,7 +200,7 @@ final class BlockFetcher {
         }
         block.retryMillis = now
                 + (REQUEST_TIMEOUT_MILLIS << Math.min(block.attemptCount / 4, 3))
-                + block.getPayloadLength() / MIN_BYTES_PER_MILLISECOND
+                + getRequestedBytes(block) / MIN_BYTES_PER_MILLISECOND
                 + (isWholePayload
                         ? Math.min(block.getPayloadLength() / SLOW_START_BYTES_PER_MILLISECOND, MAX_SLOW_START_MILLIS)
                         : 0);

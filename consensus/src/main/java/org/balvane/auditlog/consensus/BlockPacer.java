@@ -72,8 +72,16 @@ final class BlockPacer {
         }
     }
 
-    /**
-     * Signature checks and votes cost each node time in proportion to the member count, per block. When the shard is
+    /** Chunks that more followers lack than there are liars were lost on this leader's own link. */
+void recordResupply(PendingBlock block, int follower) {
+block.resuppliedFollowers = block.resuppliedFollowers.with(follower);
+if (block.resuppliedFollowers.size() == context.getCommittee().getFaultLimit() + 1) {
+rateLimit.recordLoss();
+}
+}
+
+/**
+* Signature checks and votes cost each node time in proportion to the member count, per block. When the shard is
      * short of processor time or far above its peak load, the interval grows and that cost falls.
      */
     long getIntervalMillis() {

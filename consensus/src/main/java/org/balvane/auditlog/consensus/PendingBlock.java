@@ -1,5 +1,8 @@
 package org.balvane.auditlog.consensus;
 
+import java.util.List;
+import org.balvane.auditlog.consensus.message.Chunk;
+
 import java.util.Objects;
 import org.balvane.auditlog.format.Block;
 import org.balvane.auditlog.format.BlockHeader;
@@ -92,7 +95,12 @@ final class PendingBlock {
     /** The peers that have asked this node for chunks of the block. */
     MemberSet chunkRequesters = MemberSet.EMPTY;
 
-    long quorumPreparedMillis = Peers.NEVER;
+    /** At its leader: the chunks as they were sent, and the followers that were sent theirs again. */
+List<Chunk> sentChunks = List.of();
+
+MemberSet resuppliedFollowers = MemberSet.EMPTY;
+
+long quorumPreparedMillis = Peers.NEVER;
     long certifiedMillis = Peers.NEVER;
 
     /** The peer that was last asked for the header or payload, or -1 once it has answered. */

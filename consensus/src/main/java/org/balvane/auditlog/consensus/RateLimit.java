@@ -15,12 +15,14 @@ final class RateLimit {
     private static final double DECREASE_FACTOR = 0.97;
     private static final double INCREASE_BYTES_PER_SECOND = 0.25e6;
     private static final int MAX_LAG_BLOCKS = 6;
+private static final long LOSS_HOLD_MILLIS = 20_000;
 
     private final Context context;
     private final BlockTree tree;
     private final PipelineMetrics metrics;
     private double bytesPerSecond = INITIAL_BYTES_PER_SECOND;
     private long steppedMillis = Peers.NEVER;
+private long lossMillis = Peers.NEVER;
 
 /** The most peers that have lagged at once since the limit last rose. */
 private int maxLaggingCount;
@@ -34,22 +36,38 @@ private int maxLaggingCount;
     /** Returns the time that a block of {@code payloadLength} bytes takes at the limit, which it first adjusts. */
     long chargeBlock(int payloadLength) {
         long now = context.getTimeMillis();
-        // A limit that the load does not reach says nothing about the capacity, and stays as it is.
-        if (now - steppedMillis >= STEP_MILLIS && metrics.getBytesPerSecond() >= bytesPerSecond * 3 / 4) {
+        if (now - steppedMillis >= STEP_MILLIS && isLimiting()) {
             steppedMillis = now;
             int laggingCount = countLaggingPeers();
 if (laggingCount <= context.getCommittee().getFaultLimit() / 4) {
-bytesPerSecond += INCREASE_BYTES_PER_SECOND;
+bytesPerSecond += now - lossMillis < LOSS_HOLD_MILLIS ? 0 : INCREASE_BYTES_PER_SECOND;
 maxLaggingCount = context.getCommittee().getFaultLimit() / 4;
 } else if (laggingCount > maxLaggingCount) {
-bytesPerSecond = Math.max(MIN_BYTES_PER_SECOND, bytesPerSecond * DECREASE_FACTOR);
+decreaseLimit();
 maxLaggingCount++;
 }
         }
         return (long) (1000.0 * payloadLength / bytesPerSecond);
     }
 
-    private int countLaggingPeers() {
+    /** Notes that the leader's own link dropped a block, which no peer's lag would show. */
+void recordLoss() {
+if (isLimiting()) {
+decreaseLimit();
+lossMillis = context.getTimeMillis();
+}
+}
+
+/** A limit that the load does not reach says nothing about the capacity, and stays as it is. */
+private boolean isLimiting() {
+return metrics.getBytesPerSecond() >= bytesPerSecond * 2 / 3;
+}
+
+private void decreaseLimit() {
+bytesPerSecond = Math.max(MIN_BYTES_PER_SECOND, bytesPerSecond * DECREASE_FACTOR);
+}
+
+private int countLaggingPeers() {
         return context.peers
                 .select(peer -> peer.committedHeight < tree.getRootHeight() - MAX_LAG_BLOCKS)
                 .intersect(context.peers.getReachable())
