@@ -44,7 +44,7 @@ final class AppendPipeline {
      */
     private static final int TARGET_OUTSTANDING_BUNDLE_COUNT = 12;
 
-private static final long USUAL_WAIT_MILLIS = 120;
+    private static final long USUAL_WAIT_MILLIS = 120;
 
     private static final long MAX_BUNDLE_INTERVAL_NANOS = 100_000_000;
 
@@ -145,7 +145,8 @@ private static final long USUAL_WAIT_MILLIS = 120;
     private void flushInbox() {
         nextFlushNanos = System.nanoTime()
                 + Math.clamp(
-                        TimeUnit.MILLISECONDS.toNanos(window.getWaitedMillis() - USUAL_WAIT_MILLIS) / TARGET_OUTSTANDING_BUNDLE_COUNT,
+                        TimeUnit.MILLISECONDS.toNanos(window.getWaitedMillis() - USUAL_WAIT_MILLIS)
+                                / TARGET_OUTSTANDING_BUNDLE_COUNT,
                         MIN_BUNDLE_INTERVAL_NANOS,
                         MAX_BUNDLE_INTERVAL_NANOS);
         flushScheduled.set(false);
@@ -215,11 +216,12 @@ private static final long USUAL_WAIT_MILLIS = 120;
             sendBundle(connection, sequence, signed);
         }
         if (automatic && window.hasRoom()) {
-// Under overload the oldest entry is about to expire, so it would be saved and still fail, as would all after it.
-long marginMillis = Math.min(2 * window.getSteadyDelayMillis(), shard.getTimeoutMillis() / 2);
-expireUnsigned(Futures.getTimeMillis() - shard.getTimeoutMillis() + marginMillis);
-}
-// Entries are signed as late as possible: until then, a timeout can say that they are not saved.
+            // Under overload the oldest entry is about to expire, so it would be saved and still fail, as would all
+            // after it.
+            long marginMillis = Math.min(2 * window.getSteadyDelayMillis(), shard.getTimeoutMillis() / 2);
+            expireUnsigned(Futures.getTimeMillis() - shard.getTimeoutMillis() + marginMillis);
+        }
+        // Entries are signed as late as possible: until then, a timeout can say that they are not saved.
         while (window.hasRoom() && !unsigned.isEmpty()) {
             sendBundle(connection, sequence, sequence.signNext(unsigned));
         }
@@ -361,10 +363,10 @@ expireUnsigned(Futures.getTimeMillis() - shard.getTimeoutMillis() + marginMillis
             }
         }
         expireUnsigned(createdBeforeMillis);
-}
+    }
 
-private void expireUnsigned(long createdBeforeMillis) {
-while (!unsigned.isEmpty() && unsigned.getFirst().createdMillis <= createdBeforeMillis) {
+    private void expireUnsigned(long createdBeforeMillis) {
+        while (!unsigned.isEmpty() && unsigned.getFirst().createdMillis <= createdBeforeMillis) {
             fail(unsigned.removeFirst(), createTimeout(false));
         }
     }

@@ -16,13 +16,13 @@ final class SendWindow {
     private static final long TARGET_DELAY_MILLIS = 1400;
 
     /** The estimate of the delay rises with time, but by no more than this per receipt, so that one outage does not raise it. */
-private static final long MAX_DELAY_STEP_MILLIS = 100;
+    private static final long MAX_DELAY_STEP_MILLIS = 100;
 
-private final Deque<SignedBundle> sent = new ArrayDeque<>();
+    private final Deque<SignedBundle> sent = new ArrayDeque<>();
     private long sentBytes;
     private long limitBytes = INITIAL_LIMIT_BYTES;
-private long steadyDelayMillis;
-private long savedMillis;
+    private long steadyDelayMillis;
+    private long savedMillis;
 
     boolean hasRoom() {
         return sentBytes < MIN_LIMIT_BYTES || (sentBytes < limitBytes && !isLate(sent.getFirst()));
@@ -39,11 +39,11 @@ private long savedMillis;
     }
 
     /** Returns the time from sending to the receipt that recent bundles have all needed. */
-long getSteadyDelayMillis() {
-return steadyDelayMillis;
-}
+    long getSteadyDelayMillis() {
+        return steadyDelayMillis;
+    }
 
-void add(SignedBundle signed) {
+    void add(SignedBundle signed) {
         signed.sentMillis = Futures.getTimeMillis();
         sent.addLast(signed);
         sentBytes += signed.bundle.getEncodedLength();
@@ -52,9 +52,11 @@ void add(SignedBundle signed) {
     void removeSaved(SignedBundle signed) {
         if (signed.equals(sent.peekFirst())) {
             int length = sent.removeFirst().bundle.getEncodedLength();
-long now = Futures.getTimeMillis();
-steadyDelayMillis = Math.min(now - signed.sentMillis, steadyDelayMillis + Math.clamp(now - savedMillis, 0, MAX_DELAY_STEP_MILLIS));
-savedMillis = now;
+            long now = Futures.getTimeMillis();
+            steadyDelayMillis = Math.min(
+                    now - signed.sentMillis,
+                    steadyDelayMillis + Math.clamp(now - savedMillis, 0, MAX_DELAY_STEP_MILLIS));
+            savedMillis = now;
             if (isLate(signed)) {
                 limitBytes = Math.max(MIN_LIMIT_BYTES, limitBytes - length / 2);
             } else if (2 * sentBytes > limitBytes) {

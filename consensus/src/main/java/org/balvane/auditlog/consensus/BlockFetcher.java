@@ -140,12 +140,14 @@ final class BlockFetcher {
     }
 
     private static long getRequestedBytes(PendingBlock block) {
-return block.chunks == null || needsWholePayload(block)
-? block.getPayloadLength()
-: (long) block.getPayloadLength() * block.chunks.getMissingCount() / block.getHeader().payload().dataChunkCount();
-}
+        return block.chunks == null || needsWholePayload(block)
+                ? block.getPayloadLength()
+                : (long) block.getPayloadLength()
+                        * block.chunks.getMissingCount()
+                        / block.getHeader().payload().dataChunkCount();
+    }
 
-private long getRetryMillis(PendingBlock block, int precedingCount) {
+    private long getRetryMillis(PendingBlock block, int precedingCount) {
         if (block.source < 0 || block.retryMillis == Peers.NEVER) {
             return block.retryMillis;
         }

@@ -52,6 +52,9 @@ final class BlockPacer {
     private long shortageMillis = Peers.NEVER;
     private long rateLimitedMillis;
 
+    /** A backlog is waiting, and a longer interval cannot make blocks larger. */
+    private boolean wasBlockFull;
+
     BlockPacer(Context context, BlockTree tree, PipelineMetrics metrics, VoteLossMonitor voteLoss) {
         this.context = context;
         this.tree = tree;
@@ -62,6 +65,7 @@ final class BlockPacer {
 
     void recordProposal(int payloadLength) {
         rateLimitedMillis = isWideArea() ? rateLimit.chargeBlock(payloadLength) : 0;
+        wasBlockFull = payloadLength >= getMaxBlockBytes();
     }
 
     /** Liars can vote and relay nothing. It shows when more peers than they number need chunks of one block. */
@@ -73,15 +77,15 @@ final class BlockPacer {
     }
 
     /** Chunks that more followers lack than there are liars were lost on this leader's own link. */
-void recordResupply(PendingBlock block, int follower) {
-block.resuppliedFollowers = block.resuppliedFollowers.with(follower);
-if (block.resuppliedFollowers.size() == context.getCommittee().getFaultLimit() + 1) {
-rateLimit.recordLoss();
-}
-}
+    void recordResupply(PendingBlock block, int follower) {
+        block.resuppliedFollowers = block.resuppliedFollowers.with(follower);
+        if (block.resuppliedFollowers.size() == context.getCommittee().getFaultLimit() + 1) {
+            rateLimit.recordLoss();
+        }
+    }
 
-/**
-* Signature checks and votes cost each node time in proportion to the member count, per block. When the shard is
+    /**
+     * Signature checks and votes cost each node time in proportion to the member count, per block. When the shard is
      * short of processor time or far above its peak load, the interval grows and that cost falls.
      */
     long getIntervalMillis() {
@@ -90,7 +94,8 @@ rateLimit.recordLoss();
                 configuredMillis > 0 ? configuredMillis : context.getCommittee().getMemberCount() * 5 / 9;
         long loadMillis =
                 (long) (minimumMillis * Math.pow(metrics.getBytesPerSecond() / LOW_LATENCY_BYTES_PER_SECOND, 4));
-        long fullBlockMillis = 1000 * getMaxBlockBytes() * 3 / 4 / Math.max(1, metrics.getBytesPerSecond());
+        long fullBlockMillis =
+                wasBlockFull ? 0 : 1000 * getMaxBlockBytes() * 3 / 4 / Math.max(1, metrics.getBytesPerSecond());
         // The quorum hides the slowest third of the shard, which would never catch up at the full block rate.
         boolean hasLaggingPeers = context.peers.getLagging(tree.getRootHeight()).size()
                 > context.getCommittee().getFaultLimit() / 4;

@@ -107,9 +107,9 @@ final class BlockServer {
     void onPayloadRequest(int sender, PayloadRequest request) {
         PendingBlock pending = tree.find(new BlockKey(request.height(), request.hash()));
         if (pending != null && isLostByLeader(pending, request) && !pending.resuppliedFollowers.contains(sender)) {
-context.send(sender, pending.sentChunks.get(ChunkSet.getChunkIndex(sender, context.self)));
-pacer.recordResupply(pending, sender);
-} else if (pending != null && pending.block != null) {
+            context.send(sender, pending.sentChunks.get(ChunkSet.getChunkIndex(sender, context.self)));
+            pacer.recordResupply(pending, sender);
+        } else if (pending != null && pending.block != null) {
             sendPayload(sender, pending.block, request);
             if (!request.chunkIndexes().isEmpty()) {
                 pacer.recordChunkRequest(pending, sender);
@@ -141,15 +141,17 @@ pacer.recordResupply(pending, sender);
     }
 
     /**
- * If a burst of loss took this leader's chunks, every follower lacks many. Each then gets only its own chunk again,
- * and relays it: answering in full would send the block n - 1 times.
- */
-private boolean isLostByLeader(PendingBlock block, PayloadRequest request) {
-int faultLimit = context.getCommittee().getFaultLimit();
-return !block.sentChunks.isEmpty() && block.holders.size() <= faultLimit && request.chunkIndexes().size() > 1 + faultLimit / 4;
-}
+     * If a burst of loss took this leader's chunks, every follower lacks many. Each then gets only its own chunk again,
+     * and relays it: answering in full would send the block n - 1 times.
+     */
+    private boolean isLostByLeader(PendingBlock block, PayloadRequest request) {
+        int faultLimit = context.getCommittee().getFaultLimit();
+        return !block.sentChunks.isEmpty()
+                && block.holders.size() <= faultLimit
+                && request.chunkIndexes().size() > 1 + faultLimit / 4;
+    }
 
-private boolean tryStartRead(int sender) {
+    private boolean tryStartRead(int sender) {
         if (readCounts[sender] >= Math.max(MAX_READS_PER_PEER, 256 / readCounts.length)) {
             return false;
         }

@@ -220,7 +220,9 @@ final class Escalations {
                 && metrics.getCommitMillis() < MAX_FOLLOW_UP_COMMIT_MILLIS;
         Forwarder.Backlog backlog = open == null ? forwarder.findBacklog(isFollowUp ? MIN_SHARE_BYTES : 1) : null;
         if (backlog != null
-                && backlog.waitedMillis() >= ESCALATION_DELAY_MILLIS + Math.max(metrics.getStretchMillis(), forwarder.getLeaderQueueMillis())
+                && backlog.waitedMillis()
+                        >= ESCALATION_DELAY_MILLIS
+                                + Math.max(metrics.getStretchMillis(), forwarder.getLeaderQueueMillis())
                 && !hasFairShare(backlog.certificate().client().member())) {
             Escalation escalation = new Escalation(backlog.certificate(), Bundle.concatenate(backlog.run()));
             sentMillis = now;

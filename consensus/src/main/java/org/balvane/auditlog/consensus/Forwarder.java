@@ -146,11 +146,11 @@ final class Forwarder {
     }
 
     /** Returns how long a bundle may wait at an honest leader behind the windows of the other home nodes. */
-long getLeaderQueueMillis() {
-return metrics.getDrainMillis(INITIAL_WINDOWS_BYTES);
-}
+    long getLeaderQueueMillis() {
+        return metrics.getDrainMillis(INITIAL_WINDOWS_BYTES);
+    }
 
-/** Drops the bundles of a producer that has left. It submits them elsewhere, and two copies would be forwarded. */
+    /** Drops the bundles of a producer that has left. It submits them elsewhere, and two copies would be forwarded. */
     void removeProducer(ProducerId producer) {
         ProducerQueue queue = queues.remove(producer);
         if (queue != null) {

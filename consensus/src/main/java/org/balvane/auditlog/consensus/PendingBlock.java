@@ -1,9 +1,8 @@
 package org.balvane.auditlog.consensus;
 
 import java.util.List;
-import org.balvane.auditlog.consensus.message.Chunk;
-
 import java.util.Objects;
+import org.balvane.auditlog.consensus.message.Chunk;
 import org.balvane.auditlog.format.Block;
 import org.balvane.auditlog.format.BlockHeader;
 import org.balvane.auditlog.format.BlockId;
@@ -96,11 +95,11 @@ final class PendingBlock {
     MemberSet chunkRequesters = MemberSet.EMPTY;
 
     /** At its leader: the chunks as they were sent, and the followers that were sent theirs again. */
-List<Chunk> sentChunks = List.of();
+    List<Chunk> sentChunks = List.of();
 
-MemberSet resuppliedFollowers = MemberSet.EMPTY;
+    MemberSet resuppliedFollowers = MemberSet.EMPTY;
 
-long quorumPreparedMillis = Peers.NEVER;
+    long quorumPreparedMillis = Peers.NEVER;
     long certifiedMillis = Peers.NEVER;
 
     /** The peer that was last asked for the header or payload, or -1 once it has answered. */

@@ -11,7 +11,7 @@ final class PipelineMetrics {
     private static final double RISING_WEIGHT = 0.05;
     private static final long USUAL_VOTE_MILLIS = 150;
     private static final long MAX_STRETCH_MILLIS = 3000;
-private static final long MAX_DRAIN_MILLIS = 1500;
+    private static final long MAX_DRAIN_MILLIS = 1500;
 
     /** An honest leader's block takes at most as long as this many rounds of votes. */
     private static final int MAX_BLOCK_ROUND_COUNT = 6;
@@ -142,11 +142,11 @@ private static final long MAX_DRAIN_MILLIS = 1500;
     }
 
     /** Returns how long a saturated shard takes for {@code byteCount}, up to a cap, or 0 if it is not saturated. */
-long getDrainMillis(long byteCount) {
-return isSaturated() ? Math.min(1000 * byteCount / getBytesPerSecond(), MAX_DRAIN_MILLIS) : 0;
-}
+    long getDrainMillis(long byteCount) {
+        return isSaturated() ? Math.min(1000 * byteCount / getBytesPerSecond(), MAX_DRAIN_MILLIS) : 0;
+    }
 
-boolean isThroughputSufficient() {
+    boolean isThroughputSufficient() {
         return getBytesPerSecond() >= SUFFICIENT_BYTES_PER_SECOND;
     }
 

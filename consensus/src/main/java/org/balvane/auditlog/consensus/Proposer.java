@@ -175,7 +175,7 @@ final class Proposer {
         PendingBlock pending = tree.track(BlockKey.of(result.state().getId()));
         if (pending != null) {
             pending.proposed = true;
-pending.sentChunks = result.chunks();
+            pending.sentChunks = result.chunks();
             tree.setBlock(pending, block);
             // Behind a frozen tree or an unwritten parent, the validator writes the block later.
             if (!tree.frozen && tree.findState(BlockKey.ofParent(block.header())) != null) {

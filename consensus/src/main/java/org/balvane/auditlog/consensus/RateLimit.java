@@ -15,17 +15,17 @@ final class RateLimit {
     private static final double DECREASE_FACTOR = 0.97;
     private static final double INCREASE_BYTES_PER_SECOND = 0.25e6;
     private static final int MAX_LAG_BLOCKS = 6;
-private static final long LOSS_HOLD_MILLIS = 20_000;
+    private static final long LOSS_HOLD_MILLIS = 20_000;
 
     private final Context context;
     private final BlockTree tree;
     private final PipelineMetrics metrics;
     private double bytesPerSecond = INITIAL_BYTES_PER_SECOND;
     private long steppedMillis = Peers.NEVER;
-private long lossMillis = Peers.NEVER;
+    private long lossMillis = Peers.NEVER;
 
-/** The most peers that have lagged at once since the limit last rose. */
-private int maxLaggingCount;
+    /** The most peers that have lagged at once since the limit last rose. */
+    private int maxLaggingCount;
 
     RateLimit(Context context, BlockTree tree, PipelineMetrics metrics) {
         this.context = context;
@@ -39,35 +39,35 @@ private int maxLaggingCount;
         if (now - steppedMillis >= STEP_MILLIS && isLimiting()) {
             steppedMillis = now;
             int laggingCount = countLaggingPeers();
-if (laggingCount <= context.getCommittee().getFaultLimit() / 4) {
-bytesPerSecond += now - lossMillis < LOSS_HOLD_MILLIS ? 0 : INCREASE_BYTES_PER_SECOND;
-maxLaggingCount = context.getCommittee().getFaultLimit() / 4;
-} else if (laggingCount > maxLaggingCount) {
-decreaseLimit();
-maxLaggingCount++;
-}
+            if (laggingCount <= context.getCommittee().getFaultLimit() / 4) {
+                bytesPerSecond += now - lossMillis < LOSS_HOLD_MILLIS ? 0 : INCREASE_BYTES_PER_SECOND;
+                maxLaggingCount = context.getCommittee().getFaultLimit() / 4;
+            } else if (laggingCount > maxLaggingCount) {
+                decreaseLimit();
+                maxLaggingCount++;
+            }
         }
         return (long) (1000.0 * payloadLength / bytesPerSecond);
     }
 
     /** Notes that the leader's own link dropped a block, which no peer's lag would show. */
-void recordLoss() {
-if (isLimiting()) {
-decreaseLimit();
-lossMillis = context.getTimeMillis();
-}
-}
+    void recordLoss() {
+        if (isLimiting()) {
+            decreaseLimit();
+            lossMillis = context.getTimeMillis();
+        }
+    }
 
-/** A limit that the load does not reach says nothing about the capacity, and stays as it is. */
-private boolean isLimiting() {
-return metrics.getBytesPerSecond() >= bytesPerSecond * 2 / 3;
-}
+    /** A limit that the load does not reach says nothing about the capacity, and stays as it is. */
+    private boolean isLimiting() {
+        return metrics.getBytesPerSecond() >= bytesPerSecond * 2 / 3;
+    }
 
-private void decreaseLimit() {
-bytesPerSecond = Math.max(MIN_BYTES_PER_SECOND, bytesPerSecond * DECREASE_FACTOR);
-}
+    private void decreaseLimit() {
+        bytesPerSecond = Math.max(MIN_BYTES_PER_SECOND, bytesPerSecond * DECREASE_FACTOR);
+    }
 
-private int countLaggingPeers() {
+    private int countLaggingPeers() {
         return context.peers
                 .select(peer -> peer.committedHeight < tree.getRootHeight() - MAX_LAG_BLOCKS)
                 .intersect(context.peers.getReachable())

@@ -1,20 +1,19 @@
 package org.balvane.auditlog.testkit.simulator;
 
-import java.util.HashSet;
-import java.util.Set;
-import org.balvane.auditlog.consensus.message.Chunk;
-import org.balvane.auditlog.consensus.message.ChunkReply;
-import org.balvane.auditlog.format.MemberSet;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.balvane.auditlog.consensus.message.Chunk;
+import org.balvane.auditlog.consensus.message.ChunkReply;
 import org.balvane.auditlog.consensus.message.Escalation;
 import org.balvane.auditlog.consensus.message.Forward;
 import org.balvane.auditlog.consensus.message.PayloadReply;
 import org.balvane.auditlog.format.Limits;
+import org.balvane.auditlog.format.MemberSet;
 import org.junit.jupiter.api.Test;
 
 /** Delay must not create traffic: each of these loops once kept a busy shard congested (journal/busy-hosts.md). */
@@ -82,7 +81,8 @@ class CongestionScenarioTest {
         assertThat(heights.stream().distinct().count()).isGreaterThan(240);
     }
 
-    
+    @Test
+    void blocksAreRarerWhileSeveralPeersLag() {
         Settings settings = Scenario.createSettings(16);
         settings.bundleIntervalMillis = 4;
         Scenario scenario = new Scenario(settings);
@@ -96,31 +96,32 @@ class CongestionScenarioTest {
     }
 
     @Test
-void leaderRepairsALostBlockWithOneChunkPerFollower() {
-Settings settings = Scenario.createSettings(16);
-settings.tuning = Scenario.CODING_EVERY_BLOCK;
-Scenario scenario = new Scenario(settings);
-int leader = scenario.shard.getLeader();
-MemberSet supplied = scenario.getFollowers(2);
-long lostHeight = scenario.shard.getNewestHeader().height() + 3;
-Set<Integer> droppedRecipients = new HashSet<>();
-AtomicInteger replyCount = new AtomicInteger();
-scenario.network.setFilter((sender, recipient, message) -> {
-replyCount.addAndGet(sender == leader && message instanceof ChunkReply ? 1 : 0);
-return sender != leader
-|| supplied.contains(recipient)
-|| !(message instanceof Chunk chunk && chunk.header().header().height() == lostHeight)
-|| !droppedRecipients.add(recipient);
-});
+    void leaderRepairsALostBlockWithOneChunkPerFollower() {
+        Settings settings = Scenario.createSettings(16);
+        settings.tuning = Scenario.CODING_EVERY_BLOCK;
+        Scenario scenario = new Scenario(settings);
+        int leader = scenario.shard.getLeader();
+        MemberSet supplied = scenario.getFollowers(2);
+        long lostHeight = scenario.shard.getNewestHeader().height() + 3;
+        Set<Integer> droppedRecipients = new HashSet<>();
+        AtomicInteger replyCount = new AtomicInteger();
+        scenario.network.setFilter((sender, recipient, message) -> {
+            replyCount.addAndGet(sender == leader && message instanceof ChunkReply ? 1 : 0);
+            return sender != leader
+                    || supplied.contains(recipient)
+                    || !(message instanceof Chunk chunk
+                            && chunk.header().header().height() == lostHeight)
+                    || !droppedRecipients.add(recipient);
+        });
 
-scenario.assertStableFor(3000);
+        scenario.assertStableFor(3000);
 
-assertThat(droppedRecipients).hasSize(13);
-assertThat(scenario.shard.getNewestHeader().height()).isGreaterThan(lostHeight);
-assertThat(replyCount).hasValueLessThan(15);
-}
+        assertThat(droppedRecipients).hasSize(13);
+        assertThat(scenario.shard.getNewestHeader().height()).isGreaterThan(lostHeight);
+        assertThat(replyCount).hasValueLessThan(15);
+    }
 
-private static long countBlocksPerSecond(Scenario scenario) {
+    private static long countBlocksPerSecond(Scenario scenario) {
         long height = scenario.shard.getNewestHeader().height();
         scenario.assertStableFor(1000);
         return scenario.shard.getNewestHeader().height() - height;
