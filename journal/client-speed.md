@@ -67,6 +67,54 @@ two thirds of the time and the busiest node's event loop for 40%. The shard cut 
 the block pacing and the windows of a single producer set the rate. Many producers reach 115,000/s per shard, which would be 9 s per GB.
 `read` is within about twice its serial part, the 1.8 s of hashing and 1.3 s of writing.
 
+## What limits a large append
+
+1 GB took 22 to 31 s on a busy machine. The candidates were the client's CPU, its window, the node's budgets and the leader's rate limit.
+Probes on a shared machine, one run each; "steady" is the payload rate that the home node reported after the first five seconds:
+
+| Probe | Seconds | Steady MB/s | Finding |
+|---|---|---|---|
+| Unchanged, 16 MiB in flight | 15.5 | 80 to 94 | 19 blocks a second of 4.7 MB. `RateLimit` is off, since the fastest block takes under 45 ms |
+| Block interval capped at 10 ms | 18.1 | 70 to 98 | 100 blocks a second and no gain, so the guess above about block pacing was wrong |
+| 32 MiB in flight, larger heap | 14.5 | 118 to 132 | Three seconds passed before the first entry, one to two of them in the check of line lengths |
+| 48 MiB in flight, larger heap | 15.9 | 113 to 133 | No further gain. The main thread, which built and wrote the receipts, was the client's busiest |
+| Receipts formatted on four threads, 32 MiB, a slower minute | 17.3 (21.1 unchanged) | 80 to 98 | CPU-seconds: main thread 2.3, client's event loop 5.6, **home node's event loop 13.7**, leader's or followers' 8 to 10 |
+
+The window counts 512 bytes of overhead per entry, so 16 MiB held 11 MB of payload, for a round trip of about 130 ms through two large
+blocks. 32 MiB holds 21 MB, just below the 24 MiB that a home node forwards for its own member. On an idle machine, three runs each:
+
+| Client | Nodes | Seconds |
+|---|---|---|
+| Before | Before | 19.5, 17.4, 18.5 |
+| Before | Verify bundles in batches | 17.2, 17.4, 18.2 |
+| Parallel receipts, and a length check that reads only up to one newline per 128 KiB | The same | 17.3, 18.1, 19.1 |
+| **That, and 32 MiB in flight** | The same | 12.3, 12.7, 13.2 |
+
+So the client's CPU was not the limit at 16 MiB, and the third row gains nothing by itself. It is kept because the main thread and the
+length check showed at 32 MiB in the probes; the idle machine did not time the window without it. The last row's nodes had served eight small
+commands first. The next limit is the home node's event loop, which receives, decodes, re-encodes and forwards every byte, and then receives it
+again as chunks. Sending to the leader would avoid that, but gives up the home node's watch for censorship.
+
+## The gateway's start
+
+On two busy cores a gateway that is killed every half minute hardly ever got to serve. CPU-seconds on two cores of a busy machine from the
+start until a followed line is in the log, two or three runs each; each row adds to the one before:
+
+| Change | CPU-seconds |
+|---|---|
+| None | 9.6 to 11.3 |
+| Unsigned crypto provider | 7.4 to 8.1 |
+| An AOT cache recorded under ZGC, which cannot use that of the commands | 6.4 to 7.7 |
+| No `AlwaysPreTouch` | 5.7 to 6.8 |
+| `-Xms128m` instead of 1 GiB, which ZGC allocates even untouched | 4.7 to 6.0 |
+| No cached method profiles, which make each start compile the training run's hot methods | 4.5 to 5.5 |
+| **C2 thresholds five times higher** | 3.6 to 4.5 |
+| Rejected: C1 thresholds five times higher too | 3.4 to 4.1, within the noise |
+| Rejected: only C1, which is too slow under load | 3.0 to 3.2 |
+
+On an idle machine that is 5.6 to 7.8 CPU-seconds before and 3.1 to 3.7 after. The commands got the last two kept changes too, and start in 2.0 to 2.8
+instead of 3.4 CPU-seconds. A JKS key store for syslog's TLS context saved only 0.1 s, because Netty's class initializer builds a PKCS12 one anyway.
+
 ## Stalled readers
 
 A budget with a waiting queue was rejected on paper: 200 stalled readers, evicted a few per second, would keep a good

@@ -69,8 +69,18 @@ to between 6.1 and 9.0 ms.
 The stalls of seconds did not recur on an idle machine, even with the unchanged gateway. Lost processor time reproduces errors, memory and a
 slow library, so it is the likely cause; the first runs did not record it.
 
+## A key that does not match its certificate
+
+A comment claimed that BoringSSL rejects such a pair. Netty only hands it the pair during a handshake, so the context loaded and every
+connection then failed. Reading the files twice hid this only for a single file that is replaced between two reads. Now the key signs an
+empty message and the certificate verifies it, as for the credentials of nodes, clients and authorities, which always had that check.
+
 ## Input variants
 
 Resaved copies of the samples found one silent misread: CSV with bare carriage returns became a single record. It is now an error.
 In a later pass over 151 variants, every accepted CSV and NDJSON file came back as an independent splitter predicted, every accepted FHIR
 file came back unchanged, and the 20 rejections named their cause.
+
+A walk through the commands as a new user found four more silent failures. In the C locale the JVM turned each non-ASCII byte of `--key` into
+U+FFFD, so the key selected another shard and similar names collided; `-Dsun.jnu.encoding` is not a supported setting, so the launcher sets
+the locale. UTF-16 and gzip files were split at newline bytes and appended. `prove` exited with 0 on a full disk. `--receipts -` created a file.

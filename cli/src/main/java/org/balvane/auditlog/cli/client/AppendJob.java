@@ -25,8 +25,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Streams entries into one shard on a background thread, while the caller's thread writes their receipts in order. */
 final class AppendJob {
-    /** Bounds the entries between the input and the receipts file. */
-    static final int MAX_PENDING_BYTES = 16 << 20;
+    /**
+     * Bounds the entries between the input and the receipts file. It sets the rate of a large append, and its payload just
+     * fits what a home node queues for its own member (journal/client-speed.md).
+     */
+    static final int MAX_PENDING_BYTES = 32 << 20;
 
     /** The share of {@link #MAX_PENDING_BYTES} that one write of receipts frees at most. */
     private static final int MAX_WRITE_BYTES = 4 << 20;
