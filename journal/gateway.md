@@ -69,6 +69,30 @@ to between 6.1 and 9.0 ms.
 The stalls of seconds did not recur on an idle machine, even with the unchanged gateway. Lost processor time reproduces errors, memory and a
 slow library, so it is the likely cause; the first runs did not record it.
 
+## HTTPS and batches
+
+One run each on a busy machine had added 43 ms over HTTPS and 32 ms for batches. All later runs, as added milliseconds at p99; for batches, the
+value in parentheses is against the library's own batches:
+
+| Conditions | HTTPS | HTTPS with keys | Batches of 100 |
+|---|---|---|---|
+| Shared machine, about 1% stolen | 7.7 | 16.6 | 23.4; 34.8 and 81.9 beside other work |
+| Own virtual machine, nothing stolen | 21.3 | 20.5 | 17.1 (10.4) |
+| Own virtual machine, 15 to 17% stolen | 60.2, 24.5 | 75.3, 36.4 | 70.0 (57.2), 38.4 (29.5) |
+| The same over plain HTTP, 3, 9 and 16% stolen | | | 27.2 (9.4), 31.7 (24.9), 487 (469) |
+| Shared machine, 4 to 18% stolen, the nodes' voting threads at nice -10 | 950, 127 | 313, 1,014 | 40.3 (30.1) |
+| Shared machine, about 1% stolen, the same build with the nodes at normal priority | 8.2 | 36.3 | |
+
+TLS is not a cause: it adds under a millisecond at p50. The wrong guess for the fifth row was the gateway's new start-up options. In alternating
+runs of 12 s the earlier options added 1,168 and 1,639 ms, the new ones 297 and 461, and the new ones with a touched heap 343 and 285.
+
+A batch does cost more. Its serial steps took, in CPU time per batch: parsing and sealing 1.7 ms, the spool 0.9, storing receipts 0.5 per shard, and
+reading them back for the response 1.9; the rest is the disk sync. Another 3 to 9 ms were an error of the comparison, since a batch waits for
+the slowest of four shards and a single entry does not. The benchmark now prints both comparisons.
+
+Nothing in the request path was changed. Sending a batch without a key before its sync would save the largest step, but a power loss could then
+leave half of it in the log. Keeping receipts in memory for the response would save 1.1 ms, and need a second path for large batches.
+
 ## A key that does not match its certificate
 
 A comment claimed that BoringSSL rejects such a pair. Netty only hands it the pair during a handshake, so the context loaded and every
