@@ -23,6 +23,9 @@ final class Forwarder implements Runnable {
     /** Deliveries this close to each other share one wake-up. */
     private static final long TIMER_RESOLUTION_NANOS = 100_000;
 
+    /** A real network does not wait for the nodes, whose consensus threads run at nice -10. */
+    private static final int NICE_INCREMENT = -20;
+
     private record Delivery(long dueNanos, long sequence, Port destination, Packet packet, boolean hasArrived) {}
 
     private final VirtualNetwork network;
@@ -44,6 +47,7 @@ final class Forwarder implements Runnable {
 
     @Override
     public void run() {
+        Libc.nice(NICE_INCREMENT);
         MemorySegment timeout = Arena.ofAuto().allocate(JAVA_LONG, 2);
         MemorySegment descriptors = Arena.ofAuto().allocate(JAVA_LONG, ports.size());
         for (long index = 0; index < ports.size(); index++) {

@@ -33,6 +33,7 @@ public final class Libc {
     private static final MethodHandle WRITE = bind("write", TRANSFER, Linker.Option.critical(true));
     private static final MethodHandle PPOLL =
             bind("ppoll", FunctionDescriptor.of(JAVA_INT, ADDRESS, JAVA_LONG, ADDRESS, ADDRESS));
+    private static final MethodHandle NICE = bind("nice", FunctionDescriptor.of(JAVA_INT, JAVA_INT));
 
     private interface Call {
         long invoke() throws Throwable;
@@ -76,6 +77,11 @@ public final class Libc {
     /** Calls {@code ppoll} with an array of {@code struct pollfd} and a {@code struct timespec}. */
     public static int poll(MemorySegment descriptors, long count, MemorySegment timeout) {
         return (int) call(() -> (int) PPOLL.invokeExact(descriptors, count, timeout, MemorySegment.NULL));
+    }
+
+    /** Adds {@code increment} to the calling thread's nice value. Without CAP_SYS_NICE, a negative one has no effect. */
+    public static void nice(int increment) {
+        call(() -> (int) NICE.invokeExact(increment));
     }
 
     private static int checkResult(String operation, MemorySegment state, long result) throws IOException {
