@@ -53,10 +53,68 @@ starved machine did not sustain.
 | Both | 2.9 | 11.0 | 20.1 | 134 |
 
 Less inlining cost the event loop nothing in a second run either (5.8 and 6.2 s against 6.0 and 5.9 s). Higher thresholds save more in
-total but slow the event loop by 12% while it warms up, which is latency, so they are not used. For 540 nearly idle nodes they may be
-worth passing with `--jvm-option`. Neither run was long enough to show the steady state.
+total but slow the event loop by 12% while it warms up, which is latency. Neither run was long enough to show the steady state.
 
 Compact object headers, `MALLOC_ARENA_MAX=2` and `TrimNativeHeapInterval` are on, but were not measured by themselves.
+
+## Second round: thresholds and heap growth
+
+45 members on 32 shared threads, nine or more nodes per variant, medians of one run per table. The compiler runs took 12,500 entries/s in 20 blocks
+a second for 50 s from a cold start, and then 32,000 to 34,000/s.
+
+The release had adopted the fivefold thresholds. After 70 s of load, 14% of a node's samples were still in C1's profiling code, which is two to three
+times slower: code that runs once per peer and block needs minutes to reach 25,000 calls.
+
+| Run | Thresholds | Inlining limits | CPU-seconds until 30 s of load | Until 50 s | Then, ms per second: total, event loop |
+|---|---|---|---|---|---|
+| 1 | Times 5 (the release) | 100, 1000 | 27.4 | 36.8 | 427, 354 |
+| 1 | Times 5, `MaxInlineLevel=15` | 100, 1000 | 27.7 | 37.2 | 430, 355 |
+| 1 | Times 2 | 100, 1000 | 28.5 | 37.8 | 399, 322 |
+| 1 | Times 2, `MaxInlineLevel=15` | 200, 2000 | 30.1 | 40.0 | 396, 308 |
+| 2 | Times 2 | 100, 1000 | 29.0 | 38.2 | 363, 280 |
+| 2 | Default | 100, 1000 | 30.1 | 38.4 | 366, 279 |
+| 2 | **Default** | **45, 500** | 28.5 | 37.0 | 368, 291 |
+| 2 | Times 0.4 | 45, 500 | 29.7 | 37.7 | 364, 285 |
+
+The limits are `FreqInlineSize` and `InlineSmallCode`; run 2 had fewer bundles. The chosen row takes about 6% less than the release in the second minute,
+and about 2% more until 30 s. **No setting made the first 30 s cheaper**: a node needs 8 CPU-seconds to become ready and about 6 more than a warm one
+in its first 30 s of load, and the options only move that between the compilers and slow code.
+
+| Also tried | Result |
+|---|---|
+| C2 only for hashing, coding and curve code, by compiler directives | 3% less until 30 s, 8 to 10% more when warm |
+| C1 thresholds times five | C1 saves 0.6 s at start, and the interpreter spends it |
+| Fewer loop optimizations | 0.4 s less until ready, no gain later |
+| A dynamic CDS archive, or an AOT cache, with the unsigned crypto provider | 1.1 s, or 0.4 s, of the first 27. Profiles in the cache need linked classes, which the incubator module prevents |
+| Parallel or serial collector with huge pages | 4 to 5% less, of which 1 to 3% is the huge pages; neither returns memory, and a full collection takes 200 ms |
+| G1 with `-XX:+UseTransparentHugePages` | 3 to 5% less in two runs, 1 to 2% in a third, for about 20 MiB. Not a default: only Linux knows the option, and a new node reaches the idle target with it |
+
+**Heap growth.** G1 expands the heap when pauses take over 1/13 of the time, less for a small heap, and again after marking until 40% is free. On a busy
+machine a pause includes waiting for a core, so the heap grew to its limit. Offered 60,000/s, with one node of each variant frozen for 10 s (the last was the leader):
+
+| Options | Median RSS, MiB | The frozen node | Highest other follower | Collector, ms per second |
+|---|---|---|---|---|
+| The release | 529 | 833 | 707 | 29 |
+| `GCTimeRatio=4 MinHeapFreeRatio=10` | 449 | 662 | Under 587 | 48 |
+| Those, 8 MiB regions, `MaxHeapFreeRatio=40`, `G1MixedGCCountTarget=1` | 394 | 640 | Under 587 | 98 |
+
+A second run separated the two options, at 32,000/s and then offered 70,000/s, which starved the machine:
+
+| `GCTimeRatio`, `MinHeapFreeRatio` | RSS at 32,000/s | Collector, ms per second | RSS in overload | The frozen node |
+|---|---|---|---|---|
+| 12, 40 (the release) | 347 | 11 | 404 | 806 |
+| 12, 10 | 317 | 12 | 404 | 809 |
+| **7, 10** | 317 | 12 | 389 | 907 |
+| 4, 10 | 293 | 26 | 385 | 547 |
+
+The ratio of 4 was the default for a while (`d5cc5db`), until this run showed that it costs 4% at high rates. The frozen nodes differ too much to rank the options.
+
+**No option keeps a node that catches up under 512 MiB.** It held 230 to 340 MiB after mixed collections, and may fetch 192 MiB ahead. Seven members at 150,000 entries/s reached
+1,060 MiB with a ratio of 4 and 1,110 with 12, with 400 to 700 MiB in use after mixed collections. A lower `-Xmx` would turn that into an exit.
+
+**After load, an idle node of 45 keeps about 270 MiB, against a target of 200** (177 before any load). It fills its young generation every 12 s, so the
+periodic collection, which waits for 15 s without one, rarely runs. An interval of 5 s gave 247 MiB, and 220 with `MaxHeapFreeRatio` at 40 or 50, for 15% more processor time
+when idle. Periodic full collections gave 200 MiB, and pauses of 90 to 310 ms. None was kept.
 
 ## Class caches: nodes use none
 

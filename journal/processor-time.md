@@ -53,9 +53,31 @@ earlier builds; the regions are the likely cause, but other changes came in betw
 Later builds lost that gain in five runs of six ([docs/performance.md](../docs/performance.md#processor-time-per-entry)). Their busiest node sent
 2.1 bytes per entry byte instead of 1.4, which matches `k` = 24. So on a saturated machine the leader seems to take slow peers for liars that
 withhold chunks or votes. Whether the chunk requests of the cold start or `VoteLossMonitor` trigger it was not isolated. `216b05b` applies the lower rate only in a
-wide area, and has not been timed.
+wide area, which fixed it: `0da681c` sent 1.46 to 1.56 and took 0.55 to 0.57.
 
 On 45 machines at 12,500/s, a build with the first four rows took 0.74 core per node, 30 to 45 s after its start, against 0.79 to 0.85.
+
+## Second round
+
+The profile was flat, so each row again compares groups within one shard. Figures are milliseconds per second.
+
+| Change | Gain by itself | Verdict |
+|---|---|---|
+| A bundle every 16 ms instead of 4. Half of the members had each interval, and then they swapped | Event loop: 20 and 23 of 380 at 12,500/s; 57 and 41 of 335 at 32,000/s | Kept, as a share of the wait for a receipt. The first attempt below was right, and its measurement was not |
+| Default compiler thresholds, with less inlining ([jvm-options.md](jvm-options.md)) | About 6% in a node's second minute; nothing in the first 30 s | Kept |
+| Slower heap growth (the same page) | 30 MiB; no processor time | Kept |
+| Handwritten `equals`, `hashCode` and comparators for hashes, block ids and checkpoints | 6 of 468 at 12,500/s, none at 32,000/s. The profile showed 3% | Dropped |
+| Netty's pooled allocator | None | Dropped |
+| Checking a client's bundle on the event loop, on four cores | 8 to 18 of 460 | Dropped: a client could then delay votes |
+| A `ForkJoinPool` for the compute threads, or only one of them | None | Dropped |
+
+Compute threads cost 7 to 10% over doing everything on the event loop, because of the wake-ups and the colder caches. They stay, since they take 50 ms a second off the loop.
+
+The block interval is the only large lever at 12,500/s. Doubling it to 50 ms saved a third on loopback and added 8 ms at the median
+([docs/performance.md](../docs/performance.md#processor-time-per-entry)). That was not run in a wide area.
+
+**The first run on a fresh virtual machine is probably slow because the host backs its memory on first use.** Writing to tmpfs took 195 ms a second instead of 36 once a run
+passed the most memory used so far. Filling and freeing tmpfs beforehand removed the slow first run in two series of three.
 
 ## What failed
 
@@ -68,26 +90,27 @@ On 45 machines at 12,500/s, a build with the first four rows took 0.74 core per 
 
 ## The limit
 
-Four followers at about 33,000 entries/s, before the last row, as shares of about 12 µs per entry:
+Two followers at 34,000 entries/s, after 65 s of load with a bundle every 16 ms, as shares of 11 µs per entry:
 
 | Work | Share |
 |---|---|
-| SHA-256 of entries, leaves and tree nodes | 15% |
-| Socket system calls | 12% |
-| Checksum, copy and write to tmpfs | 8% |
-| Erasure decoding and its buffer | 7% |
+| SHA-256 of entries, leaves and tree nodes | 14% |
+| Socket system calls and waiting for events | 13% |
+| Checksum, copy and write to tmpfs | 10% |
+| Signatures | 8% |
 | AES-GCM | 5% |
-| Collector and entry barriers | 7% |
-| Signature checks | 6% |
-| Compiler | 5% |
-| Netty, parsing, consensus, clients and indexes; no class above 2.5% | 35% |
+| Erasure decoding | 4% |
+| Allocating and filling the buffers of chunks and payloads | 4% |
+| Compilers | 6% |
+| Collector | 4% |
+| Netty, parsing, consensus, clients and indexes | 32% |
 
-The first five rows are passes over the bytes, and take 5.5 of the 8 µs that the target allows. Meeting it would mean cutting everything else
-by over 60%. Code that was still in C1 had 9% of the samples, so a node that has run for longer should do better; tmpfs fills up first.
+The first seven rows are cryptography, the kernel and passes over the bytes, and take 6.4 of the 8 µs that the target allows. Meeting it would mean cutting everything else
+by two thirds. 45 processes share one 32 MiB cache, so the same code is slower here than alone: a signature check takes about 30 µs instead of 19.
 
 In a wide area the cost follows the block rate: at 34 blocks a second and only 4,000 entries/s, the event loop already takes 0.4 core, or 12 ms per
 block. On 45 machines the release spent 25% on signatures, 27% in the kernel and 5% on AES-GCM, mostly per packet. The tables save at most 15 of those
 25 points, so half a core needs fewer blocks, which costs latency.
 
 Not tried: pooled payload buffers, because slices of a payload outlive its block in several modules; fewer wake-ups by delaying socket reads, which costs
-latency; an AOT cache with profiles, which starts C2 sooner but leaves it the same work.
+latency; checking a block's signatures one per vector lane, which would save a third of their time by count of operations.
