@@ -29,6 +29,21 @@ Priority alone, tried before step 4, let two of the five keep up. It takes proce
 Step 1 sent notices without a limit on the leader's requests. A cold leader's connections were so far behind that every notice overtook its escalation, and it
 requested 480 copies a second. That is why step 4 has the limit.
 
+## Notices were a mistake
+
+A second reader broke them in the simulator in three ways. All three violated one rule: a node may complain only about a bundle that it has itself sent to the leader.
+
+- Liars escalated a different producer to each follower. The limit on requests then left every follower with a timer for a bundle that it had never sent.
+- Liars filled the leader's own queue with escalations that conflict with proposed bundles, and the leader took each notice as answered.
+- A leader of the previous release dropped notices, so one hidden escalation deposed it.
+
+Notices are gone again. What had mattered was that the leader queues an escalation at once, and that few are sent. Peers now offer a copy later than before, mostly at the
+end of their period, and not while the member has its share. The same reader showed that one-bundle escalations under slow votes let a leader hold a member back for 15 s,
+so a repeated escalation is always full size. `EscalationScenarioTest` has the four attacks.
+
+Because a leader now queues escalations at once, the liar that should propose only empty blocks began to serve them, which ended the stalled run and made its test take 14 s.
+That liar now drops escalations as well as forwarded bundles.
+
 ## Options not taken
 
 - **The leader acknowledges each escalation**, and peers send copies without that. It needs no extra round trip when an escalation is hidden from the leader, but

@@ -117,7 +117,7 @@ The independent promise check pulled about 6 MB/s from every node of 45 two-core
 deposed for censorship. Nodes now give each reader about 500 KB/s while blocks take 400 ms or more.
 That did not cure it; see [promise-check.md](promise-check.md).
 
-## Open: throughput still sags
+## A false lead: the lower code rate
 
 Two more runs of 45 s at 50,000/s kept their leader, but saved 21,404 and 19,922/s, the first ending at 13,000/s. They sent 2.5 and 2.8 bytes per entry byte, so the guess was that
 overload sets off the lower code rate meant for liars. `2b6797f` ignored those signals above 16 MB/s:
@@ -129,3 +129,20 @@ overload sets off the lower code rate meant for liars. `2b6797f` ignored those s
 | 14 flooding liars at 12,500/s, where an honest machine lost 1.5 cores | 3,866/s, two leader changes; two earlier runs without the change had held |
 
 With 14 liars every honest node is needed, so the starved machine may explain the last row by itself. The runs do not separate the two causes, and the change was reverted.
+
+## Step 7: the real capacity
+
+The sag came from the loops in [busy-hosts.md](busy-hosts.md). Without them, 50,000/s for 45 s never reached a limit: the rate limit just rose from 28 to 45 MB/s. It now
+rises 2.5 times faster. Each row is one run on the same 45 machines.
+
+| Build | Offered, for 100 s | Receipts a second | Elections | What happened |
+|---|---|---|---|---|
+| As above | 90,000/s | 16,910 | 0 | Four nodes fell behind at 46 MB/s and could not catch up, so the limit fell to its minimum, twice as low. Clients also signed entries just before their timeout: half of what was saved gave no receipt |
+| The limit falls only for each further lagging peer. A client fails an unsent entry whose receipt would be too late | 80,000/s | 32,246 | 2 | Steady at 40 MB/s between the elections |
+| The same again | 80,000/s | 39,026 | 1 | |
+| The leader repairs a lost block with one chunk per follower | 80,000/s | 43,005 | 0 | |
+| The same processes, next 60 s | 95,000/s | 45,433 | 0 | Every second between 41,000 and 48,000 |
+
+Each of the three elections followed a burst of loss on the leader's own link. No follower could decode the block, so all 44 asked the leader for most of it: up to 70 MB for a block of 1.6 MB,
+served at 32 MiB/s, which outlasted the progress timeout. Sending each follower its own chunk again costs as much as the first time. Sending chunks reliably was rejected without a run, since it would add parity to
+every block.

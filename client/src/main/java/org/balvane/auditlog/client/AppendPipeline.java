@@ -375,8 +375,8 @@ final class AppendPipeline {
         return new AppendException(
                 Reason.TIMEOUT,
                 mayBeSaved,
-                "shard " + shard.getShard() + " gave no receipt within " + shard.getTimeoutMillis() + " ms"
-                        + link.describeLastProblem());
+                "shard " + shard.getShard() + " gave no receipt in time for the timeout of " + shard.getTimeoutMillis()
+                        + " ms" + link.describeLastProblem());
     }
 
     private void stop(Reason reason, String detail) {

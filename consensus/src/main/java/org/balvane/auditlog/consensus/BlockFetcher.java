@@ -113,6 +113,11 @@ final class BlockFetcher {
         }
     }
 
+    /** A lying leader may have answered slowly, to delay the pulls that the next term needs. */
+    void onTermChange() {
+        window.expireSamples();
+    }
+
     /** Asks another peer at once, instead of waiting for a timeout that may have grown to seconds. */
     void onHistoryMissing(int sender, long height) {
         for (PendingBlock block : tree.getBlocks()) {

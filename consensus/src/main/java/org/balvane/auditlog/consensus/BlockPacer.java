@@ -27,6 +27,9 @@ final class BlockPacer {
     private static final long MAX_WINDOW_MILLIS = 1000;
     private static final int QUEUEING_DIVISOR = 3;
 
+    /** More than a peer falls behind when it pulls a lost block. */
+    private static final int LAGGING_BLOCKS = 15;
+
     /** Bounds the latency that liars can add by pretending to lag. */
     private static final int LAGGING_INTERVAL_FACTOR = 4;
 
@@ -97,8 +100,8 @@ final class BlockPacer {
         long fullBlockMillis =
                 wasBlockFull ? 0 : 1000 * getMaxBlockBytes() * 3 / 4 / Math.max(1, metrics.getBytesPerSecond());
         // The quorum hides the slowest third of the shard, which would never catch up at the full block rate.
-        boolean hasLaggingPeers = context.peers.getLagging(tree.getRootHeight()).size()
-                > context.getCommittee().getFaultLimit() / 4;
+        boolean hasLaggingPeers =
+                context.peers.countLagging(tree.getRootHeight(), LAGGING_BLOCKS) > context.getStragglerLimit();
         long efficientMillis = Math.max(
                 Math.max(loadMillis, hasLaggingPeers ? LAGGING_INTERVAL_FACTOR * minimumMillis : 0),
                 metrics.getQueueingMillis() / QUEUEING_DIVISOR);

@@ -145,10 +145,9 @@ final class BlockServer {
      * and relays it: answering in full would send the block n - 1 times.
      */
     private boolean isLostByLeader(PendingBlock block, PayloadRequest request) {
-        int faultLimit = context.getCommittee().getFaultLimit();
         return !block.sentChunks.isEmpty()
-                && block.holders.size() <= faultLimit
-                && request.chunkIndexes().size() > 1 + faultLimit / 4;
+                && block.holders.size() <= context.getCommittee().getFaultLimit()
+                && request.chunkIndexes().size() > 1 + context.getStragglerLimit();
     }
 
     private boolean tryStartRead(int sender) {

@@ -73,6 +73,11 @@ final class Context {
         return committee.getQuorum();
     }
 
+    /** Returns how many peers may be slow, or lose a chunk, without that being a sign of congestion. */
+    int getStragglerLimit() {
+        return committee.getFaultLimit() / 4;
+    }
+
     void setCommittee(Committee newCommittee) {
         committee = newCommittee;
         signer = null;

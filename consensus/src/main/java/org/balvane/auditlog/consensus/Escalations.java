@@ -5,12 +5,9 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.balvane.auditlog.consensus.message.Escalation;
-import org.balvane.auditlog.consensus.message.EscalationNotice;
-import org.balvane.auditlog.consensus.message.ForwardRequest;
 import org.balvane.auditlog.format.Block;
 import org.balvane.auditlog.format.Bundle;
 import org.balvane.auditlog.format.Limits;
-import org.balvane.auditlog.format.ProducerId;
 import org.balvane.auditlog.ledger.LedgerState;
 
 /** Counters censorship: a home node shows a waiting bundle to all peers, and each of them times its inclusion. */
@@ -18,9 +15,6 @@ final class Escalations {
     private static final long ESCALATION_DELAY_MILLIS = 1000;
     private static final long NEW_LEADER_DELAY_MILLIS = 500;
     private static final long REPEAT_MILLIS = 2000;
-
-    /** For each peer. Over a congested link every notice overtakes its escalation, and any one copy is enough. */
-    private static final long REQUEST_INTERVAL_MILLIS = 500;
 
     private static final int SHARE_PERIOD_MILLIS = 2000;
 
@@ -30,12 +24,9 @@ final class Escalations {
     /** Every peer gets a copy, so an escalation takes one bundle unless another of this term came this shortly before. */
     private static final long FOLLOW_UP_MILLIS = 5000;
 
-    /** A slower round of votes means congestion, which large escalations would worsen. */
-    private static final long MAX_FOLLOW_UP_COMMIT_MILLIS = 75;
-
     private final Context context;
     private final BlockTree tree;
-    private final VoteJournal votes;
+
     private final CertifiedHead head;
     private final HealthClock health;
     private final PipelineMetrics metrics;
@@ -54,11 +45,6 @@ final class Escalations {
         private final Escalation escalation;
         private boolean closed;
 
-        /** The term in which the leader was sent a notice, and the term in which it requested the bundle. */
-        private long noticeTerm = -1;
-
-        private long requestTerm = -1;
-
         OpenEscalation(Escalation escalation) {
             this.escalation = escalation;
         }
@@ -74,39 +60,23 @@ final class Escalations {
 
         @Override
         public void offerToLeader() {
-            if (votes.getLeader() == context.self) {
-                forwardBundle();
-            } else {
-                noticeTerm = votes.getTerm();
-                context.send(
-                        votes.getLeader(),
-                        new EscalationNotice(getProducer(), escalation.bundle().getEndSequence()));
-            }
-        }
-
-        @Override
-        public int getOfferHopCount() {
-            return requestTerm == votes.getTerm() ? 3 : 1;
-        }
-
-        ProducerId getProducer() {
-            return escalation.bundle().getProducer();
-        }
-
-        void forwardBundle() {
             forwarder.sendToLeader(escalation.certificate(), escalation.bundle());
         }
 
         @Override
+        public boolean isLarge() {
+            return true;
+        }
+
+        @Override
         public boolean isExcused() {
-            return hasFairShare(getProducer().member());
+            return hasFairShare(escalation.bundle().getProducer().member());
         }
     }
 
     Escalations(
             Context context,
             BlockTree tree,
-            VoteJournal votes,
             CertifiedHead head,
             HealthClock health,
             PipelineMetrics metrics,
@@ -115,7 +85,7 @@ final class Escalations {
             InclusionTimers timers) {
         this.context = context;
         this.tree = tree;
-        this.votes = votes;
+
         this.head = head;
         this.health = health;
         this.metrics = metrics;
@@ -145,46 +115,6 @@ final class Escalations {
         }
         openBySender.put(sender, open);
         timers.start(open);
-        if (votes.getLeader() == context.self) {
-            open.forwardBundle();
-        }
-    }
-
-    /** The leader usually has the escalation too. Copies from all peers would fill its link when it is already short. */
-    void onNotice(int sender, EscalationNotice notice) {
-        LedgerState tip = tree.getTipState(votes.getTerm());
-        long nextSequence = tip.getProducerState(notice.producer()).nextSequence();
-        if (votes.getLeader() != context.self
-                || notice.endSequence() <= nextSequence
-                || !context.peers.tryServe(sender, 0)) {
-            return;
-        }
-        for (OpenEscalation open : openBySender.values()) {
-            if (open.getProducer().equals(notice.producer())
-                    && open.escalation.bundle().getEndSequence() >= notice.endSequence()
-                    && open.isOpen(tip)) {
-                open.forwardBundle();
-                return;
-            }
-        }
-        Peers.Peer peer = context.peers.get(sender);
-        if (context.getTimeMillis() - peer.bundleRequestedMillis >= REQUEST_INTERVAL_MILLIS) {
-            peer.bundleRequestedMillis = context.getTimeMillis();
-            context.send(sender, new ForwardRequest(notice.producer(), nextSequence, notice.endSequence()));
-        }
-    }
-
-    /** Answers one request for each notice. */
-    void onForwardRequest(int sender, ForwardRequest request) {
-        for (OpenEscalation open : openBySender.values()) {
-            if (sender == votes.getLeader()
-                    && open.noticeTerm == votes.getTerm()
-                    && open.getProducer().equals(request.producer())) {
-                open.noticeTerm = -1;
-                open.requestTerm = votes.getTerm();
-                open.forwardBundle();
-            }
-        }
     }
 
     void onCheckpoint(List<Block> blocks, boolean isNewEpoch) {
@@ -215,16 +145,18 @@ final class Escalations {
             return;
         }
         OpenEscalation open = openBySender.get(context.self);
-        boolean isFollowUp = sentMillis > unestablishedMillis
-                && now - sentMillis < FOLLOW_UP_MILLIS
-                && metrics.getCommitMillis() < MAX_FOLLOW_UP_COMMIT_MILLIS;
-        Forwarder.Backlog backlog = open == null ? forwarder.findBacklog(isFollowUp ? MIN_SHARE_BYTES : 1) : null;
+        Forwarder.Backlog backlog = open == null ? forwarder.findBacklog(MIN_SHARE_BYTES) : null;
         if (backlog != null
                 && backlog.waitedMillis()
                         >= ESCALATION_DELAY_MILLIS
                                 + Math.max(metrics.getStretchMillis(), forwarder.getLeaderQueueMillis())
                 && !hasFairShare(backlog.certificate().client().member())) {
-            Escalation escalation = new Escalation(backlog.certificate(), Bundle.concatenate(backlog.run()));
+            boolean isFollowUp = sentMillis > unestablishedMillis && now - sentMillis < FOLLOW_UP_MILLIS;
+            Escalation escalation = new Escalation(
+                    backlog.certificate(),
+                    isFollowUp
+                            ? Bundle.concatenate(backlog.run())
+                            : backlog.run().getFirst());
             sentMillis = now;
             context.broadcast(escalation);
             onEscalation(context.self, escalation);

@@ -15,8 +15,8 @@ final class InclusionTimers {
     private static final long NEW_LEADER_OFFER_SPREAD_MILLIS = 300;
     private static final long OFFER_GRACE_MILLIS = 700;
 
-    /** The block's chunks, their relay and the prepare votes. */
-    private static final int INCLUSION_HOP_COUNT = 3;
+    /** The offer, the block's chunks, their relay and the prepare votes. */
+    private static final int OFFER_HOP_COUNT = 4;
 
     /** Something that the log should take. */
     interface Claim {
@@ -25,9 +25,9 @@ final class InclusionTimers {
 
         void offerToLeader();
 
-        /** Returns how many message delays the offer needs to reach the leader. */
-        default int getOfferHopCount() {
-            return 1;
+        /** Returns whether copies from all peers could fill the leader's link. */
+        default boolean isLarge() {
+            return false;
         }
 
         /** Returns whether overload explains the delay. */
@@ -116,11 +116,8 @@ final class InclusionTimers {
         // One offer per tick bounds what the leader receives when it lacks many items.
         boolean hasOffered = false;
         for (Timer timer : timers) {
-            long offerMillis = Math.max(
-                    timer.startedMillis + FIRST_OFFER_MILLIS + (long) (timer.offerRank * OFFER_SPREAD_MILLIS),
-                    spreadStartMillis + (long) (timer.offerRank * scale.limit(NEW_LEADER_OFFER_SPREAD_MILLIS, 0)));
-            if (!hasOffered
-                    && now >= offerMillis
+            if ((votes.getLeader() == context.self
+                            || (!hasOffered && now >= getOfferMillis(timer, stretchMillis) && !timer.claim.isExcused()))
                     && now - timer.lastOfferMillis >= 2 * OFFER_GRACE_MILLIS
                     && timer.claim.isOpen(tip)) {
                 timer.firstOfferMillis = Math.min(timer.firstOfferMillis, now);
@@ -130,12 +127,22 @@ final class InclusionTimers {
             }
             expired |= isCurrent
                     && now - timer.startedMillis >= TIMEOUT_MILLIS + stretchMillis
-                    && now - timer.firstOfferMillis
-                            >= scale.limit(
-                                    OFFER_GRACE_MILLIS + stretchMillis,
-                                    timer.claim.getOfferHopCount() + INCLUSION_HOP_COUNT)
+                    && now - timer.firstOfferMillis >= scale.limit(OFFER_GRACE_MILLIS + stretchMillis, OFFER_HOP_COUNT)
                     && timer.claim.isOpen(prepared)
                     && !timer.claim.isExcused();
         }
+    }
+
+    /** The leader usually has the item too, so a large one is offered only once a slow leader would have taken it. */
+    private long getOfferMillis(Timer timer, long stretchMillis) {
+        boolean isDelayed = timer.claim.isLarge() && !scale.isInStalledRun();
+        // The cube root leaves few early offers, which are enough if the leader lacks the item.
+        double rank = isDelayed ? StrictMath.cbrt(timer.offerRank) : timer.offerRank;
+        return (isDelayed ? stretchMillis : 0)
+                + Math.max(
+                        timer.startedMillis
+                                + (isDelayed ? 2 : 1) * FIRST_OFFER_MILLIS
+                                + (long) (rank * OFFER_SPREAD_MILLIS),
+                        spreadStartMillis + (long) (rank * scale.limit(NEW_LEADER_OFFER_SPREAD_MILLIS, 0)));
     }
 }

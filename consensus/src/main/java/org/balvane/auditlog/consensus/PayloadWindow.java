@@ -4,7 +4,7 @@ import java.util.Arrays;
 
 /**
  * Congestion control for pulled payloads. A node that is short of processor time or bandwidth answers its own timeouts
- * with more requests unless the timeouts and the bytes in flight follow what it receives (journal/catch-up-pacing.md).
+ * with more requests unless the timeouts and the bytes in flight follow what it receives (journal/busy-hosts.md).
  */
 final class PayloadWindow {
     private static final long MIN_WINDOW_BYTES = 4 * 1024 * 1024;
@@ -44,7 +44,11 @@ final class PayloadWindow {
         medianMillis = Arrays.stream(sampleMillis).sorted().toArray()[SAMPLE_COUNT / 2];
     }
 
-    /** Returns the least time to wait for a payload. Peers that do not answer are too few to raise the median. */
+    void expireSamples() {
+        sampledMillis = Peers.NEVER;
+    }
+
+    /** Returns the least time to wait for a payload. Peers that do not answer raise it only if they get half of the requests. */
     long getTimeoutMillis() {
         return hasExpired() ? 0 : Math.min(3 * medianMillis, MAX_TIMEOUT_MILLIS);
     }

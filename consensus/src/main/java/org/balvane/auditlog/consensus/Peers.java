@@ -49,9 +49,6 @@ final class Peers {
         long committedHeight;
         long probedMillis = NEVER;
 
-        /** When this node, as the leader, last asked it for an escalated bundle. */
-        long bundleRequestedMillis = NEVER;
-
         private long heardMillis = NEVER;
         private long mutedUntilMillis = NEVER;
         private long avoidedUntilMillis = NEVER;
@@ -128,9 +125,11 @@ final class Peers {
         return select(peer -> peer.votedHeight >= rootHeight - MAX_VOTING_LAG_BLOCKS);
     }
 
-    /** Returns the peers that are running but do not keep up with {@code rootHeight}. */
-    MemberSet getLagging(long rootHeight) {
-        return getReachable().subtract(getVoting(rootHeight));
+    /** Returns how many running peers have not committed up to {@code lagBlocks} below {@code rootHeight}. */
+    int countLagging(long rootHeight, int lagBlocks) {
+        return select(peer -> peer.committedHeight < rootHeight - lagBlocks)
+                .intersect(getReachable())
+                .size();
     }
 
     /**

@@ -38,10 +38,10 @@ final class RateLimit {
         long now = context.getTimeMillis();
         if (now - steppedMillis >= STEP_MILLIS && isLimiting()) {
             steppedMillis = now;
-            int laggingCount = countLaggingPeers();
-            if (laggingCount <= context.getCommittee().getFaultLimit() / 4) {
+            int laggingCount = context.peers.countLagging(tree.getRootHeight(), MAX_LAG_BLOCKS);
+            if (laggingCount <= context.getStragglerLimit()) {
                 bytesPerSecond += now - lossMillis < LOSS_HOLD_MILLIS ? 0 : INCREASE_BYTES_PER_SECOND;
-                maxLaggingCount = context.getCommittee().getFaultLimit() / 4;
+                maxLaggingCount = context.getStragglerLimit();
             } else if (laggingCount > maxLaggingCount) {
                 decreaseLimit();
                 maxLaggingCount++;
@@ -65,12 +65,5 @@ final class RateLimit {
 
     private void decreaseLimit() {
         bytesPerSecond = Math.max(MIN_BYTES_PER_SECOND, bytesPerSecond * DECREASE_FACTOR);
-    }
-
-    private int countLaggingPeers() {
-        return context.peers
-                .select(peer -> peer.committedHeight < tree.getRootHeight() - MAX_LAG_BLOCKS)
-                .intersect(context.peers.getReachable())
-                .size();
     }
 }

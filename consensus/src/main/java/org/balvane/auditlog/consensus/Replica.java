@@ -10,7 +10,6 @@ import org.balvane.auditlog.consensus.message.ChunkReply;
 import org.balvane.auditlog.consensus.message.Commit;
 import org.balvane.auditlog.consensus.message.EarlyPrepare;
 import org.balvane.auditlog.consensus.message.Escalation;
-import org.balvane.auditlog.consensus.message.EscalationNotice;
 import org.balvane.auditlog.consensus.message.Forward;
 import org.balvane.auditlog.consensus.message.ForwardRequest;
 import org.balvane.auditlog.consensus.message.HeaderReply;
@@ -154,7 +153,7 @@ public final class Replica {
         pool = new BundlePool(context, tree, votes);
         forwarder = new Forwarder(context, tree, votes, metrics, pool);
         proposer = new Proposer(context, tree, votes, headers, validator, pool, records, pacer);
-        escalations = new Escalations(context, tree, votes, head, health, metrics, timeoutScale, forwarder, inclusion);
+        escalations = new Escalations(context, tree, head, health, metrics, timeoutScale, forwarder, inclusion);
         reporter = new Reporter(context, tree, votes, head, health, metrics, records, forwarder, recovery);
         handoverPolicy = new HandoverPolicy(context, tree, votes, health, metrics, proposer);
         retransmitter = new Retransmitter(
@@ -210,11 +209,7 @@ public final class Replica {
             case CheckpointVote vote -> checkpointTally.onFinalVote(sender, vote);
             case TentativeCheckpointVote vote -> checkpointTally.onTentativeVote(sender, vote);
             case VoteRequest _ -> retransmitter.onVoteRequest(sender);
-            case ForwardRequest request -> {
-                forwarder.onForwardRequest(sender, request);
-                escalations.onForwardRequest(sender, request);
-            }
-            case EscalationNotice notice -> escalations.onNotice(sender, notice);
+            case ForwardRequest request -> forwarder.onForwardRequest(sender, request);
             case LockRequest request -> freshness.onRequest(sender, request);
             case HeaderRequest request -> server.onHeaderRequest(sender, request);
             case RangeRequest request -> server.onRangeRequest(sender, request);
@@ -428,6 +423,7 @@ public final class Replica {
         checkpointTally.onTermChange();
         elector.onTermChange();
         proposer.onTermChange(change.handover());
+        fetcher.onTermChange();
         inclusion.onTermChange();
         reporter.onTermChange();
     }

@@ -15,7 +15,6 @@ public sealed interface Message extends Encodable
                 Forward,
                 ForwardRequest,
                 Escalation,
-                EscalationNotice,
                 RecordOffer,
                 Status,
                 Suspicion,
@@ -67,8 +66,7 @@ public sealed interface Message extends Encodable
             .register(26, SnapshotReply.class, SnapshotReply::readFrom)
             .register(27, VoteRequest.class, decoder -> new VoteRequest())
             .register(28, TentativeCheckpointVote.class, TentativeCheckpointVote::readFrom)
-            .register(29, EarlyPrepare.class, EarlyPrepare::readFrom)
-            .register(30, EscalationNotice.class, EscalationNotice::readFrom);
+            .register(29, EarlyPrepare.class, EarlyPrepare::readFrom);
 
     default Delivery getDelivery() {
         return Delivery.CONTROL;

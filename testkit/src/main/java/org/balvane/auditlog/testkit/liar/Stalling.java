@@ -1,5 +1,6 @@
 package org.balvane.auditlog.testkit.liar;
 
+import org.balvane.auditlog.consensus.message.Escalation;
 import org.balvane.auditlog.consensus.message.Forward;
 import org.balvane.auditlog.consensus.message.HeaderReply;
 import org.balvane.auditlog.consensus.message.Message;
@@ -46,7 +47,7 @@ final class Stalling implements Behavior {
     /** The blocks that it does propose carry no entries. */
     @Override
     public boolean onMessage(int sender, Message message) {
-        return stage != Stage.AFTER_SECOND_BLOCK || !(message instanceof Forward);
+        return stage != Stage.AFTER_SECOND_BLOCK || !(message instanceof Forward || message instanceof Escalation);
     }
 
     @Override

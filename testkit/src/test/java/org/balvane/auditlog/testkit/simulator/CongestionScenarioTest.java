@@ -41,7 +41,7 @@ class CongestionScenarioTest {
     }
 
     @Test
-    void leaderRequestsAnEscalationThatWasHiddenFromIt() {
+    void peersOfferAnEscalationThatDidNotReachTheLeader() {
         Scenario scenario = Scenario.start(16);
         int home = scenario.getFollower();
         int leader = scenario.shard.getLeader();
