@@ -95,6 +95,20 @@ length check showed at 32 MiB in the probes; the idle machine did not time the w
 commands first. The next limit is the home node's event loop, which receives, decodes, re-encodes and forwards every byte, and then receives it
 again as chunks. Sending to the leader would avoid that, but gives up the home node's watch for censorship.
 
+## Open: entries of 256 KiB
+
+200 MB in 763 sealed entries take as long as 1 GB of small ones. AES-GCM's intrinsics apply only once C2 has compiled their callers, which
+so few calls do not trigger, so `GHASH.blockMult` runs as Java. On a busy machine, two runs each, in CPU-seconds:
+
+| JVM options | `append` | `read` |
+|---|---|---|
+| As shipped | 10.8, 9.1 | 9.8, 9.4 |
+| The default C2 thresholds | 11.8, 11.7 | 10.5, 11.8 |
+| `CompileThresholdScaling` of 0.02 for `com.sun.crypto.provider.G*::*` and `CounterMode::*` | 6.9, 7.4 | 6.9, 7.1 |
+
+The last row is not adopted, because its cost to small entries and to the start was not measured. `lookup` of those entries took 13 s against
+5.4 s for `read`, probably because it sizes its pages for typical entries and so fetches one per round trip.
+
 ## The gateway's start
 
 On two busy cores a gateway that is killed every half minute hardly ever got to serve. CPU-seconds on two cores of a busy machine from the

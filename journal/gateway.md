@@ -87,7 +87,7 @@ TLS is not a cause: it adds under a millisecond at p50. The wrong guess for the 
 runs of 12 s the earlier options added 1,168 and 1,639 ms, the new ones 297 and 461, and the new ones with a touched heap 343 and 285.
 
 A batch does cost more. Its serial steps took, in CPU time per batch: parsing and sealing 1.7 ms, the spool 0.9, storing receipts 0.5 per shard, and
-reading them back for the response 1.9; the rest is the disk sync. Another 3 to 9 ms were an error of the comparison, since a batch waits for
+reading them back for the response 1.9; the rest is the disk sync. Another 3 to 5 ms at p50 were an error of the comparison, since a batch waits for
 the slowest of four shards and a single entry does not. The benchmark now prints both comparisons.
 
 Nothing in the request path was changed. Sending a batch without a key before its sync would save the largest step, but a power loss could then
