@@ -92,6 +92,25 @@ The load differs too much between rows to rank small changes. Two more runs are 
 timed-out entries stay in its sequence, so the busiest member's new append waited behind 30 s of them, at an equal share per member and with all clients changing nodes. With the shorter stalls, and the
 changes to resending and to client failover, that append took 0.2 to 3.6 s in all later runs.
 
+## After the congestion fixes
+
+The first runs with consensus threads at nice -10 (`7250b0a`, [busy-hosts.md](busy-hosts.md)) were much worse. Builds ran on the machine during the last two.
+
+| Liars stall | Pause, longest wait | The first terms | The later terms |
+|---|---|---|---|
+| After the election | 11.3, 12.2 s | 2.6 and 1.4 s | 0.65 s |
+| After the first block | 18.7, 21.2 s | 6.3 and 4.7 s | 0.5 to 0.8 s |
+| After two blocks | 17.7, 39.2 s, and 8,278 appends timed out | 7.5, 4.9, 3.2 and 2.3 s | 1.0 s |
+
+The nodes starved the user-space switch, which delivered packets 68 to 77 ms late at p99, on links of 10 to 35 ms. With its threads at nice -20 that fell to 3 to 11 ms, and
+the waits to those in [testing.md](../docs/testing.md#fourteen-stalling-liars-in-a-row). No schedule or limit changed. The bad runs still show a real limit: slow votes before the first lie
+stretch two terms in full, because the stretch only fades from the third.
+
+A review of the same fixes found four regressions in escalation, each reproduced in the simulator and absent from `0da681c` (`EscalationScenarioTest`). Three let liars depose an
+honest leader, because a follower sent only a notice and then complained about a bundle that the leader never got. In the fourth, one bundle per escalation let a censor hold a
+member for 15.3 s instead of 4.4 s. Notices were removed, and that wait is now 5.4 s. The later offers that replace them count the stretch twice: one censor that also inflates
+timeouts held a member for 8.2 and 8.3 s, against 6.5 and 7.5 s without the first stretch.
+
 ## What remains
 
 11 s is the worst that these liars reached in the simulator; it is not a proven bound. Liars that serve a trickle of entries, or hand over late instead of stalling, were not measured.
