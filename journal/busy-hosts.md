@@ -70,3 +70,7 @@ They were also behind three other open results. On 45 four-core machines, one ru
 | A cold start at 12,500/s | The lower code rate for a minute, 2.4 to 2.5 bytes per entry byte | 2.18 bytes |
 | 13 or 14 members return at 12,500/s, worst p99 of a second | 0.8 to 2.9 s, at MTU 9000 | 376 ms, at MTU 1500 |
 | 50,000/s for 45 s | About 21,000/s, falling to 13,000 | Rising from 28 to 45 MB/s |
+
+## The cost of priority
+
+At nice -10, a gateway on the same saturated machine added 127 to 1,640 ms at p99, against 8 to 36 ms without. The default is therefore -5.

@@ -25,7 +25,7 @@ reads P5 and 339 appends the order.
 
 - **An interrupted `append` could not continue** while another client of the same `client.toml` ran. That client had taken the lowest free
   stream, which was the one that the resume file named, and every rerun exited with 3. Nothing was lost. Fixed in `b82aeca`.
-- **On busy two-core hosts a shard of 45 stays congested, flaps and misses P8.** Open; see the runs on 45 machines, below.
+- **On busy two-core hosts a shard of 45 stays congested, flaps and misses P8.** The causes are in [busy-hosts.md](busy-hosts.md). Pauses of up to 14.6 s remain there; see the runs on 45 machines, below.
 
 ## Wrong guesses and mistakes of the check
 
@@ -83,6 +83,22 @@ have arrived was not observed.
 
 Six more local runs on four shared cores, late in the work, gave the two false alarms listed above, one pause of 10.4 s at a cold start in which JVMs
 took 15 s to listen, one of 14.2 s for a member that led just after most nodes had restarted (seed 402, 7 members, `65879e7`), and two passes.
+
+## Later runs on 45 machines
+
+The plan, rate and limits are those of the second run, with the added handovers. Each row is one run.
+
+| Build | Cores | Receipts | P8: violations, longest pause | Other violations |
+|---|---|---|---|---|
+| The five loops fixed, nice -10, no class cache for commands | 2 | 712,873 | 2, 11.7 s | 2,919 late entries: one gateway started twice in 266 s |
+| Fewer handshakes in the state query | 2 | 710,278 | 3, 10.5 s | 5,173 late entries: two gateways never finished starting |
+| No notices, a cheaper start of the gateway; busier machines | 2 | 719,878 | 4, 12.7 s | 685 late entries. One wiped node was still catching up when its peers stopped, so its own member's receipts were reported as missing from its log |
+| `a322b08`: nice -5, and peers stay for 90 s instead of 25 | 2 | 661,938 | 31, 14.6 s | 956 late entries |
+| The same | 4 | 822,920 | None, 6.2 s | None |
+
+**The check passes only after a change of hardware**, to the four cores on which every latency figure is measured. The two-core run stays in the documentation as a failure.
+Priority is a trade there: at nice -10 the nodes kept up and the gateways starved, and at -5 the pauses were longer, although one run each cannot show that this was the cause.
+The longer stay of the peers lets a node use the 120 s that the check allows it for catching up.
 
 ## Seed 402
 
