@@ -75,3 +75,23 @@ Both long spikes are elections, 15 and 18 s after the restart, when the returnin
 had returned. Starvation does not separate the groups. The cause was not found. The suspects: peers resume chunks for a node at 128 blocks behind, which
 adds 45% to their relaying while they still serve its catch-up; and the leader raises `k` as soon as returning nodes vote, although they fall behind
 again. Next to try: raise `k` only for peers that have kept up for some seconds, and resume chunks for a few peers at a time.
+
+## The fourth run
+
+Commit `a322b08`, with the fixes in [busy-hosts.md](busy-hosts.md), on other machines than run 3.
+
+| | Run 3 | Run 4 |
+|---|---|---|
+| 150,000/s: p50 / p99, and the worst shard's p99 | 147 / 219, 458 ms | 157 / 242, 259 ms |
+| 300,000/s: p99 | 1,077 ms | 339 ms |
+| A site returns: worst p99 of a second | 2.9 s | 1.8 s |
+| 14 members lose power and return: the same | 2.9 s | **15.4 s** |
+| Terms in the run with failures, most in one shard | Not recorded | 17 |
+
+The expectation was that the last failure would improve too: on one shard, 13 returning members had kept the p99 under 400 ms. It was much worse, mostly in shards 0 to 2, whose p99s
+over the whole run were 6.8 to 14.5 s against 1.7 to 3.8 s. One of their machines lost 3.3 cores during the run, and with 14 members down its nodes were needed for every block. The terms of shard 0
+that were read ended by `TERM_START_NOT_CHECKPOINTED`, `CANDIDATE_SILENT` and `NO_ELECTION`, and there were about `f` of them, which is the length of a stalled run. So the likely cause is that its deadlines follow a
+low estimate of a round of votes, taken before the quorum became bare. That is not confirmed, and the run was not repeated.
+
+Two things to try next: no stalled run while only a bare quorum is reachable, although liars could then feign that, and a hop estimate that rises with each failed term.
+The site's return still costs the busiest member about a second, probably because the backlog takes its fair share under the leader's initial rate limit.

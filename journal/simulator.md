@@ -122,6 +122,7 @@ Each row has its own seeds. The faults and checkers grew between rows.
 | `43cf0c8` | 175,909 | 91 | Seed 22136794, fixed in [overload-control.md](overload-control.md#a-lost-backlog) |
 | `31af74a` | 2,950,011 | 1,480 | 15 seeds, below |
 | `2247713` | 494,888 | Not counted | None |
+| `a322b08` | 1,078,302 | Not counted | Open: needless elections in 109017716, 109816873 and 110035679, and 70,676 objects in 115421301 |
 
 The campaign on `31af74a` ran for four minutes on 360 cores. Earlier ones that were stopped are counted from their last progress line, which includes up to 12 running
 seeds. No seed violated P1 to P5 or P7. It had a failure per 200,000 seeds, so rarer ones probably remain.
