@@ -124,6 +124,9 @@ Each row has its own seeds. The faults and checkers grew between rows.
 | `2247713` | 494,888 | Not counted | None |
 | `a322b08` | 1,078,302 | Not counted | Open: needless elections in 109017716, 109816873 and 110035679, and 70,676 objects in 115421301 |
 
+One of the 45 processes of the campaign on `a322b08` ran out of its 2 GB heap at seed 109603734, which has 40 s of 256 KiB entries and passes with a larger heap; its seeds are not counted.
+In 109816873 and 109017716, the quorum of a shard of four needed a node that was pulling blocks, and a pull took longer than the progress timeout. Why was not established.
+
 The campaign on `31af74a` ran for four minutes on 360 cores. Earlier ones that were stopped are counted from their last progress line, which includes up to 12 running
 seeds. No seed violated P1 to P5 or P7. It had a failure per 200,000 seeds, so rarer ones probably remain.
 
