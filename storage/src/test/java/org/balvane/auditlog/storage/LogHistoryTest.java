@@ -179,6 +179,18 @@ class LogHistoryTest {
         }
     }
 
+    @Test
+    void prunedBlockIsNotServedFromMemory() throws Exception {
+        try (TestStore test = TestStore.create(directory, chain)) {
+            test.appendTo(chain.getHeight());
+
+            DataDirectory.open(directory)
+                    .prune(SegmentFiles.list(directory).getFirst().range(), "archive");
+
+            assertUnavailable(Reason.PRUNED, () -> test.history.readBlock(1));
+        }
+    }
+
     private void checkAllQueries(TestStore test) {
         LogHistory history = test.history;
         test.assertBlocks(1, chain.getHeight());
