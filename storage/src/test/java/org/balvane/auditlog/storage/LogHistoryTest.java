@@ -182,7 +182,8 @@ class LogHistoryTest {
     @Test
     void prunedBlockIsNotServedFromMemory() throws Exception {
         try (TestStore test = TestStore.create(directory, chain)) {
-            test.appendTo(chain.getHeight());
+            // Few enough blocks for the cache to hold them all.
+            test.appendTo(150);
 
             DataDirectory.open(directory)
                     .prune(SegmentFiles.list(directory).getFirst().range(), "archive");
