@@ -43,8 +43,10 @@ final class SegmentAccess {
     /** Another process prunes, so only the file system can tell. */
     boolean isPruned(long height) {
         try {
-            SegmentCatalog.Segment segment = catalog.query(() -> catalog.findCeiling(height));
-            return segment != null && segment.openIndex() == null && catalog.isPruned(segment.range());
+            return catalog.query(() -> {
+                SegmentCatalog.Segment segment = catalog.findCeiling(height);
+                return segment != null && segment.openIndex() == null && catalog.isPruned(segment.range());
+            });
         } catch (IOException e) {
             throw new HistoryUnavailableException(Reason.DAMAGED, "cannot list segments: " + e.getMessage());
         }
