@@ -45,6 +45,9 @@ final class LeaderMonitor {
     private final StatusExchange status;
     private long sentMillis = Peers.NEVER;
 
+    /** The term of the newest checkpoint when this node entered the current term. */
+    private long enteredHeadTerm;
+
     LeaderMonitor(
             Context context,
             BlockTree tree,
@@ -72,6 +75,11 @@ final class LeaderMonitor {
         this.validator = validator;
         this.inclusion = inclusion;
         this.status = status;
+        this.enteredHeadTerm = head.getHeader().term();
+    }
+
+    void onTermChange() {
+        enteredHeadTerm = head.getHeader().term();
     }
 
     void advance() {
@@ -82,8 +90,7 @@ final class LeaderMonitor {
         if (TIMEOUT_CAUSES.contains(cause)) {
             scale.recordTimeout();
         }
-        Complaint complaint = new Complaint(
-                context.getEpoch(), votes.getTerm(), head.getHeader().summary().window());
+        Complaint complaint = createComplaint();
         Suspicion suspicion = terms.findSuspicion(context.self);
         if (suspicion == null || !suspicion.complaint().equals(complaint)) {
             suspicion = new Suspicion(
@@ -101,6 +108,7 @@ final class LeaderMonitor {
     private @Nullable TermEndCause findCause() {
         Election election = votes.getElection();
         int candidate = elector.getCandidate();
+        scale.recordCandidate(candidate);
         if (election == null && recovery.isInRecoveredTerm()) {
             return TermEndCause.NO_LEADER;
         }
@@ -116,13 +124,18 @@ final class LeaderMonitor {
         if (context.peers.get(candidate).hasRestartedSince(election.candidacy().bootId())) {
             return TermEndCause.LEADER_RESTARTED;
         }
+        if (isSilenceConfirmed()) {
+            return TermEndCause.NO_PROGRESS;
+        }
         if (!head.isTermEstablished()) {
-            return hasExpired(terms.getElectedHealthMillis(), extendTimeout(TERM_START_TIMEOUT_MILLIS))
+            return isTermStartOverdue(terms.getElectedHealthMillis(), TERM_START_TIMEOUT_MILLIS)
                             || isSecondBlockOverdue()
                     ? TermEndCause.TERM_START_NOT_CHECKPOINTED
                     : null;
         }
-        if (hasExpired(head.getAdvancedHealthMillis(), extendTimeout(PROGRESS_TIMEOUT_MILLIS))
+        if (hasExpired(
+                        head.getAdvancedHealthMillis(),
+                        extendTimeout(PROGRESS_TIMEOUT_MILLIS, head.getHeader().term()))
                 || isSecondBlockOverdue()) {
             return TermEndCause.NO_PROGRESS;
         }
@@ -138,11 +151,18 @@ final class LeaderMonitor {
                 return TermEndCause.CANDIDATE_UNAVAILABLE;
             }
         }
-        return hasExpired(
-                        terms.getEnteredHealthMillis(),
-                        scale.limit(extendTimeout(ELECTION_TIMEOUT_MILLIS), ELECTION_HOP_COUNT))
+        return isTermStartOverdue(terms.getEnteredHealthMillis(), ELECTION_TIMEOUT_MILLIS)
+                        || hasExpired(terms.getEnteredHealthMillis(), scale.limit(Long.MAX_VALUE, ELECTION_HOP_COUNT))
                 ? TermEndCause.NO_ELECTION
                 : null;
+    }
+
+    /** A late checkpoint of an earlier term lowers the doubling, and the shorter timeout then counts from that checkpoint. */
+    private boolean isTermStartOverdue(long startHealthMillis, long timeoutMillis) {
+        return hasExpired(startHealthMillis, extendTimeout(timeoutMillis, enteredHeadTerm))
+                || hasExpired(
+                        Math.max(startHealthMillis, head.getAdvancedHealthMillis()),
+                        extendTimeout(timeoutMillis, head.getHeader().term()));
     }
 
     /** The first block carries no entries, so a stalled run's deadline covers the second. Voting then needs no leader. */
@@ -153,14 +173,31 @@ final class LeaderMonitor {
     }
 
     /** Timeouts double after each f + 1 failed terms in a row, which must have included an honest candidate. */
-    private long extendTimeout(long timeoutMillis) {
-        long failedTermCount = Math.max(0, votes.getTerm() - head.getHeader().term() - 1);
+    private long extendTimeout(long timeoutMillis, long checkpointTerm) {
+        long failedTermCount = Math.max(0, votes.getTerm() - checkpointTerm - 1);
         long doublingCount =
                 Math.min(failedTermCount / (context.getCommittee().getFaultLimit() + 1), MAX_DOUBLING_COUNT);
         // A slow quorum explains late checkpoints, but not a leader that sends no message at all.
+        return isLeaderSilent()
+                ? timeoutMillis << doublingCount
+                : (timeoutMillis << Math.max(doublingCount, scale.getMinDoublingCount())) + scale.getStretchMillis();
+    }
+
+    private boolean isLeaderSilent() {
         int leader = elector.getCandidate();
-        boolean isLeaderSilent = leader >= 0 && leader != context.self && !context.peers.isReachable(leader);
-        return (timeoutMillis << doublingCount) + (isLeaderSilent ? 0 : scale.getStretchMillis());
+        return leader >= 0 && leader != context.self && !context.peers.isReachable(leader);
+    }
+
+    /** The health clock of a starved node runs slowly, and a bare quorum would wait for it to notice a crash. */
+    private boolean isSilenceConfirmed() {
+        return isLeaderSilent()
+                && 2 * terms.countSuspicions(createComplaint())
+                        > context.getCommittee().getMemberCount();
+    }
+
+    private Complaint createComplaint() {
+        return new Complaint(
+                context.getEpoch(), votes.getTerm(), head.getHeader().summary().window());
     }
 
     private boolean hasExpired(long startHealthMillis, long timeoutMillis) {

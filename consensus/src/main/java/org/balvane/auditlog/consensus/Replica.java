@@ -110,7 +110,7 @@ public final class Replica {
         unloaded = stored;
         metrics = new PipelineMetrics(context);
         health = new HealthClock(context);
-        timeoutScale = new TimeoutScale(context, health, metrics);
+        timeoutScale = new TimeoutScale(context, tree, health, metrics);
         votes = new VoteJournal(context, health, stored);
         head = new CertifiedHead(context, tree, votes, health);
         inclusion = new InclusionTimers(context, tree, votes, health, metrics, timeoutScale);
@@ -401,6 +401,7 @@ public final class Replica {
         context.schedule(HealthClock.TICK_MILLIS, this::tick);
         context.selectSigner();
         health.tick();
+        timeoutScale.tick();
         lag.tick();
         retransmitter.tick();
         voteRequester.tick();
@@ -422,6 +423,7 @@ public final class Replica {
         checkpointVoter.onTermChange();
         checkpointTally.onTermChange();
         elector.onTermChange();
+        monitor.onTermChange();
         proposer.onTermChange(change.handover());
         fetcher.onTermChange();
         inclusion.onTermChange();

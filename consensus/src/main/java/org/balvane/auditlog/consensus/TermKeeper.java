@@ -72,6 +72,12 @@ final class TermKeeper {
         return suspicions.get(member);
     }
 
+    long countSuspicions(Complaint complaint) {
+        return suspicions.values().stream()
+                .filter(suspicion -> suspicion.complaint().equals(complaint))
+                .count();
+    }
+
     void advance() {
         CertifiedHeader newest = head.get();
         if (newest != null

@@ -1,10 +1,12 @@
 package org.balvane.auditlog.consensus;
 
 import org.balvane.auditlog.format.Handover;
+import org.balvane.auditlog.format.MemberSet;
 
 /**
- * Shortens a new leader's timeouts during a run of stalled terms, so that f stalling liars in a row cost about 10 s. A
- * run longer than f includes an honest leader, and gets the full timeouts again. See journal/stalling-liars.md.
+ * Adapts timeouts to whether the candidate can be faulty. They shrink during a run of stalled terms, so that f stalling
+ * liars in a row cost about 10 s (journal/stalling-liars.md). They grow once f other members have failed: the candidate
+ * then belongs to the only possible quorum, so that quorum is slow (journal/bare-quorum.md).
  */
 final class TimeoutScale {
     private static final int MIN_STALLED_TERM_COUNT = 2;
@@ -18,20 +20,51 @@ final class TimeoutScale {
     /** A leader that has sent nothing for this long has crashed or is cut off, which says nothing about its successors. */
     private static final long LEADER_SILENCE_MILLIS = 800;
 
+    /** More than a peer trails while it pulls a lost block. */
+    private static final int MAX_PRESENT_LAG_BLOCKS = 32;
+
+    /** A bare quorum is as slow as its slowest node under any leader, and an election needs that node too. */
+    private static final int BARE_QUORUM_DOUBLING_COUNT = 2;
+
     private final Context context;
+    private final BlockTree tree;
     private final HealthClock health;
     private final PipelineMetrics metrics;
+
     private long termStartMillis;
     private boolean hasTimedOut;
     private int stalledTermCount;
 
-    /** The terms that have ended since the run began, including those that were skipped without a timeout. */
-    private long endedTermCount;
+    /** The current term's leader or candidate; empty while that is unknown. */
+    private MemberSet candidate = MemberSet.EMPTY;
 
-    TimeoutScale(Context context, HealthClock health, PipelineMetrics metrics) {
+    /** The candidates of the terms that have ended since the run began, with or without a timeout. */
+    private MemberSet failedCandidates = MemberSet.EMPTY;
+
+    /** The peers that are silent or still catching up. */
+    private MemberSet absentPeers = MemberSet.EMPTY;
+
+    /** The peers that have been absent since the run began. Liars could hide until their turn, to end the run early. */
+    private MemberSet intermittentPeers = MemberSet.EMPTY;
+
+    TimeoutScale(Context context, BlockTree tree, HealthClock health, PipelineMetrics metrics) {
         this.context = context;
+        this.tree = tree;
         this.health = health;
         this.metrics = metrics;
+    }
+
+    void tick() {
+        long minHeight = tree.getRootHeight() - MAX_PRESENT_LAG_BLOCKS;
+        absentPeers = context.others.subtract(context.peers
+                .select(peer -> Math.max(peer.votedHeight, peer.committedHeight) >= minHeight)
+                .intersect(context.peers.getReachable()));
+        intermittentPeers = intermittentPeers.union(absentPeers);
+    }
+
+    /** Notes the current term's leader or candidate, or -1 if it is unknown. */
+    void recordCandidate(int member) {
+        candidate = member < 0 ? MemberSet.EMPTY : MemberSet.of(member);
     }
 
     /** Notes that this node suspects the current term because a timeout expired. */
@@ -46,16 +79,27 @@ final class TimeoutScale {
             isStalled &= change.previousLeader() >= 0
                     && context.peers.getHeard(LEADER_SILENCE_MILLIS).contains(change.previousLeader());
         }
-        endedTermCount = stalledTermCount == 0 ? 1 : endedTermCount + change.term() - change.previousTerm();
+        if (stalledTermCount == 0) {
+            failedCandidates = MemberSet.EMPTY;
+            intermittentPeers = absentPeers;
+        }
+        failedCandidates = failedCandidates.union(candidate);
+        candidate = MemberSet.EMPTY;
         stalledTermCount += isStalled ? 1 : 0;
         termStartMillis = health.getMillis();
         hasTimedOut = false;
     }
 
     boolean isInStalledRun() {
-        return stalledTermCount >= MIN_STALLED_TERM_COUNT
-                && endedTermCount < context.getCommittee().getFaultLimit()
-                && isTermYoung();
+        return hasStalledTerms() && canCandidateBeFaulty();
+    }
+
+    /** Returns how often the timeouts double at least, because no faulty leader can explain a delay. */
+    int getMinDoublingCount() {
+        if (isFaultLimitReachedBy(absentPeers)) {
+            return BARE_QUORUM_DOUBLING_COUNT;
+        }
+        return hasStalledTerms() && !canCandidateBeFaulty() ? 1 : 0;
     }
 
     /**
@@ -71,6 +115,21 @@ final class TimeoutScale {
     /** While nothing commits, no sample can correct a stretch that one slow moment or one liar caused, so it fades. */
     long getStretchMillis() {
         return metrics.getStretchMillis() >> (isInStalledRun() ? stalledTermCount - 1 : 0);
+    }
+
+    private boolean hasStalledTerms() {
+        return stalledTermCount >= MIN_STALLED_TERM_COUNT && isTermYoung();
+    }
+
+    private boolean canCandidateBeFaulty() {
+        return intermittentPeers.intersect(candidate).isEmpty()
+                ? !isFaultLimitReachedBy(failedCandidates.union(absentPeers))
+                : !isFaultLimitReachedBy(failedCandidates) && !isFaultLimitReachedBy(absentPeers);
+    }
+
+    private boolean isFaultLimitReachedBy(MemberSet failedMembers) {
+        return failedMembers.subtract(candidate).size()
+                >= context.getCommittee().getFaultLimit();
     }
 
     private boolean isTermYoung() {
