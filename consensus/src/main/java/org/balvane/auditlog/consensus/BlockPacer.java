@@ -58,6 +58,9 @@ final class BlockPacer {
     /** A backlog is waiting, and a longer interval cannot make blocks larger. */
     private boolean wasBlockFull;
 
+    /** The quorum hides the slowest third of the shard, which would never catch up at the full block rate. */
+    private boolean hasLaggingPeers;
+
     BlockPacer(Context context, BlockTree tree, PipelineMetrics metrics, VoteLossMonitor voteLoss) {
         this.context = context;
         this.tree = tree;
@@ -69,6 +72,8 @@ final class BlockPacer {
     void recordProposal(int payloadLength) {
         rateLimitedMillis = isWideArea() ? rateLimit.chargeBlock(payloadLength) : 0;
         wasBlockFull = payloadLength >= getMaxBlockBytes();
+        hasLaggingPeers =
+                context.peers.countLagging(tree.getRootHeight(), LAGGING_BLOCKS) > context.getStragglerLimit();
     }
 
     /** Liars can vote and relay nothing. It shows when more peers than they number need chunks of one block. */
@@ -99,9 +104,7 @@ final class BlockPacer {
                 (long) (minimumMillis * Math.pow(metrics.getBytesPerSecond() / LOW_LATENCY_BYTES_PER_SECOND, 4));
         long fullBlockMillis =
                 wasBlockFull ? 0 : 1000 * getMaxBlockBytes() * 3 / 4 / Math.max(1, metrics.getBytesPerSecond());
-        // The quorum hides the slowest third of the shard, which would never catch up at the full block rate.
-        boolean hasLaggingPeers =
-                context.peers.countLagging(tree.getRootHeight(), LAGGING_BLOCKS) > context.getStragglerLimit();
+
         long efficientMillis = Math.max(
                 Math.max(loadMillis, hasLaggingPeers ? LAGGING_INTERVAL_FACTOR * minimumMillis : 0),
                 metrics.getQueueingMillis() / QUEUEING_DIVISOR);

@@ -145,18 +145,14 @@ final class Escalations {
             return;
         }
         OpenEscalation open = openBySender.get(context.self);
-        Forwarder.Backlog backlog = open == null ? forwarder.findBacklog(MIN_SHARE_BYTES) : null;
+        boolean isFollowUp = sentMillis > unestablishedMillis && now - sentMillis < FOLLOW_UP_MILLIS;
+        Forwarder.Backlog backlog = open == null ? forwarder.findBacklog(isFollowUp ? MIN_SHARE_BYTES : 1) : null;
         if (backlog != null
                 && backlog.waitedMillis()
                         >= ESCALATION_DELAY_MILLIS
                                 + Math.max(metrics.getStretchMillis(), forwarder.getLeaderQueueMillis())
                 && !hasFairShare(backlog.certificate().client().member())) {
-            boolean isFollowUp = sentMillis > unestablishedMillis && now - sentMillis < FOLLOW_UP_MILLIS;
-            Escalation escalation = new Escalation(
-                    backlog.certificate(),
-                    isFollowUp
-                            ? Bundle.concatenate(backlog.run())
-                            : backlog.run().getFirst());
+            Escalation escalation = new Escalation(backlog.certificate(), Bundle.concatenate(backlog.run()));
             sentMillis = now;
             context.broadcast(escalation);
             onEscalation(context.self, escalation);

@@ -72,7 +72,7 @@ final class PipelineMetrics {
      */
     void onTermChange() {
         voteMillis = Math.min(voteMillis, 4 * commitMillis);
-        blockMillis = Math.min(blockMillis, MAX_BLOCK_ROUND_COUNT * commitMillis);
+        blockMillis = getCappedBlockMillis();
     }
 
     /** Returns the time from first seeing a block to its certified checkpoint. */
@@ -134,11 +134,10 @@ final class PipelineMetrics {
 
     /**
      * Returns whether a good part of the smallest window is in flight, so that the shard and not its leader limits the
-     * throughput. A leader can delay its blocks, but not a round of votes, which therefore caps the block time.
+     * throughput.
      */
     boolean isSaturated() {
-        return getBytesPerSecond() * Math.min(blockMillis, MAX_BLOCK_ROUND_COUNT * commitMillis) / 1000
-                >= SATURATED_BYTES;
+        return getBytesPerSecond() * getCappedBlockMillis() / 1000 >= SATURATED_BYTES;
     }
 
     /** Returns how long a saturated shard takes for {@code byteCount}, up to a cap, or 0 if it is not saturated. */
@@ -148,6 +147,11 @@ final class PipelineMetrics {
 
     boolean isThroughputSufficient() {
         return getBytesPerSecond() >= SUFFICIENT_BYTES_PER_SECOND;
+    }
+
+    /** A leader can delay its blocks, but not a round of votes, which therefore caps the block time. */
+    private double getCappedBlockMillis() {
+        return Math.min(blockMillis, MAX_BLOCK_ROUND_COUNT * commitMillis);
     }
 
     private static double update(double average, long sampleMillis) {

@@ -3,8 +3,10 @@ package org.balvane.auditlog.testkit.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.balvane.auditlog.consensus.message.Chunk;
@@ -12,6 +14,7 @@ import org.balvane.auditlog.consensus.message.ChunkReply;
 import org.balvane.auditlog.consensus.message.Escalation;
 import org.balvane.auditlog.consensus.message.Forward;
 import org.balvane.auditlog.consensus.message.PayloadReply;
+import org.balvane.auditlog.format.BlockHeader;
 import org.balvane.auditlog.format.Limits;
 import org.balvane.auditlog.format.MemberSet;
 import org.junit.jupiter.api.Test;
@@ -93,6 +96,32 @@ class CongestionScenarioTest {
         scenario.runFor(1000);
 
         assertThat(countBlocksPerSecond(scenario)).isBetween(usualCount / 5, usualCount / 2);
+    }
+
+    @Test
+    void rateLimitStopsFallingWhileTheSamePeerLags() {
+        Settings settings = Scenario.createSettings(7);
+        settings.network = NetworkProfile.WAN.withLossRate(0);
+        settings.producerCount = 4;
+        settings.bundleIntervalMillis = 8;
+        settings.maxEntryBytes = 100_000;
+        Scenario scenario = new Scenario(settings);
+        scenario.shard.getNode(scenario.getFollower()).setExtraSyncMillis(10_000);
+        scenario.runFor(3000);
+        Map<Long, Integer> lengthByHeight = new HashMap<>();
+        scenario.network.setFilter((_, _, message) -> {
+            if (message instanceof Chunk chunk) {
+                BlockHeader header = chunk.header().header();
+                lengthByHeight.put(header.height(), header.payload().length());
+            }
+            return true;
+        });
+
+        scenario.assertStableFor(2000);
+
+        assertThat(lengthByHeight.values().stream().mapToInt(Integer::intValue).sum() / 2)
+                .as("bytes per second")
+                .isBetween(25_000_000, 32_000_000);
     }
 
     @Test
