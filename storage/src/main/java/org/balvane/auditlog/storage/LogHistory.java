@@ -63,7 +63,7 @@ public final class LogHistory implements SubtreeSource {
     /** Unless the block is in memory, its entries are slices of an array of at least the length given to {@code allocate}. */
     public Block readBlock(long height, IntFunction<byte[]> allocate) {
         Block recent = recentBlocks.find(height);
-        if (recent != null && !segments.isPruned(height)) {
+        if (recent != null) {
             return recent;
         }
         return segments.query(height, (segment, index) -> {

@@ -245,6 +245,8 @@ public final class LogStore implements Closeable {
     /** Starts a segment at {@code snapshot}. It takes over the pending blocks, which sealing cuts from the old one. */
     private void startSegment(Snapshot snapshot) {
         storeCheckpoint();
+        // Another process can prune the old segment as soon as it is sealed, and does not notify this one.
+        recentBlocks.clear();
         long keptLength = snapshot.header().height() == segment.getCommittedHeight() ? 0 : segment.getLength();
         SegmentStart previousStart = segment.getStart();
         SegmentIndex previousIndex = segment.getIndex();

@@ -5,7 +5,7 @@ import java.util.List;
 import org.balvane.auditlog.format.Block;
 import org.jspecify.annotations.Nullable;
 
-/** The newest committed blocks, bounded in bytes. Thread-safe. */
+/** The newest committed blocks of the open segment, bounded in bytes. Thread-safe. */
 final class RecentBlocks {
     private static final int MAX_BYTES = 4 * 1024 * 1024;
 
@@ -25,6 +25,11 @@ final class RecentBlocks {
         while (byteCount > MAX_BYTES && blocksByHeight.size() > 1) {
             byteCount -= estimateSize(blocksByHeight.pollFirstEntry().getValue());
         }
+    }
+
+    synchronized void clear() {
+        blocksByHeight.clear();
+        byteCount = 0;
     }
 
     synchronized @Nullable Block find(long height) {

@@ -40,18 +40,6 @@ final class SegmentAccess {
         }
     }
 
-    /** Another process prunes, so only the file system can tell. */
-    boolean isPruned(long height) {
-        try {
-            return catalog.query(() -> {
-                SegmentCatalog.Segment segment = catalog.findCeiling(height);
-                return segment != null && segment.openIndex() == null && catalog.isPruned(segment.range());
-            });
-        } catch (IOException e) {
-            throw new HistoryUnavailableException(Reason.DAMAGED, "cannot list segments: " + e.getMessage());
-        }
-    }
-
     /** Runs {@code query} on the segment that {@link #findCeiling} yields. A damaged index is rebuilt. */
     <T> T queryCeiling(long height, Query<T> query) {
         try {

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.LongStream;
@@ -184,11 +185,29 @@ class LogHistoryTest {
         try (TestStore test = TestStore.create(directory, chain)) {
             // Few enough blocks for the cache to hold them all.
             test.appendTo(150);
+            test.await(onDurable -> test.store.writeBlock(chain.getBlock(1), onDurable));
+            List<SegmentRange> sealed = SegmentFiles.list(directory).stream()
+                    .map(SegmentFile::range)
+                    .filter(Objects::nonNull)
+                    .toList();
 
-            DataDirectory.open(directory)
-                    .prune(SegmentFiles.list(directory).getFirst().range(), "archive");
+            for (SegmentRange range : sealed) {
+                DataDirectory.open(directory).prune(range, "archive");
+            }
 
-            assertUnavailable(Reason.PRUNED, () -> test.history.readBlock(1));
+            long lastPrunedHeight = sealed.getLast().lastHeight();
+            LongStream.rangeClosed(1, lastPrunedHeight)
+                    .forEach(height -> assertUnavailable(Reason.PRUNED, () -> test.history.readBlock(height)));
+            test.assertBlocks(lastPrunedHeight + 1, 150);
+        }
+    }
+
+    @Test
+    void newestBlockOfTheOpenSegmentIsServedFromMemory() throws Exception {
+        try (TestStore test = TestStore.create(directory, chain)) {
+            test.appendTo(2);
+
+            assertThat(test.history.readBlock(2)).isSameAs(chain.getBlock(2));
         }
     }
 
