@@ -25,6 +25,7 @@ final class NodeThreads implements AutoCloseable {
     private final Executor computeExecutor;
     private final Executor blockingExecutor;
 
+    @SuppressWarnings("ThreadPriorityCheck") // Only latency depends on the priority.
     NodeThreads() {
         int coreCount = Runtime.getRuntime().availableProcessors();
         eventLoop.execute(() -> Thread.currentThread().setPriority(Thread.MAX_PRIORITY));

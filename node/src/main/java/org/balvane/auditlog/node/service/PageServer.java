@@ -114,7 +114,6 @@ final class PageServer {
             long pacedBytes = Math.min(reader.heldBytes, FIRST_PAGE_BYTES);
             if (isShardCongested.getAsBoolean()
                     && System.nanoTime() - reader.sentNanos < pacedBytes * CONGESTED_NANOS_PER_BYTE) {
-                reader.pageBytes = FIRST_PAGE_BYTES;
                 return;
             }
             sendingSessions.remove(session);
@@ -127,6 +126,9 @@ final class PageServer {
     }
 
     private void buildPage(ClientSession session, Reader reader, PageRequest request) {
+        if (isShardCongested.getAsBoolean()) {
+            reader.pageBytes = FIRST_PAGE_BYTES;
+        }
         int maxBytes = Math.min(
                 request.read().maxBytes(), Math.clamp(BUDGET_BYTES - heldBytes, MIN_PAGE_BYTES, reader.pageBytes));
         reader.pageBytes = Math.min(4 * reader.pageBytes, MAX_PAGE_BYTES);

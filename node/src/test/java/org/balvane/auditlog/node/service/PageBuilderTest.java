@@ -4,18 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.management.ThreadMXBean;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
-import org.balvane.auditlog.format.Block;
 import org.balvane.auditlog.format.Entry;
-import org.balvane.auditlog.format.Snapshot;
 import org.balvane.auditlog.format.TestCluster;
 import org.balvane.auditlog.ledger.TestChain;
 import org.balvane.auditlog.storage.LogStore;
-import org.balvane.auditlog.storage.StoreListener;
 import org.balvane.auditlog.transport.api.Response;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -23,7 +19,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Pages of a log whose blocks are too long to stay in memory. */
-final class PageBuilderTest implements StoreListener {
+final class PageBuilderTest {
     private static final int BLOCK_COUNT = 4;
     private static final int ENTRIES_PER_BLOCK = 64;
     private static final int ENTRY_BYTES = 48 * 1024;
@@ -38,12 +34,7 @@ final class PageBuilderTest implements StoreListener {
         for (int count = 0; count < BLOCK_COUNT; count++) {
             chain.appendEntries(ENTRIES_PER_BLOCK, ENTRY_BYTES);
         }
-        store = LogStore.open(directory, chain.getOrigin(), 0, LogStore.DEFAULT_SEGMENT_BYTES, this);
-        for (Block block : chain.getBlocks()) {
-            Snapshot snapshot = chain.createSnapshot(block.header().height());
-            store.writeBlock(block, () -> {});
-            store.commit(snapshot.certified(), () -> snapshot);
-        }
+        store = StoredChain.createStore(directory, chain);
     }
 
     @AfterEach
@@ -78,16 +69,6 @@ final class PageBuilderTest implements StoreListener {
                 assertThat(entries).isNotEmpty().isEqualTo(expected.subList(index, index + entries.size()));
             }
         }
-    }
-
-    @Override
-    public void onFailure(IOException cause) {
-        throw new UncheckedIOException(cause);
-    }
-
-    @Override
-    public void onDamage(String description) {
-        throw new AssertionError(description);
     }
 
     private List<Entry> readEntries(long firstIndex, int maxBytes) {

@@ -1,0 +1,157 @@
+package org.balvane.auditlog.node.service;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import org.balvane.auditlog.format.Bundle;
+import org.balvane.auditlog.format.Bytes;
+import org.balvane.auditlog.format.Ed25519;
+import org.balvane.auditlog.format.ProducerId;
+import org.balvane.auditlog.format.ProducerState;
+import org.balvane.auditlog.format.Signer;
+import org.balvane.auditlog.ledger.TestChain;
+import org.balvane.auditlog.storage.LogStore;
+import org.balvane.auditlog.transport.Connection;
+import org.balvane.auditlog.transport.ConnectionHandler;
+import org.balvane.auditlog.transport.Endpoint;
+import org.balvane.auditlog.transport.Sockets;
+import org.balvane.auditlog.transport.TestNetwork;
+import org.balvane.auditlog.transport.api.Envelope;
+import org.balvane.auditlog.transport.api.Freshness;
+import org.balvane.auditlog.transport.api.RefusalReason;
+import org.balvane.auditlog.transport.api.Request;
+import org.balvane.auditlog.transport.api.Response;
+import org.balvane.auditlog.transport.tls.Identity;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** One client's TLS connection to a {@link ClientService} over a {@link StubReplica}. */
+final class ClientServiceTest implements ConnectionHandler {
+    private static final ProducerId PRODUCER = new ProducerId(0, 0, 0);
+    private static final int ENTRY_BYTES = 4096;
+    private static final int PACED_PAGE_BYTES = 128 << 10;
+
+    private final TestNetwork network = new TestNetwork(4, 1);
+    private final TestChain chain = new TestChain(network.keys, 0);
+    private final StubReplica replica = new StubReplica(chain);
+    private final BlockingQueue<Runnable> computeTasks = new LinkedBlockingQueue<>();
+    private final BlockingQueue<Envelope<Response>> responses = new LinkedBlockingQueue<>();
+    private LogStore store;
+    private Connection connection;
+    private long lastRequestId;
+
+    @BeforeEach
+    void connectToService(@TempDir Path directory) throws Exception {
+        chain.appendEntries(256, ENTRY_BYTES);
+        store = StoredChain.createStore(directory, chain);
+        ClientService service = new ClientService(
+                replica,
+                store.getHistory(),
+                new ServiceHost(
+                        0, network.getEventLoop(), computeTasks::add, Runnable::run, () -> network.chain, _ -> {}));
+        Identity.Node node = new Identity.Node(0, 0);
+        Endpoint server = network.createEndpoint(network.authorities.getFirst().issueNode(0));
+        server.listen(node, Sockets.resolveAddress(server.getAddress(node)), service, service);
+        connection = network.createEndpoint(network.authorities.getFirst().issueClient(0))
+                .connect(0, 0, this)
+                .get();
+    }
+
+    @AfterEach
+    void closeService() throws Exception {
+        network.close();
+        store.close();
+    }
+
+    @Test
+    void forgedBundleIsRefusedAndTheRestOfItsBatchIsAdmitted() throws Exception {
+        Signer key = chain.getClientKey(PRODUCER.getClientId());
+        Bundle first = signBundle(chain.getState().getProducerState(PRODUCER), key);
+        Bundle second = signBundle(first.getEnd(), key);
+        Bundle forged = signBundle(second.getEnd(), Ed25519.generate());
+        Bundle third = signBundle(second.getEnd(), key);
+
+        // The others queue up while the first is being verified.
+        sendAppend(first);
+        sendAppend(second);
+        long forgedRequestId = sendAppend(forged);
+        sendAppend(third);
+        assertThat(takeEarlierResponses()).isEmpty();
+        TestNetwork.takeNext(computeTasks).run();
+        TestNetwork.takeNext(computeTasks).run();
+
+        assertThat(takeEarlierResponses()).singleElement().satisfies(response -> {
+            assertThat(response.requestId()).isEqualTo(forgedRequestId);
+            assertThat(((Response.Refusal) response.message()).reason()).isEqualTo(RefusalReason.INVALID);
+        });
+        assertThat(computeTasks).isEmpty();
+        assertThat(replica.submittedBundles)
+                .extracting(Bundle::getEnd)
+                .containsExactly(first.getEnd(), second.getEnd(), third.getEnd());
+    }
+
+    @Test
+    void readerIsPacedOnlyWhileTheShardIsCongested() throws Exception {
+        replica.congested = true;
+        long startNanos = System.nanoTime();
+        for (int count = 0; count < 4; count++) {
+            assertThat(readPageBytes()).isBetween(PACED_PAGE_BYTES / 2, PACED_PAGE_BYTES + ENTRY_BYTES);
+        }
+        // Three pages at about 500 KB/s.
+        assertThat(Duration.ofNanos(System.nanoTime() - startNanos)).isGreaterThan(Duration.ofMillis(700));
+
+        replica.congested = false;
+
+        assertThat(readPageBytes()).isGreaterThan(2 * PACED_PAGE_BYTES);
+    }
+
+    @Override
+    public void onMessage(Connection source, int channel, Bytes frame) {
+        responses.add(Envelope.decode(frame, Response.CODEC));
+    }
+
+    @Override
+    public void onClosed(Connection source, String reason) {}
+
+    private Bundle signBundle(ProducerState start, Signer key) {
+        return Bundle.sign(chain.getOrigin(), PRODUCER, start, chain.createEntries(2, 10), key);
+    }
+
+    private long sendAppend(Bundle bundle) throws Exception {
+        return sendRequest(new Request.Append(chain.issueCertificate(PRODUCER.getClientId()), bundle));
+    }
+
+    private long sendRequest(Request request) throws Exception {
+        Bytes frame = new Envelope<>(++lastRequestId, request).encode(Request.CODEC);
+        network.runOnLoop(() -> connection.send(frame));
+        return lastRequestId;
+    }
+
+    /** Returns the responses that precede the answer to a new request. */
+    private List<Envelope<Response>> takeEarlierResponses() throws Exception {
+        long requestId = sendRequest(new Request.GetEvidence());
+        List<Envelope<Response>> earlier = new ArrayList<>();
+        for (var next = TestNetwork.takeNext(responses);
+                next.requestId() != requestId;
+                next = TestNetwork.takeNext(responses)) {
+            earlier.add(next);
+        }
+        return earlier;
+    }
+
+    private int readPageBytes() throws Exception {
+        sendRequest(new Request.Read(new Freshness(0, false), 0, 4 << 20, false));
+        Response.Page page = (Response.Page) TestNetwork.takeNext(responses).message();
+        return Objects.requireNonNull(page.excerpt()).runs().stream()
+                .mapToInt(run -> run.entries().size() * ENTRY_BYTES)
+                .sum();
+    }
+}
