@@ -25,7 +25,7 @@ final class SendWindow {
     private long savedMillis;
 
     boolean hasRoom() {
-        return sentBytes < MIN_LIMIT_BYTES || (sentBytes < limitBytes && !isLate(sent.getFirst()));
+        return sentBytes < MIN_LIMIT_BYTES || (sentBytes < limitBytes && getWaitedMillis() <= TARGET_DELAY_MILLIS);
     }
 
     /** Returns the sequence number after the last bundle that was sent, or 0 if none is outstanding. */
@@ -51,13 +51,13 @@ final class SendWindow {
 
     void removeSaved(SignedBundle signed) {
         if (signed.equals(sent.peekFirst())) {
+            long delayMillis = getWaitedMillis();
             int length = sent.removeFirst().bundle.getEncodedLength();
             long now = Futures.getTimeMillis();
-            steadyDelayMillis = Math.min(
-                    now - signed.sentMillis,
-                    steadyDelayMillis + Math.clamp(now - savedMillis, 0, MAX_DELAY_STEP_MILLIS));
+            steadyDelayMillis =
+                    Math.min(delayMillis, steadyDelayMillis + Math.clamp(now - savedMillis, 0, MAX_DELAY_STEP_MILLIS));
             savedMillis = now;
-            if (isLate(signed)) {
+            if (delayMillis > TARGET_DELAY_MILLIS) {
                 limitBytes = Math.max(MIN_LIMIT_BYTES, limitBytes - length / 2);
             } else if (2 * sentBytes > limitBytes) {
                 limitBytes += length / 4;
@@ -87,9 +87,5 @@ final class SendWindow {
     void clear() {
         sent.clear();
         sentBytes = 0;
-    }
-
-    private static boolean isLate(SignedBundle signed) {
-        return Futures.getTimeMillis() - signed.sentMillis > TARGET_DELAY_MILLIS;
     }
 }

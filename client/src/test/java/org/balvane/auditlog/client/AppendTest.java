@@ -208,6 +208,35 @@ final class AppendTest extends ClientTestBase {
     }
 
     @Test
+    void entryThatWouldTimeOutBeforeItsReceiptIsNeverSent() throws Exception {
+        client = shard.openClient(ClientOptions.DEFAULT.withTimeout(Duration.ofSeconds(4)));
+        client.prepareAppends().get();
+        // The client learns that a receipt takes a second.
+        shard.receiptDelayMillis = 1000;
+        for (int count = 0; count < 12; count++) {
+            var _ = client.append(createEntry("earlier"));
+            Thread.sleep(100);
+        }
+        append("earlier");
+        shard.receiptDelayMillis = 0;
+
+        // A refused entry of this size fills the send window.
+        setRefusalOnAllNodes(Optional.of(RefusalReason.OVERLOADED));
+        int bundleCount = shard.appendTargets.size();
+        var _ = client.append(createEntry("x".repeat(Limits.MAX_ENTRY_BYTES)));
+        TestNetwork.waitUntil("the bundle is sent again", () -> shard.appendTargets.size() > bundleCount + 1);
+        CompletableFuture<SavedEntry> expiring = client.append(createEntry("expiring"));
+        Thread.sleep(3200);
+        shard.refusals.clear();
+
+        AppendException failure = awaitFailure(expiring);
+        assertThat(failure.getReason()).isEqualTo(Reason.TIMEOUT);
+        assertThat(failure.mayBeSaved()).isFalse();
+        append("later");
+        assertThat(shard.getTexts()).doesNotContain("expiring");
+    }
+
+    @Test
     void fullBufferRefusesWithoutLosingEarlierEntries() throws Exception {
         client = shard.openClient(ClientOptions.DEFAULT.withMaxBufferedBytes(Limits.MAX_SUBMITTED_BUNDLE_BYTES));
         setRefusalOnAllNodes(Optional.of(RefusalReason.OVERLOADED));

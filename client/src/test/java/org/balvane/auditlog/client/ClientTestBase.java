@@ -28,7 +28,7 @@ abstract class ClientTestBase {
 
     @BeforeEach
     void startShard(@TempDir Path directory) throws IOException {
-        shard = new MockShard(directory);
+        shard = new MockShard(directory, MockShard.MEMBER_COUNT);
         client = shard.openClient(ClientOptions.DEFAULT);
     }
 

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -50,7 +51,7 @@ import org.balvane.auditlog.transport.api.Request;
 import org.balvane.auditlog.transport.api.Response;
 import org.balvane.auditlog.transport.tls.Identity;
 
-/** Four nodes on real TLS sockets over one in-memory log. Tests make single nodes lie by rewriting their responses. */
+/** Nodes on real TLS sockets over one in-memory log. Tests make single nodes lie by rewriting their responses. */
 final class MockShard implements AutoCloseable {
     static final int MEMBER_COUNT = 4;
     static final long MILLIS_PER_BLOCK = 1000;
@@ -58,7 +59,7 @@ final class MockShard implements AutoCloseable {
     /** Returns what a node sends in place of the honest {@code response}, or null to send nothing. */
     interface Lie extends UnaryOperator<Response> {}
 
-    final TestNetwork network = new TestNetwork(MEMBER_COUNT, 1);
+    final TestNetwork network;
     final Map<Integer, Lie> lies = new ConcurrentHashMap<>();
 
     /** A node with an entry here answers appends with it, or not at all if it is empty, and stores nothing. */
@@ -67,19 +68,27 @@ final class MockShard implements AutoCloseable {
     /** The member that received each bundle. */
     final List<Integer> appendTargets = new CopyOnWriteArrayList<>();
 
+    /** The member that received the first query of a producer's state on each connection. */
+    final List<Integer> stateQueryTargets = new CopyOnWriteArrayList<>();
+
     final List<Leaf> leaves = new CopyOnWriteArrayList<>();
     final List<Entry> entries = new CopyOnWriteArrayList<>();
-    volatile ConfigurationChain chain = network.chain;
+    volatile ConfigurationChain chain;
+    volatile long receiptDelayMillis;
 
     private final Path directory;
+    private final int memberCount;
     private final List<BlockHeader> headers = new ArrayList<>();
     private final List<AuditLogClient> clients = new ArrayList<>();
     private MemoryTree tree = new MemoryTree(List.of());
 
-    MockShard(Path directory) throws IOException {
+    MockShard(Path directory, int memberCount) throws IOException {
         this.directory = directory;
+        this.memberCount = memberCount;
+        network = new TestNetwork(memberCount, 1);
+        chain = network.chain;
         addHeader();
-        for (int member = 0; member < MEMBER_COUNT; member++) {
+        for (int member = 0; member < memberCount; member++) {
             Identity.Node node = new Identity.Node(member, 0);
             Endpoint endpoint =
                     network.createEndpoint(network.authorities.get(member).issueNode(0));
@@ -153,7 +162,7 @@ final class MockShard implements AutoCloseable {
                         Hash.ZERO,
                         height * MILLIS_PER_BLOCK,
                         0,
-                        MemberSet.ofAll(MEMBER_COUNT),
+                        MemberSet.ofAll(memberCount),
                         MemberSet.EMPTY),
                 Handover.NONE));
     }
@@ -185,9 +194,9 @@ final class MockShard implements AutoCloseable {
                         true,
                         1,
                         0,
-                        MemberSet.ofAll(MEMBER_COUNT),
+                        MemberSet.ofAll(memberCount),
                         certify(),
-                        Collections.nCopies(MEMBER_COUNT, new NodeStatus.Standing(100, true, false, 0, "healthy")),
+                        Collections.nCopies(memberCount, new NodeStatus.Standing(100, true, false, 0, "healthy")),
                         List.of()));
             default -> List.of(new Response.Accepted());
         };
@@ -274,6 +283,7 @@ final class MockShard implements AutoCloseable {
     private final class Session implements ConnectionHandler {
         private final int member;
         private int sentEpoch;
+        private boolean wasAskedForState;
 
         Session(int member) {
             this.member = member;
@@ -282,6 +292,10 @@ final class MockShard implements AutoCloseable {
         @Override
         public void onMessage(Connection connection, int channel, Bytes frame) {
             Envelope<Request> request = Envelope.decode(frame, Request.CODEC);
+            if (request.message() instanceof Request.GetProducerState && !wasAskedForState) {
+                wasAskedForState = true;
+                stateQueryTargets.add(member);
+            }
             while (sentEpoch < chain.getEpoch()) {
                 send(
                         connection,
@@ -297,8 +311,15 @@ final class MockShard implements AutoCloseable {
         private void send(Connection connection, long requestId, Response honest) {
             Response response =
                     lies.getOrDefault(member, unchanged -> unchanged).apply(honest);
-            if (response != null) {
-                connection.send(new Envelope<>(requestId, response).encode(Response.CODEC));
+            if (response == null) {
+                return;
+            }
+            Bytes frame = new Envelope<>(requestId, response).encode(Response.CODEC);
+            if (response instanceof Response.Receipts && receiptDelayMillis > 0) {
+                var _ = network.getEventLoop()
+                        .schedule(() -> connection.send(frame), receiptDelayMillis, TimeUnit.MILLISECONDS);
+            } else {
+                connection.send(frame);
             }
         }
     }
