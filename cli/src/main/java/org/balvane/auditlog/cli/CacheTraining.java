@@ -21,6 +21,7 @@ import org.balvane.auditlog.cli.cluster.HostAssignment;
 import org.balvane.auditlog.cli.cluster.MemberDirectory;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.Entry;
+import org.balvane.auditlog.gateway.GatewaySettings;
 import org.balvane.auditlog.gateway.GatewaySetup;
 
 /** The run from which bin/create-cache records the classes that commands or, with the argument "gateway", the gateway load. It needs no cluster. */
@@ -32,10 +33,11 @@ public final class CacheTraining {
     public static void main(String[] arguments) throws IOException, InterruptedException {
         LibraryPreloader.start();
         Path directory = Files.createTempDirectory("auditlog-training-");
+        HostAssignment hosts = HostAssignment.createLoopback(4, 1);
+        int basePort = ClusterGenerator.findFreeBasePort(hosts);
         // A stub of node 0, which never responds.
-        try (ServerSocket node = new ServerSocket(0, 0, InetAddress.ofLiteral(HostAssignment.LOOPBACK_HOST))) {
-            ClusterGenerator.generate(
-                    directory, HostAssignment.createLoopback(4, 1), node.getLocalPort(), List.of(), List.of());
+        try (ServerSocket _ = new ServerSocket(basePort, 0, InetAddress.ofLiteral(HostAssignment.LOOPBACK_HOST))) {
+            ClusterGenerator.generate(directory, hosts, basePort, List.of(), List.of());
             ClusterDirectory cluster = new ClusterDirectory(directory);
             MemberDirectory member = cluster.getMember(0);
             Entry sealed = member.getSealingDirectory()
@@ -43,7 +45,7 @@ public final class CacheTraining {
                     .seal(new Entry(Bytes.EMPTY, Bytes.fromUtf8("training ".repeat(100))));
             var _ = member.getSealingDirectory().createOpener().open(sealed.key(), sealed.data());
             if (arguments[0].equals("gateway")) {
-                runGateway(directory.resolve("gateway"), member.getClientFile());
+                runGateway(member.getGatewayDirectory().resolve(GatewaySetup.SETTINGS_FILE_NAME));
             }
             runCommand("read", "--client", member.getClientFile(), "--shard", 0, "--node", 0, "--timeout", 0.5);
             Path receiptsFile = Files.writeString(directory.resolve("receipts.jsonl"), "{}");
@@ -56,10 +58,8 @@ public final class CacheTraining {
     }
 
     /** Starts a gateway that follows a file, and returns once it has answered a request or failed. */
-    private static void runGateway(Path directory, Path clientFile) throws IOException, InterruptedException {
-        int httpPort = findFreePort();
-        GatewaySetup.create(directory, clientFile, HostAssignment.LOOPBACK_HOST, httpPort, findFreePort());
-        Path settingsFile = directory.resolve(GatewaySetup.SETTINGS_FILE_NAME);
+    private static void runGateway(Path settingsFile) throws IOException, InterruptedException {
+        int httpPort = GatewaySettings.read(settingsFile).http().port();
         Files.writeString(
                 settingsFile,
                 "[[files]]\nname = 'training'\ndirectory = '.'\npattern = '*.crt'\nformat = 'lines'\n",
@@ -75,12 +75,6 @@ public final class CacheTraining {
             } catch (ConnectException _) {
                 // The gateway does not listen yet.
             }
-        }
-    }
-
-    private static int findFreePort() throws IOException {
-        try (ServerSocket socket = new ServerSocket(0, 0, InetAddress.ofLiteral(HostAssignment.LOOPBACK_HOST))) {
-            return socket.getLocalPort();
         }
     }
 

@@ -23,7 +23,7 @@ final class Forwarder implements Runnable {
     /** Deliveries this close to each other share one wake-up. */
     private static final long TIMER_RESOLUTION_NANOS = 100_000;
 
-    /** A real network does not wait for the nodes, whose consensus threads run at nice -10. */
+    /** A real network does not wait for the nodes, whose consensus threads run at nice -5. */
     private static final int NICE_INCREMENT = -20;
 
     private record Delivery(long dueNanos, long sequence, Port destination, Packet packet, boolean hasArrived) {}
