@@ -16,6 +16,7 @@ import org.balvane.auditlog.transport.Sockets;
  * callers bound the work that they have outstanding. The threads that a vote waits for have the highest priority, so that
  * readers and other programs on the host do not make the node lag (journal/busy-hosts.md).
  */
+@SuppressWarnings("ThreadPriorityCheck") // Only latency depends on the priority.
 final class NodeThreads implements AutoCloseable {
     private static final int MAX_COMPUTE_THREAD_COUNT = 4;
     private static final int QUERY_TIMEOUT_SECONDS = 5;
@@ -25,7 +26,6 @@ final class NodeThreads implements AutoCloseable {
     private final Executor computeExecutor;
     private final Executor blockingExecutor;
 
-    @SuppressWarnings("ThreadPriorityCheck") // Only latency depends on the priority.
     NodeThreads() {
         int coreCount = Runtime.getRuntime().availableProcessors();
         eventLoop.execute(() -> Thread.currentThread().setPriority(Thread.MAX_PRIORITY));

@@ -27,6 +27,7 @@ final class StoreHealth {
     }
 
     /** Starts a thread in which any exception fails the store. */
+    @SuppressWarnings("ThreadPriorityCheck") // Only latency depends on the priority.
     Thread startThread(String name, int priority, Task task) {
         return Thread.ofPlatform()
                 .name(name)

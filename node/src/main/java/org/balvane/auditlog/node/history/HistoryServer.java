@@ -28,6 +28,8 @@ final class HistoryServer {
     private final HistoryNetwork network;
     private final Set<Integer> waitingPeers = ConcurrentHashMap.newKeySet();
     private final Pacer pacer = new Pacer(BYTES_PER_SECOND);
+
+    @SuppressWarnings("ThreadPriorityCheck") // A thread would otherwise inherit the raised priority of the event loop.
     private final ThreadPoolExecutor executor = new ThreadPoolExecutor(
             0,
             1,

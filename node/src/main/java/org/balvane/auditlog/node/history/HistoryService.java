@@ -75,6 +75,7 @@ public final class HistoryService implements AutoCloseable {
         }
     }
 
+    @SuppressWarnings("ThreadPriorityCheck") // A thread would otherwise inherit the raised priority of the event loop.
     private static Thread startLoop(String name, Step step) {
         return Thread.ofPlatform()
                 .name(name)
