@@ -65,10 +65,25 @@ record DiskRecord(Type type, List<Bytes> bodyParts) {
         }
 
         Bytes checkBody(Bytes body) {
-            if (computeChecksum(List.of(body)) != bodyChecksum) {
+            compareChecksum(computeChecksum(List.of(body)));
+            return body;
+        }
+
+        /** Checks the body by reading it in parts into {@code buffer}, which may be shorter. */
+        void scanBody(FileChannel channel, byte[] buffer) throws IOException {
+            CRC32C checksum = new CRC32C();
+            for (int start = 0; start < bodyLength; start += buffer.length) {
+                int length = Math.min(buffer.length, bodyLength - start);
+                Disk.read(channel, offset + FRAME_BYTES + start, length, buffer);
+                checksum.update(buffer, 0, length);
+            }
+            compareChecksum((int) checksum.getValue());
+        }
+
+        private void compareChecksum(int checksum) {
+            if (checksum != bodyChecksum) {
                 throw new FormatException("the " + type + " record at offset " + offset + " has a wrong checksum");
             }
-            return body;
         }
 
         <T> T decodeBody(FileChannel channel, Type expectedType, Function<Decoder, T> reader) throws IOException {

@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 /** Finds damaged and missing history and accepts replacements. Thread-safe; the methods block on the disk. */
 public final class HistoryMaintenance {
     private static final int MAX_SUSPECT_COUNT = 4096;
+    private static final int SCRUB_BUFFER_BYTES = 64 * 1024;
 
     private final SegmentCatalog catalog;
     private final StoreListener listener;
@@ -199,10 +200,12 @@ public final class HistoryMaintenance {
         Path path = catalog.getLayout().getSegment(range);
         try (FileChannel channel = FileChannel.open(path)) {
             SegmentStart.read(channel).checkOrigin(path, catalog.getOrigin());
+            byte[] buffer = new byte[SCRUB_BUFFER_BYTES];
             DiskRecord.Frame frame = DiskRecord.Frame.read(channel, 0);
             while (frame.getEndOffset() < channel.size()) {
                 frame = DiskRecord.Frame.read(channel, frame.getEndOffset());
-                throttle.acquire(frame.readBody(channel).length());
+                frame.scanBody(channel, buffer);
+                throttle.acquire(frame.bodyLength());
             }
             long height = frame.decodeBody(channel, DiskRecord.Type.CHECKPOINT, CertifiedHeader::readFrom)
                     .header()

@@ -162,6 +162,21 @@ class LogHistoryTest {
     }
 
     @Test
+    void scrubbingChecksEveryPartOfALongRecord() throws Exception {
+        TestChain longChain = new TestChain(3);
+        longChain.addBlock(100_000, 2);
+        SegmentFile file = TestStore.writeAll(directory, longChain).getFirst();
+        try (TestStore test = TestStore.open(directory, longChain)) {
+            for (long offset : new long[] {10_000, 100_000, 199_000}) {
+                assertThat(test.maintenance.scrub(file.range(), _ -> {})).isTrue();
+                TestStore.flipBit(file.path(), offset);
+                assertThat(test.maintenance.scrub(file.range(), _ -> {})).isFalse();
+                TestStore.flipBit(file.path(), offset);
+            }
+        }
+    }
+
+    @Test
     void pruningARunningStoreKeepsProofsAndLeavesNoGap() throws Exception {
         List<SegmentFile> pruned = TestStore.writeAll(directory, chain).subList(0, 10);
         try (TestStore test = TestStore.open(directory, chain)) {
