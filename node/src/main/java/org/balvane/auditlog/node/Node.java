@@ -73,10 +73,12 @@ final class Node implements AutoCloseable {
                     context.endpoint().getAddress(dispatcher.getMesh().getSelf()),
                     settings.httpHost(),
                     settings.httpPort());
+            IdleHeapShrinker heapShrinker = new IdleHeapShrinker();
             while (!stopRequest.await(MAINTENANCE_INTERVAL.toMillis(), TimeUnit.MILLISECONDS)) {
                 context.files().synchronize(context.endpoint());
                 supervisor.replaceFailedReplica();
                 context.threads().getEventLoop().execute(dispatcher.getRelay()::runRound);
+                heapShrinker.sampleAllocation();
             }
             supervisor.handOverLeadership();
             supervisor.stopEarlyVotes();
