@@ -1,9 +1,7 @@
 package org.balvane.auditlog.client;
 
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
-import java.util.function.Consumer;
-import org.balvane.auditlog.transport.api.NodeStatus;
-import org.balvane.auditlog.transport.api.Request;
 import org.balvane.auditlog.transport.api.Response;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -13,6 +11,17 @@ import org.slf4j.LoggerFactory;
 final class AppendLink {
     private static final Logger LOG = LoggerFactory.getLogger(AppendLink.class);
     private static final long MAX_RECONNECT_DELAY_MILLIS = 250;
+
+    /**
+     * After this many failures in a row the shard is probably unavailable, so a node gets bundles only once it says that
+     * it takes them. Entries then stay unsigned, and starting nodes are not flooded (journal/outage-recovery.md).
+     */
+    private static final int PROBING_FAILURE_COUNT = 2;
+
+    /** Each further failure adds this to the time for which one node is polled, which saves handshakes in a long outage. */
+    private static final long POLLING_STEP_MILLIS = 100;
+
+    private static final long MAX_POLLING_MILLIS = 1_200;
 
     /** A node's stall count is reset only after it has served this long, since a faulty one gives some receipts. */
     private static final long FAILURE_RESET_MILLIS = 30_000;
@@ -88,7 +97,7 @@ final class AppendLink {
         shard.schedule(
                 delayMillis,
                 () -> shard.handle(
-                        selector.connect(),
+                        connectToCandidate(),
                         opened -> {
                             connecting = false;
                             adopt(opened);
@@ -125,28 +134,16 @@ final class AppendLink {
             return;
         }
         probingHome = true;
-        Consumer<Throwable> onFailure = error -> {
-            probingHome = false;
-            selector.recordFailure(home, NodeSelector.Failure.classify(error));
-        };
         shard.handle(
-                shard.connect(home),
-                opened -> shard.handle(
-                        opened.call(new Request.GetStatus(), NodeStatus.class),
-                        status -> {
-                            probingHome = false;
-                            if (status.available()) {
-                                adopt(opened);
-                            } else {
-                                opened.close();
-                                selector.recordFailure(home, NodeSelector.Failure.UNREACHABLE);
-                            }
-                        },
-                        error -> {
-                            opened.close();
-                            onFailure.accept(error);
-                        }),
-                onFailure);
+                shard.connect(home).thenCompose(opened -> AvailabilityProbe.start(shard, opened, 0)),
+                opened -> {
+                    probingHome = false;
+                    adopt(opened);
+                },
+                error -> {
+                    probingHome = false;
+                    selector.recordFailure(home, NodeSelector.Failure.classify(error));
+                });
     }
 
     void disconnect() {
@@ -160,6 +157,15 @@ final class AppendLink {
     void close() {
         closed = true;
         disconnect();
+    }
+
+    private CompletableFuture<NodeConnection> connectToCandidate() {
+        if (consecutiveFailureCount < PROBING_FAILURE_COUNT) {
+            return selector.connect();
+        }
+        long pollingMillis =
+                Math.min((consecutiveFailureCount - PROBING_FAILURE_COUNT) * POLLING_STEP_MILLIS, MAX_POLLING_MILLIS);
+        return selector.connect().thenCompose(opened -> AvailabilityProbe.start(shard, opened, pollingMillis));
     }
 
     private void adopt(NodeConnection opened) {

@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutionException;
 import java.util.stream.IntStream;
 import org.balvane.auditlog.client.AppendException.Reason;
@@ -23,6 +24,7 @@ import org.balvane.auditlog.format.SignedConfiguration;
 import org.balvane.auditlog.format.receipt.Receipt;
 import org.balvane.auditlog.transport.TestNetwork;
 import org.balvane.auditlog.transport.api.IncludedRun;
+import org.balvane.auditlog.transport.api.NodeStatus;
 import org.balvane.auditlog.transport.api.RefusalReason;
 import org.balvane.auditlog.transport.api.Response;
 import org.junit.jupiter.api.Test;
@@ -161,6 +163,42 @@ final class AppendTest extends ClientTestBase {
     }
 
     @Test
+    void entriesStayUnsignedWhileNoNodeTakesAppends() throws Exception {
+        client = shard.openClient(SHORT_TIMEOUT);
+        client.prepareAppends().get();
+        setRefusalOnAllNodes(Optional.of(RefusalReason.UNAVAILABLE));
+        var _ = client.append(createEntry("a"));
+        TestNetwork.waitUntil("two nodes have refused", () -> shard.appendTargets.size() >= 2);
+
+        AppendException failure = awaitFailure(client.append(createEntry("b")));
+
+        assertThat(failure.mayBeSaved()).isFalse();
+        assertThat(shard.appendTargets).hasSize(2);
+        shard.refusals.remove(3);
+        TestNetwork.waitUntil(
+                "the signed entry is saved", () -> shard.getTexts().equals(List.of("a")));
+    }
+
+    @Test
+    void nodeThatWithholdsItsStatusIsLeft() throws Exception {
+        client.prepareAppends().get();
+        setRefusalOnAllNodes(Optional.of(RefusalReason.UNAVAILABLE));
+        CompletableFuture<SavedEntry> result = client.append(createEntry("a"));
+        TestNetwork.waitUntil("two nodes have refused", () -> shard.appendTargets.size() >= 2);
+        CountDownLatch withheld = new CountDownLatch(1);
+        setLie(0, NodeStatus.class, _ -> {
+            withheld.countDown();
+            return null;
+        });
+        withheld.await();
+
+        shard.refusals.clear();
+
+        assertThat(result.get().getIndex()).isZero();
+        assertThat(shard.appendTargets.getLast()).isNotZero();
+    }
+
+    @Test
     void overloadIsRetried() throws Exception {
         setRefusalOnAllNodes(Optional.of(RefusalReason.OVERLOADED));
         CompletableFuture<SavedEntry> result = client.append(createEntry("a"));
@@ -218,7 +256,6 @@ final class AppendTest extends ClientTestBase {
             Thread.sleep(100);
         }
         append("earlier");
-        shard.receiptDelayMillis = 0;
 
         // A refused entry of this size fills the send window.
         setRefusalOnAllNodes(Optional.of(RefusalReason.OVERLOADED));
@@ -226,12 +263,14 @@ final class AppendTest extends ClientTestBase {
         var _ = client.append(createEntry("x".repeat(Limits.MAX_ENTRY_BYTES)));
         TestNetwork.waitUntil("the bundle is sent again", () -> shard.appendTargets.size() > bundleCount + 1);
         CompletableFuture<SavedEntry> expiring = client.append(createEntry("expiring"));
-        Thread.sleep(3200);
+        // The window opens after 3 s, which leaves less than twice the time that a receipt takes.
+        Thread.sleep(2000);
         shard.refusals.clear();
 
         AppendException failure = awaitFailure(expiring);
         assertThat(failure.getReason()).isEqualTo(Reason.TIMEOUT);
         assertThat(failure.mayBeSaved()).isFalse();
+        shard.receiptDelayMillis = 0;
         append("later");
         assertThat(shard.getTexts()).doesNotContain("expiring");
     }

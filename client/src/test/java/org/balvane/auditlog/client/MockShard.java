@@ -191,7 +191,7 @@ final class MockShard implements AutoCloseable {
             case Request.GetStatus _ ->
                 List.of(new NodeStatus(
                         true,
-                        true,
+                        !Optional.of(RefusalReason.UNAVAILABLE).equals(refusals.get(member)),
                         1,
                         0,
                         MemberSet.ofAll(memberCount),
