@@ -109,6 +109,32 @@ final class AppendLink {
                         }));
     }
 
+    /**
+     * Connects to another node while the current one keeps its bundles, and then runs {@code onDialed}. The new
+     * connection is used only if that calls {@link #failOver}, or if the current one has closed.
+     */
+    void dialReplacement(Runnable onDialed) {
+        if (connection == null || connecting) {
+            return;
+        }
+        connecting = true;
+        shard.handle(
+                selector.connectToOther(connection.getMember()),
+                opened -> {
+                    connecting = false;
+                    onDialed.run();
+                    if (connection == null) {
+                        adopt(opened);
+                    } else {
+                        opened.close();
+                    }
+                },
+                _ -> {
+                    connecting = false;
+                    onDialed.run();
+                });
+    }
+
     /** Leaves the current node. */
     void failOver(NodeSelector.Failure failure, Throwable problem) {
         if (connection == null) {

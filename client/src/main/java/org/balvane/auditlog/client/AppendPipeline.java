@@ -332,19 +332,32 @@ final class AppendPipeline {
         if (automatic) {
             expireEntries(now - shard.getTimeoutMillis());
         }
-        NodeConnection connection = link.getConnection();
-        if (connection != null && sequence != null && !sequence.isEmpty()) {
-            long signedMillis = sequence.getBundlesFrom(0).iterator().next().signedMillis;
-            if (stallDetector.isStalled(connection, signedMillis)) {
-                long waitedMillis = now - Math.max(signedMillis, link.getConnectedMillis());
-                window.shrink();
-                link.failOver(
-                        NodeSelector.Failure.STALLED,
-                        new IOException(
-                                "member " + connection.getMember() + " sent no receipt for " + waitedMillis + " ms"));
-            }
+        if (findStall() != null) {
+            // On busy hosts a handshake takes seconds, in which the receipts often arrive.
+            link.dialReplacement(this::leaveStalledNode);
         }
         sendBundles();
+    }
+
+    /** Returns a description of the current node's stall, or null if it has not stalled. */
+    private @Nullable IOException findStall() {
+        NodeConnection connection = link.getConnection();
+        if (connection == null || sequence == null || sequence.isEmpty()) {
+            return null;
+        }
+        long signedMillis = sequence.getBundlesFrom(0).iterator().next().signedMillis;
+        long waitedMillis = Futures.getTimeMillis() - Math.max(signedMillis, link.getConnectedMillis());
+        return stallDetector.isStalled(connection, signedMillis)
+                ? new IOException("member " + connection.getMember() + " sent no receipt for " + waitedMillis + " ms")
+                : null;
+    }
+
+    private void leaveStalledNode() {
+        IOException stall = findStall();
+        if (stall != null) {
+            window.shrink();
+            link.failOver(NodeSelector.Failure.STALLED, stall);
+        }
     }
 
     /** Fails old entries. A signed one stays in the sequence and is retried, because later entries are chained to it. */

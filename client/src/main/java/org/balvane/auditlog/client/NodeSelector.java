@@ -81,7 +81,17 @@ final class NodeSelector {
 
     /** Connects to the best candidate. Attempts overlap, so an unreachable node costs a fraction of its timeout. */
     CompletableFuture<NodeConnection> connect() {
-        Race race = new Race(listCandidates());
+        return startRace(listCandidates());
+    }
+
+    CompletableFuture<NodeConnection> connectToOther(int excludedMember) {
+        return startRace(listCandidates().stream()
+                .filter(member -> member != excludedMember)
+                .toList());
+    }
+
+    private CompletableFuture<NodeConnection> startRace(List<Integer> candidates) {
+        Race race = new Race(candidates);
         shard.getLoop().execute(race::startAttempt);
         return race.winner;
     }

@@ -199,6 +199,21 @@ final class AppendTest extends ClientTestBase {
     }
 
     @Test
+    void slowNodeKeepsItsBundlesUntilAnotherNodeAnswers() throws Exception {
+        client.prepareAppends().get();
+        for (int member = 1; member < MockShard.MEMBER_COUNT; member++) {
+            shard.freezeMember(member);
+        }
+        // Without a status nothing explains the wait, so the node counts as stalled after 2 s.
+        setLie(0, NodeStatus.class, _ -> new Response.Refusal(RefusalReason.UNAVAILABLE, "test"));
+        shard.receiptDelayMillis = 3000;
+
+        append("a");
+
+        assertThat(shard.appendTargets).containsExactly(0);
+    }
+
+    @Test
     void overloadIsRetried() throws Exception {
         setRefusalOnAllNodes(Optional.of(RefusalReason.OVERLOADED));
         CompletableFuture<SavedEntry> result = client.append(createEntry("a"));

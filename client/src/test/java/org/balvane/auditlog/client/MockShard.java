@@ -1,6 +1,9 @@
 package org.balvane.auditlog.client;
 
 import java.io.IOException;
+import java.net.BindException;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -80,6 +83,8 @@ final class MockShard implements AutoCloseable {
     private final int memberCount;
     private final List<BlockHeader> headers = new ArrayList<>();
     private final List<AuditLogClient> clients = new ArrayList<>();
+    private final List<Endpoint> endpoints = new ArrayList<>();
+    private final List<ServerSocket> unresponsiveSockets = new ArrayList<>();
     private MemoryTree tree = new MemoryTree(List.of());
 
     MockShard(Path directory, int memberCount) throws IOException {
@@ -92,6 +97,7 @@ final class MockShard implements AutoCloseable {
             Identity.Node node = new Identity.Node(member, 0);
             Endpoint endpoint =
                     network.createEndpoint(network.authorities.get(member).issueNode(0));
+            endpoints.add(endpoint);
             Acceptor acceptor = _ -> new Session(node.member());
             endpoint.listen(node, Sockets.resolveAddress(endpoint.getAddress(node)), acceptor, acceptor);
         }
@@ -114,6 +120,20 @@ final class MockShard implements AutoCloseable {
     AuditLogClient openClient(ClientOptions options) throws IOException {
         clients.add(AuditLogClient.open(ClientConfig.read(getConfigFile()), options));
         return clients.getLast();
+    }
+
+    /** Replaces the node with a socket on which no TLS handshake ever completes. */
+    void freezeMember(int member) throws Exception {
+        Endpoint endpoint = endpoints.get(member);
+        InetSocketAddress address = Sockets.resolveAddress(endpoint.getAddress(new Identity.Node(member, 0)));
+        endpoint.close();
+        TestNetwork.waitUntil("the port of member " + member + " is free", () -> {
+            try {
+                return unresponsiveSockets.add(new ServerSocket(address.getPort(), 0, address.getAddress()));
+            } catch (BindException _) {
+                return false;
+            }
+        });
     }
 
     List<String> getTexts() {
@@ -144,6 +164,9 @@ final class MockShard implements AutoCloseable {
     public void close() throws IOException {
         for (AuditLogClient client : clients) {
             client.close();
+        }
+        for (ServerSocket socket : unresponsiveSockets) {
+            socket.close();
         }
         network.close();
     }
