@@ -28,11 +28,16 @@ after 15 terms. The stretch could not help, because it is sampled at checkpoints
   other members are silent or far behind: the candidate is then honest, or there is no honest quorum. A bare quorum gets four times the timeouts. If absent members and the
   candidates of a stalled run number `f` together, the run ends and the timeouts double.
 - **Liars cannot feign it**, which had been the objection. The candidate itself is not counted, so 14 liars reach only 13. After honest candidates have failed, they could
-  reach 14 by hiding until their turn: ten terms then took 10.0 s instead of under 5. So a candidate that was absent during the run keeps the short deadlines.
+  reach 14 by hiding until their turn: ten terms then took 10.0 s instead of under 5. So a candidate that was absent during the run keeps the short deadlines. A review
+  broke that too: each liar hid from all followers but one, whose doubled timeouts held up every term, for 18.4 s in all against 7.5 s before. A candidate that over `f`
+  members suspect therefore counts as having been absent, which gives 8.2 s; the difference is the last liar's doubled term.
 - **A starved node's health clock counts at most 100 ms per tick**, so it took many times longer to notice a crash, and 30 suspicions waited for it. A node that has not
   heard its leader for 1.2 s of real time now suspects as soon as a majority does. Liars are no majority, and the node has its own evidence.
 
-`TimeoutScenarioTest` has each case. All fail without their rule.
+`TimeoutScenarioTest` has the cases, and each fails without its rule. On 45 real processes, `slow-bare-quorum.txt` gave no receipt within 10 s and 8 terms before, and a
+receipt after 7.6 s and 2 terms afterwards; one run each, with different rings. Skipping a crashed candidate still costs one round trip of the slow node.
+
+The cost, in the simulator: an election that a bare quorum wastes takes 1.4 s longer, and a liar that leads while an honest member still catches up can hold one term for 4.8 s.
 
 ## Rejected on paper
 

@@ -108,7 +108,7 @@ final class LeaderMonitor {
     private @Nullable TermEndCause findCause() {
         Election election = votes.getElection();
         int candidate = elector.getCandidate();
-        scale.recordCandidate(candidate);
+        scale.recordCandidate(candidate, terms.getSuspicionCount());
         if (election == null && recovery.isInRecoveredTerm()) {
             return TermEndCause.NO_LEADER;
         }
@@ -133,10 +133,9 @@ final class LeaderMonitor {
                     ? TermEndCause.TERM_START_NOT_CHECKPOINTED
                     : null;
         }
-        if (hasExpired(
-                        head.getAdvancedHealthMillis(),
-                        extendTimeout(PROGRESS_TIMEOUT_MILLIS, head.getHeader().term()))
-                || isSecondBlockOverdue()) {
+        long timeoutMillis = Math.min(
+                extendTimeout(PROGRESS_TIMEOUT_MILLIS, head.getHeader().term()), scale.getProgressDeadlineMillis());
+        if (hasExpired(head.getAdvancedHealthMillis(), timeoutMillis) || isSecondBlockOverdue()) {
             return TermEndCause.NO_PROGRESS;
         }
         return inclusion.hasExpiredTimer() ? TermEndCause.CENSORSHIP : null;

@@ -72,6 +72,11 @@ final class TermKeeper {
         return suspicions.get(member);
     }
 
+    /** Returns how many members have suspected the current term, in any scoring window. */
+    int getSuspicionCount() {
+        return suspicions.size();
+    }
+
     long countSuspicions(Complaint complaint) {
         return suspicions.values().stream()
                 .filter(suspicion -> suspicion.complaint().equals(complaint))

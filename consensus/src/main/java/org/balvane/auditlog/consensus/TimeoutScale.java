@@ -14,6 +14,9 @@ final class TimeoutScale {
     /** Covers one retransmission and the signature checks of a term change. */
     private static final long SLACK_MILLIS = 160;
 
+    /** A block's chunks, their relay, two rounds of votes and one repeated vote. */
+    private static final int BLOCK_HOP_COUNT = 5;
+
     /** A longer term ends the run. */
     private static final long MAX_STALLED_TERM_MILLIS = 5000;
 
@@ -62,9 +65,13 @@ final class TimeoutScale {
         intermittentPeers = intermittentPeers.union(absentPeers);
     }
 
-    /** Notes the current term's leader or candidate, or -1 if it is unknown. */
-    void recordCandidate(int member) {
+    /** Notes the current term's leader or candidate, or -1 if it is unknown, and how many members have suspected the term. */
+    void recordCandidate(int member, int suspicionCount) {
         candidate = member < 0 ? MemberSet.EMPTY : MemberSet.of(member);
+        // A liar can hide from every node but this one. The suspicions of the others then show it.
+        if (suspicionCount > context.getCommittee().getFaultLimit()) {
+            intermittentPeers = intermittentPeers.union(candidate);
+        }
     }
 
     /** Notes that this node suspects the current term because a timeout expired. */
@@ -107,14 +114,23 @@ final class TimeoutScale {
      * delay is measured on votes in which no leader has a part, so it follows a slow network or machine.
      */
     long limit(long timeoutMillis, int hopCount) {
+        return isInStalledRun() ? Math.min(timeoutMillis, getDeadlineMillis(hopCount)) : timeoutMillis;
+    }
+
+    /** Returns a stalled run's limit on the time between checkpoints. Saving one bundle must not earn the full timeout. */
+    long getProgressDeadlineMillis() {
         return isInStalledRun()
-                ? Math.min(timeoutMillis, SLACK_MILLIS + hopCount * metrics.getHopMillis())
-                : timeoutMillis;
+                ? metrics.getIdleIntervalMillis() + metrics.getStretchMillis() + getDeadlineMillis(BLOCK_HOP_COUNT)
+                : Long.MAX_VALUE;
     }
 
     /** While nothing commits, no sample can correct a stretch that one slow moment or one liar caused, so it fades. */
     long getStretchMillis() {
         return metrics.getStretchMillis() >> (isInStalledRun() ? stalledTermCount - 1 : 0);
+    }
+
+    private long getDeadlineMillis(int hopCount) {
+        return SLACK_MILLIS + hopCount * metrics.getHopMillis();
     }
 
     private boolean hasStalledTerms() {
