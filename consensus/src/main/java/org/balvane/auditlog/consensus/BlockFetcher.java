@@ -2,6 +2,7 @@ package org.balvane.auditlog.consensus;
 
 import org.balvane.auditlog.consensus.message.HeaderRequest;
 import org.balvane.auditlog.consensus.message.PayloadRequest;
+import org.balvane.auditlog.format.BlockHeader;
 import org.balvane.auditlog.format.BlockId;
 import org.balvane.auditlog.format.Election;
 import org.balvane.auditlog.format.MemberSet;
@@ -27,15 +28,17 @@ final class BlockFetcher {
 
     private static final int MAX_OUTSTANDING_COUNT = 64;
 
-    /** Payloads are fetched this far above the root, or further if the next checkpoint is. */
-    static final long LOOKAHEAD_BYTES = 40 * 1024 * 1024;
+    /** The time for a range to supply a nearer checkpoint, before payloads beyond the {@link Lookahead} are fetched. */
+    private static final long RANGE_WAIT_MILLIS = 500;
 
     private final Context context;
     private final BlockTree tree;
     private final VoteJournal votes;
     private final HealthClock health;
     private final PipelineMetrics metrics;
+    private final CertifiedHead head;
     private final CatchUpPacer pacer;
+    private final HedgePolicy hedgePolicy;
     private final PayloadWindow window;
     private final Alarm alarm;
 
@@ -45,14 +48,17 @@ final class BlockFetcher {
             VoteJournal votes,
             HealthClock health,
             PipelineMetrics metrics,
+            CertifiedHead head,
             CatchUpPacer pacer) {
         this.context = context;
         this.tree = tree;
         this.votes = votes;
         this.metrics = metrics;
         this.health = health;
+        this.head = head;
         this.pacer = pacer;
         this.window = new PayloadWindow(context);
+        this.hedgePolicy = new HedgePolicy(context, tree, health, window);
         this.alarm = new Alarm(context);
     }
 
@@ -67,17 +73,13 @@ final class BlockFetcher {
         int outstandingCount = 0;
         long outstandingBytes = 0;
         for (PendingBlock block : tree.getBlocks()) {
-            if (block.block != null && block.pulledMillis != Peers.NEVER) {
-                window.recordPayload(block.getPayloadLength(), block.pulledMillis);
-                block.pulledMillis = Peers.NEVER;
-            }
             precedingBytes += block.getPayloadLength();
-            boolean isInReach = block.header == null
-                    ? block.getHeight() <= tree.getRootHeight() + BlockTree.MAX_PROPOSAL_DEPTH
-                    : block.proposed
-                            || precedingBytes <= (passedCheckpoint ? LOOKAHEAD_BYTES : 2 * CatchUp.MAX_RANGE_BYTES);
+            boolean isMissing = block.block == null
+                    && !block.busy
+                    && isNeeded(block)
+                    && isInReach(block, precedingBytes, passedCheckpoint);
             passedCheckpoint |= block.checkpointSignatures != null;
-            if (block.block != null || block.busy || !isInReach || !isNeeded(block)) {
+            if (!isMissing) {
                 continue;
             }
             if (++outstandingCount > MAX_OUTSTANDING_COUNT) {
@@ -88,8 +90,12 @@ final class BlockFetcher {
                 if (isRequired(block) && dueMillis < now + HealthClock.TICK_MILLIS) {
                     alarm.setNoLaterThan(dueMillis);
                 }
-            } else if (!needsWholePayload(block) || (pacer.hasCapacity() && window.hasRoom(outstandingBytes))) {
+            } else if (!needsWholePayload(block)
+                    || (pacer.hasCapacity(block.getPayloadLength()) && window.hasRoom(outstandingBytes))) {
                 request(block, now);
+            }
+            if (head.isStalled() && pacer.hasCapacity(block.getPayloadLength()) && hedgePolicy.tryHedge(block)) {
+                hedge(block);
             }
             outstandingBytes += block.pulledMillis == Peers.NEVER ? 0 : block.getPayloadLength();
         }
@@ -113,6 +119,24 @@ final class BlockFetcher {
         }
     }
 
+    /** Measures the reply against the request that it answers: an earlier one that was lost says nothing about delay. */
+    void onPayloadReply(int sender, BlockHeader header) {
+        PendingBlock block = tree.find(new BlockKey(header.height(), header.computeHash()));
+        if (block == null || block.block != null || !block.rotation.hasAsked(sender)) {
+            return;
+        }
+        if (block.source >= 0 && block.source != sender && block.firstPulledPeer != sender) {
+            context.peers.avoid(block.source);
+        }
+        if (block.pulledMillis != Peers.NEVER) {
+            window.recordPayload(block.getPayloadLength());
+            if (sender == block.source || sender == block.firstPulledPeer) {
+                window.recordReplyTime(sender == block.source ? block.requestedMillis : block.pulledMillis);
+            }
+            block.pulledMillis = Peers.NEVER;
+        }
+    }
+
     /** A lying leader may have answered slowly, to delay the pulls that the next term needs. */
     void onTermChange() {
         window.expireSamples();
@@ -121,11 +145,27 @@ final class BlockFetcher {
     /** Asks another peer at once, instead of waiting for a timeout that may have grown to seconds. */
     void onHistoryMissing(int sender, long height) {
         for (PendingBlock block : tree.getBlocks()) {
-            if (block.getHeight() == height && block.source == sender && !block.lackingPeers.contains(sender)) {
+            if (block.getHeight() == height
+                    && block.rotation.hasAsked(sender)
+                    && !block.lackingPeers.contains(sender)) {
                 block.lackingPeers = block.lackingPeers.with(sender);
-                block.retryMillis = Peers.NEVER;
+                if (block.source == sender) {
+                    block.retryMillis = Peers.NEVER;
+                }
             }
         }
+    }
+
+    private boolean isInReach(PendingBlock block, long precedingBytes, boolean passedCheckpoint) {
+        if (block.header == null) {
+            return block.getHeight() <= tree.getRootHeight() + BlockTree.MAX_PROPOSAL_DEPTH;
+        }
+        // The root cannot move without the blocks up to the next checkpoint, however far that is.
+        return block.proposed
+                || Lookahead.covers(tree, block, precedingBytes)
+                || (!passedCheckpoint
+                        && precedingBytes <= 2 * CatchUp.MAX_RANGE_BYTES
+                        && (block.ranged || context.getTimeMillis() - block.firstSeenMillis >= RANGE_WAIT_MILLIS));
     }
 
     private boolean isRequired(PendingBlock block) {
@@ -139,9 +179,17 @@ final class BlockFetcher {
                         : block.isInTerm(context.getEpoch(), votes.getTerm()));
     }
 
-    /** Pulled chunks have no path, so after two failures only a whole block is worth asking for. */
+    /**
+     * Pulled chunks have no path, so after two failures only a whole block is worth asking for. An endorsed block of which
+     * no chunk has arrived is part of a backlog, and only whole payloads are paced.
+     */
     private static boolean needsWholePayload(PendingBlock block) {
-        return block.header != null && (block.chunks == null || block.attemptCount >= 2);
+        return block.header != null
+                && (block.chunks == null
+                        || block.attemptCount >= 2
+                        || (block.endorsed
+                                && block.chunks.getMissingCount()
+                                        == block.header.payload().dataChunkCount()));
     }
 
     private static long getRequestedBytes(PendingBlock block) {
@@ -157,7 +205,8 @@ final class BlockFetcher {
             return block.retryMillis;
         }
         long retryMillis = block.retryMillis + precedingCount * QUEUED_MILLIS_PER_BLOCK + health.getLoopDelayMillis();
-        return block.pulledMillis == Peers.NEVER
+        // The window's timeout may stem from a delay that has ended, and repeating one request cannot cause a storm.
+        return block.pulledMillis == Peers.NEVER || (precedingCount == 0 && head.isStalled())
                 ? retryMillis
                 : Math.max(retryMillis, block.pulledMillis + window.getTimeoutMillis());
     }
@@ -173,11 +222,36 @@ final class BlockFetcher {
         }
         long unrequiredDueMillis = block.firstSeenMillis + UNREQUIRED_DELAY_MILLIS + 4 * congestionMillis;
         // Early votes can certify a block before anyone has decoded it, and every follower would then ask the leader.
-        return isRequired(block)
-                        && block.holders.size() > context.getCommittee().getFaultLimit()
+        boolean isWidelyHeld = block.holders.size() > context.getCommittee().getFaultLimit();
+        long dueMillis = isRequired(block) && isWidelyHeld
                 ? Math.min(unrequiredDueMillis, block.requiredMillis + REQUIRED_DELAY_MILLIS + congestionMillis)
-                        + health.getLoopDelayMillis()
-                : unrequiredDueMillis + health.getLoopDelayMillis();
+                : unrequiredDueMillis;
+        return dueMillis + health.getLoopDelayMillis();
+    }
+
+    /** Asks one more peer, and leaves the regular request and its timeout as they are. */
+    private void hedge(PendingBlock block) {
+        int leader = block.header == null ? votes.getLeader() : block.header.leader();
+        MemberSet holders = leader < 0 ? getHolders(block) : getHolders(block).with(leader);
+        MemberSet candidates = holders.subtract(block.lackingPeers).intersect(context.peers.getUsable());
+        if (!candidates.isEmpty()) {
+            pacer.recordRequest(block.getPayloadLength());
+            send(block, block.rotation.chooseSource(context.peers, candidates), MemberSet.EMPTY);
+        }
+    }
+
+    private MemberSet getHolders(PendingBlock block) {
+        return block.holders.union(
+                context.peers.select(peer -> isRequired(block) && peer.committedHeight >= block.getHeight()));
+    }
+
+    private void send(PendingBlock block, int peer, MemberSet chunkIndexes) {
+        block.rotation.recordRequest(peer);
+        context.send(
+                peer,
+                block.header == null
+                        ? new HeaderRequest(block.getHeight(), block.key.hash(), tree.getRootHeight())
+                        : new PayloadRequest(block.getHeight(), block.key.hash(), chunkIndexes));
     }
 
     private boolean tryRequestPayload(PendingBlock block) {
@@ -193,14 +267,12 @@ final class BlockFetcher {
         if (block.source >= 0) {
             context.peers.avoid(block.source);
         }
-        MemberSet holders = block.holders
-                .union(context.peers.select(peer -> isRequired(block) && peer.committedHeight >= block.getHeight()))
-                .subtract(block.lackingPeers);
+        MemberSet holders = getHolders(block).subtract(block.lackingPeers);
         // Liars can claim to hold a block and not answer, so after one timeout an uncommitted one is pulled from its
         // leader.
         boolean asksLeader = holders.isEmpty() || (block.proposed && !block.committed && block.attemptCount == 1);
-        block.source = context.peers.chooseSource(
-                asksLeader && block.header != null ? MemberSet.of(block.header.leader()) : holders);
+        block.source = block.rotation.chooseSource(
+                context.peers, asksLeader && block.header != null ? MemberSet.of(block.header.leader()) : holders);
         if (block.source >= 0 && isWholePayload && !tryRequestPayload(block)) {
             block.source = -1;
             return;
@@ -214,15 +286,14 @@ final class BlockFetcher {
         if (block.source < 0) {
             return;
         }
-        if (block.header == null) {
-            context.send(block.source, new HeaderRequest(block.getHeight(), block.key.hash(), tree.getRootHeight()));
-        } else {
-            MemberSet indexes =
-                    block.chunks == null || isWholePayload ? MemberSet.EMPTY : block.chunks.selectMissingIndexes();
-            context.send(block.source, new PayloadRequest(block.getHeight(), block.key.hash(), indexes));
-        }
+        send(
+                block,
+                block.source,
+                block.chunks == null || isWholePayload ? MemberSet.EMPTY : block.chunks.selectMissingIndexes());
+        block.requestedMillis = now;
         if (isWholePayload && block.pulledMillis == Peers.NEVER) {
             block.pulledMillis = now;
+            block.firstPulledPeer = block.source;
         }
         block.attemptCount++;
     }

@@ -112,12 +112,13 @@ final class BlockReceiver {
     @Nullable
     PendingBlock acceptHeader(int sender, SignedHeader signedHeader) {
         HeaderRegistry.Registration registration = registerProposal(sender, signedHeader);
-        PendingBlock block = registration == null ? null : admit(registration);
-        if (block != null) {
-            return block;
-        }
-        block = tree.find(new BlockKey(
+        PendingBlock block = tree.find(new BlockKey(
                 signedHeader.header().height(), signedHeader.header().computeHash()));
+        // No chunks will come for an endorsed block, and as a proposal it would escape the limits of catch-up.
+        PendingBlock admitted = registration == null || (block != null && block.endorsed) ? null : admit(registration);
+        if (admitted != null) {
+            return admitted;
+        }
         if (block == null
                 || !block.isRequired(votes.getTerm())
                 || signedHeader.header().epoch() != context.getEpoch()) {
@@ -176,7 +177,11 @@ final class BlockReceiver {
         int length = header.payload().length();
         if (!votes.isCurrent(header.epoch(), header.term())
                 || header.height() <= tree.getRootHeight()
-                || header.height() > tree.getRootHeight() + BlockTree.MAX_PROPOSAL_DEPTH
+                || header.height()
+                        > tree.getRootHeight()
+                                + (head.getHeight() > tree.getRootHeight()
+                                        ? Lookahead.MAX_BLOCK_COUNT
+                                        : BlockTree.MAX_PROPOSAL_DEPTH)
                 || (!(header.isTermStart() && length <= MAX_EXEMPT_TERM_START_BYTES)
                         && tree.sumPayloadBytes(other -> other.proposed) + length > MAX_PROPOSED_BYTES)) {
             return null;

@@ -25,7 +25,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Answers peers' requests for headers, payloads and snapshots, within each peer's token bucket. */
 final class BlockServer {
-    private static final int HEADER_BYTES = 400;
+    static final int HEADER_BYTES = 400;
+
     private static final int RANGE_BYTES = 256 * 1024;
     private static final int SNAPSHOT_BYTES = 8 * 1024 * 1024;
     private static final int RECENT_HEADER_COUNT = 64;
@@ -67,7 +68,7 @@ final class BlockServer {
                 || range.isEmpty()
                 || range.getFirst().height() != firstHeight
                 || range.getFirst().epoch() != last.header().epoch()
-                || range.stream().mapToLong(header -> header.payload().length()).sum() > BlockFetcher.LOOKAHEAD_BYTES) {
+                || range.stream().mapToLong(header -> header.payload().length()).sum() > Lookahead.MAX_BYTES) {
             return null;
         }
         return new CertifiedRange(range.subList(0, range.size() - 1), last);

@@ -21,8 +21,11 @@ import org.jspecify.annotations.Nullable;
 final class CatchUp {
     private static final long RANGE_TIMEOUT_MILLIS = 400;
     private static final long SNAPSHOT_TIMEOUT_MILLIS = 2000;
+
+    /** Replaces the snapshot timeout while the shard is stalled, because that exceeds the progress timeout. */
+    private static final long STALLED_SNAPSHOT_TIMEOUT_MILLIS = 250;
+
     private static final long MIN_STALL_MILLIS = 300;
-    private static final int LOOKAHEAD_BLOCKS = 1024;
 
     /** No honest node leaves more than this between two stored checkpoints. */
     static final long MAX_RANGE_BYTES = 4 * BlockPacer.MAX_WINDOW_BYTES;
@@ -35,8 +38,9 @@ final class CatchUp {
     private final CertifiedHead head;
     private final Committer committer;
     private final HealthClock health;
+    private final SourceRotation rotation = new SourceRotation();
     private int source = -1;
-    private long retryMillis = Peers.NEVER;
+    private long requestedMillis = Peers.NEVER;
     private boolean snapshotRequested;
 
     /** The peers that lack the history above {@code missingRootHeight}. */
@@ -54,7 +58,7 @@ final class CatchUp {
 
     void advance() {
         long now = context.getTimeMillis();
-        if (now < retryMillis
+        if (now - requestedMillis < getTimeoutMillis()
                 || tree.frozen
                 || (head.getHeight() == tree.getRootHeight()
                         && now - committer.getCommittedMillis() < MIN_STALL_MILLIS)) {
@@ -67,16 +71,16 @@ final class CatchUp {
             context.peers.avoid(source);
             source = -1;
         }
+        requestedMillis = Peers.NEVER;
         snapshotRequested = head.getHeight() - tree.getRootHeight()
                         > context.config.tuning().snapshotLagBlocks()
                 || isHistoryMissing();
         if (snapshotRequested) {
             request(
                     context.peers.select(peer -> peer.committedHeight > tree.getRootHeight()),
-                    new SnapshotRequest(tree.getRootHeight()),
-                    SNAPSHOT_TIMEOUT_MILLIS);
+                    new SnapshotRequest(tree.getRootHeight()));
         } else if (!ahead.isEmpty() && (linkedHeight < head.getHeight() || linked == null) && hasRoom(linked)) {
-            request(ahead, new RangeRequest(linkedHeight + 1), RANGE_TIMEOUT_MILLIS);
+            request(ahead, new RangeRequest(linkedHeight + 1));
         }
     }
 
@@ -129,7 +133,7 @@ final class CatchUp {
 
     void onSnapshot(int sender, Snapshot snapshot) {
         long height = snapshot.header().height();
-        if (!snapshotRequested || sender != source || tree.frozen || height <= tree.getRootHeight()) {
+        if (!snapshotRequested || !rotation.hasAsked(sender) || tree.frozen || height <= tree.getRootHeight()) {
             return;
         }
         BlockId id = snapshot.header().computeId();
@@ -184,25 +188,36 @@ final class CatchUp {
                                 .isEmpty());
     }
 
-    private void request(MemberSet holders, Message message, long timeoutMillis) {
-        source = context.peers.chooseSource(holders);
+    private long getTimeoutMillis() {
+        if (!snapshotRequested) {
+            return RANGE_TIMEOUT_MILLIS;
+        }
+        // After a longer stall the term has ended anyway, and more copies of a large snapshot would only share the
+        // link.
+        boolean isNewStall = health.getMillis() - head.getAdvancedHealthMillis() < SNAPSHOT_TIMEOUT_MILLIS;
+        return head.isStalled() && isNewStall ? STALLED_SNAPSHOT_TIMEOUT_MILLIS : SNAPSHOT_TIMEOUT_MILLIS;
+    }
+
+    private void request(MemberSet holders, Message message) {
+        source = rotation.chooseSource(context.peers, holders);
         if (source >= 0) {
+            rotation.recordRequest(source);
             context.send(source, message);
-            retryMillis = context.getTimeMillis() + timeoutMillis;
+            requestedMillis = context.getTimeMillis();
         }
     }
 
     private void finishRequest() {
         source = -1;
-        retryMillis = Peers.NEVER;
+        requestedMillis = Peers.NEVER;
+        rotation.clear();
     }
 
     private boolean hasRoom(@Nullable PendingBlock linked) {
         return linked == null
                 || (linked.getHeader().handover() != Handover.CONFIGURATION
-                        && linked.getHeight() - tree.getRootHeight() < LOOKAHEAD_BLOCKS
-                        && tree.sumPayloadBytes(block -> block.getHeight() <= linked.getHeight())
-                                < BlockFetcher.LOOKAHEAD_BYTES);
+                        && Lookahead.covers(
+                                tree, linked, tree.sumPayloadBytes(block -> block.getHeight() <= linked.getHeight())));
     }
 
     /**
@@ -215,18 +230,23 @@ final class CatchUp {
         PendingBlock highest = null;
         long uncertifiedBytes = 0;
         long unrangedBytes = 0;
+        int unrangedCount = 0;
         for (PendingBlock block : tree.getBlocks()) {
             if (block.header != null && linkedKeys.contains(BlockKey.ofParent(block.header))) {
                 linkedKeys.add(block.key);
                 uncertifiedBytes += block.proposed ? 0 : block.getPayloadLength();
                 unrangedBytes += block.proposed || block.ranged ? 0 : block.getPayloadLength();
-                if (uncertifiedBytes > MAX_RANGE_BYTES || unrangedBytes > MAX_UNRANGED_BYTES) {
+                unrangedCount += block.proposed || block.ranged ? 0 : 1;
+                if (uncertifiedBytes > MAX_RANGE_BYTES
+                        || unrangedBytes > MAX_UNRANGED_BYTES
+                        || unrangedCount > ReplicaStore.RANGE_BLOCK_COUNT) {
                     break;
                 }
                 if (block.checkpointSignatures != null) {
                     highest = block;
                     uncertifiedBytes = 0;
                     unrangedBytes = 0;
+                    unrangedCount = 0;
                 }
             }
         }

@@ -32,8 +32,11 @@ final class CatchUpPacer {
         this.health = health;
     }
 
-    boolean hasCapacity() {
-        return requestedUntilMillis <= context.getTimeMillis() + BURST_MILLIS;
+    /** A payload that exceeds the burst waits until the earlier ones are paid for. */
+    boolean hasCapacity(long byteCount) {
+        double pendingMillis = requestedUntilMillis - context.getTimeMillis();
+        return pendingMillis <= 0
+                || (pendingMillis <= BURST_MILLIS && pendingMillis + computeCostMillis(byteCount) <= BURST_MILLIS);
     }
 
     void recordRequest(long byteCount) {
@@ -41,6 +44,10 @@ final class CatchUpPacer {
         if (now - requestedUntilMillis > RESET_MILLIS) {
             startMillis = now;
         }
+        requestedUntilMillis = Math.max(requestedUntilMillis, (double) now) + computeCostMillis(byteCount);
+    }
+
+    private double computeCostMillis(long byteCount) {
         // A peer that is down counts too, since it may be starting.
         int laggingPeerCount = health.getMillis() - head.getAdvancedHealthMillis() > STALL_MILLIS
                 ? 0
@@ -49,7 +56,8 @@ final class CatchUpPacer {
                         .size();
         long bytesPerMillisecond = Math.max(
                 SHARED_BYTES_PER_MILLISECOND / (laggingPeerCount + 1),
-                MIN_BYTES_PER_MILLISECOND + GROWTH_BYTES_PER_MILLISECOND * (now - startMillis) / 1000);
-        requestedUntilMillis = Math.max(requestedUntilMillis, (double) now) + (double) byteCount / bytesPerMillisecond;
+                MIN_BYTES_PER_MILLISECOND
+                        + GROWTH_BYTES_PER_MILLISECOND * (context.getTimeMillis() - startMillis) / 1000);
+        return (double) byteCount / bytesPerMillisecond;
     }
 }

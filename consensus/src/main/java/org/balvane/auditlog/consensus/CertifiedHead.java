@@ -11,6 +11,9 @@ final class CertifiedHead {
     /** Votes and proposals further above every proven block than this are dropped. */
     private static final int VOTE_WINDOW_BLOCKS = 128;
 
+    /** Longer than the gap between two checkpoints under load. */
+    private static final long STALL_MILLIS = 200;
+
     private final Context context;
     private final BlockTree tree;
     private final VoteJournal votes;
@@ -42,6 +45,11 @@ final class CertifiedHead {
 
     long getAdvancedHealthMillis() {
         return advancedHealthMillis;
+    }
+
+    /** Returns whether checkpoints have paused, so that the quorum may be waiting for this node. */
+    boolean isStalled() {
+        return health.getMillis() - advancedHealthMillis >= STALL_MILLIS;
     }
 
     /** Returns whether the current term's leader has produced a certified checkpoint. */

@@ -22,6 +22,7 @@ final class PayloadWindow {
     private int nextSampleIndex;
     private long sampledMillis = Peers.NEVER;
     private long medianMillis;
+    private long fastestMillis;
 
     PayloadWindow(Context context) {
         this.context = context;
@@ -31,26 +32,36 @@ final class PayloadWindow {
         return outstandingBytes < MIN_WINDOW_BYTES + receivedBytes.get(context.getTimeMillis());
     }
 
-    /** Notes a payload that was first requested at {@code requestedMillis}. */
-    void recordPayload(long byteCount, long requestedMillis) {
+    void recordPayload(long byteCount) {
+        receivedBytes.add(context.getTimeMillis(), byteCount);
+    }
+
+    /** Notes the reply to a request that was sent at {@code requestedMillis}. */
+    void recordReplyTime(long requestedMillis) {
         long now = context.getTimeMillis();
         if (hasExpired()) {
             Arrays.fill(sampleMillis, 0);
         }
-        receivedBytes.add(now, byteCount);
         sampleMillis[nextSampleIndex] = now - requestedMillis;
         nextSampleIndex = (nextSampleIndex + 1) % SAMPLE_COUNT;
         sampledMillis = now;
-        medianMillis = Arrays.stream(sampleMillis).sorted().toArray()[SAMPLE_COUNT / 2];
+        long[] sortedMillis = Arrays.stream(sampleMillis).sorted().toArray();
+        medianMillis = sortedMillis[SAMPLE_COUNT / 2];
+        fastestMillis = sortedMillis[0];
     }
 
     void expireSamples() {
         sampledMillis = Peers.NEVER;
     }
 
-    /** Returns the least time to wait for a payload. Peers that do not answer raise it only if they get half of the requests. */
+    /** Returns the least time to wait for a payload. Peers that answer late raise it only if they get half of the requests. */
     long getTimeoutMillis() {
         return hasExpired() ? 0 : Math.min(3 * medianMillis, MAX_TIMEOUT_MILLIS);
+    }
+
+    /** Returns the shortest recent reply time. One prompt reply corrects it after a delay has ended. */
+    long getFastestReplyMillis() {
+        return hasExpired() ? 0 : fastestMillis;
     }
 
     private boolean hasExpired() {

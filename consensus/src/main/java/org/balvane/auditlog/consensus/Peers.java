@@ -169,10 +169,16 @@ final class Peers {
         peers.get(member).avoidedUntilMillis = clock.getAsLong() + AVOID_MILLIS;
     }
 
+    /** Returns the reachable peers that are not muted. */
+    MemberSet getUsable() {
+        long now = clock.getAsLong();
+        return getReachable().intersect(select(peer -> peer.mutedUntilMillis <= now));
+    }
+
     /** Picks a random unmuted peer: one of {@code holders} that answers if there is one, else any reachable one, else -1. */
     int chooseSource(MemberSet holders) {
         long now = clock.getAsLong();
-        MemberSet reachable = getReachable().intersect(select(peer -> peer.mutedUntilMillis <= now));
+        MemberSet reachable = getUsable();
         MemberSet responsive = reachable.intersect(select(peer -> peer.avoidedUntilMillis <= now));
         for (MemberSet choices :
                 List.of(responsive.intersect(holders), reachable.intersect(holders), responsive, reachable)) {

@@ -105,11 +105,19 @@ final class PendingBlock {
     /** The peer that was last asked for the header or payload, or -1 once it has answered. */
     int source = -1;
 
+    /** When {@link #source} was asked. */
+    long requestedMillis = Peers.NEVER;
+
+    long hedgedMillis = Peers.NEVER;
+
+    final SourceRotation rotation = new SourceRotation();
     long retryMillis = Peers.NEVER;
     int attemptCount;
 
-    /** When the whole payload was first requested, until it has arrived. */
+    /** When the whole payload was first requested, until it has arrived, and from which peer. */
     long pulledMillis = Peers.NEVER;
+
+    int firstPulledPeer = -1;
 
     PendingBlock(BlockKey key, long firstSeenMillis) {
         this.key = key;
@@ -156,5 +164,6 @@ final class PendingBlock {
         source = -1;
         retryMillis = Peers.NEVER;
         attemptCount = 0;
+        rotation.clear();
     }
 }

@@ -124,7 +124,8 @@ public final class Replica {
         validator = new BlockValidator(context, tree, health);
         receiver = new BlockReceiver(context, tree, votes, head, headers, validator, status);
         earlyBlocks = new EarlyBlocks(context, votes, receiver);
-        fetcher = new BlockFetcher(context, tree, votes, health, metrics, new CatchUpPacer(context, head, health));
+        fetcher =
+                new BlockFetcher(context, tree, votes, health, metrics, head, new CatchUpPacer(context, head, health));
         committer = new Committer(context, tree, head, metrics, voteLoss, this::onCheckpoint);
         catchUp = new CatchUp(context, tree, head, committer, health);
         lag = new LagMonitor(tree, head);
@@ -355,7 +356,10 @@ public final class Replica {
             case LockReply reply -> freshness.onReply(sender, reply);
             case HeaderReply reply -> reply.headers().forEach(header -> receiver.acceptHeader(sender, header));
             case RangeReply reply -> catchUp.onRange(sender, reply.range());
-            case PayloadReply reply -> receiver.onPayload(sender, reply.header(), reply.payload());
+            case PayloadReply reply -> {
+                fetcher.onPayloadReply(sender, reply.header().header());
+                receiver.onPayload(sender, reply.header(), reply.payload());
+            }
             case ChunkReply reply -> receiver.onChunkReply(sender, reply);
             case HistoryMissing missing -> {
                 catchUp.onHistoryMissing(sender, missing);

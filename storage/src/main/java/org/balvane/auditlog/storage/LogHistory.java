@@ -89,11 +89,19 @@ public final class LogHistory implements SubtreeSource {
         return readBlock(findHeightOfLeaf(leafIndex));
     }
 
-    /** Reads the headers from {@code firstHeight} to a stored checkpoint of the same epoch, the first one after 256 blocks or 4 MiB, or the last one of the segment. */
+    /** Reads a range of 256 blocks: see {@link #readHeaders(long, int)}. */
     public CertifiedRange readHeaders(long firstHeight) {
-        CertifiedRange range = readHeaders(firstHeight, TARGET_RANGE_BLOCK_COUNT);
+        return readHeaders(firstHeight, TARGET_RANGE_BLOCK_COUNT);
+    }
+
+    /**
+     * Reads the headers from {@code firstHeight} to a stored checkpoint of the same epoch, the first one after {@code
+     * targetCount} blocks or 8 MiB, or the last one of the segment.
+     */
+    public CertifiedRange readHeaders(long firstHeight, int targetCount) {
+        CertifiedRange range = readRange(firstHeight, targetCount);
         if (range.getHeaders().getFirst().epoch() != range.last().header().epoch()) {
-            range = readHeaders(firstHeight, 1);
+            range = readRange(firstHeight, 1);
         }
         if (range.getHeaders().getFirst().epoch() != range.last().header().epoch()) {
             throw new HistoryUnavailableException(Reason.GAP, "no checkpoint ends the epoch of height " + firstHeight);
@@ -242,7 +250,7 @@ public final class LogHistory implements SubtreeSource {
         return new SequenceProbe(index.getRange(), !bundles.isEmpty() && !hasLater, hasLater, leafIndex);
     }
 
-    private CertifiedRange readHeaders(long firstHeight, int targetCount) {
+    private CertifiedRange readRange(long firstHeight, int targetCount) {
         return segments.query(firstHeight, (segment, index) -> {
             long endOffset = index.getBlockOffset(firstHeight) + TARGET_RANGE_BYTES;
             int blockCount = LongList.findFirstRow(

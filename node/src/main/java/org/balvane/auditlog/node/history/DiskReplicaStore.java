@@ -61,7 +61,7 @@ public final class DiskReplicaStore implements ReplicaStore {
 
     @Override
     public void readHeaders(long firstHeight, Consumer<@Nullable CertifiedRange> callback) {
-        read(() -> store.getHistory().readHeaders(firstHeight), callback);
+        read(() -> store.getHistory().readHeaders(firstHeight, RANGE_BLOCK_COUNT), callback);
     }
 
     private <T> void read(Supplier<T> reader, Consumer<@Nullable T> callback) {

@@ -11,6 +11,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
+import org.balvane.auditlog.consensus.ReplicaStore;
 import org.balvane.auditlog.consensus.StoredState;
 import org.balvane.auditlog.format.Block;
 import org.balvane.auditlog.format.BlockHeader;
@@ -25,7 +26,6 @@ public final class DiskImage {
     /** The newest commits are unsynced, and a power loss discards a suffix of them. */
     private static final int MAX_UNSYNCED_COMMIT_COUNT = 4;
 
-    private static final int RANGE_HEADER_COUNT = 256;
     private static final int RANGE_PAYLOAD_BYTES = 4 * 1024 * 1024;
 
     private record Commit(CertifiedHeader certified, Supplier<Snapshot> snapshot) {
@@ -178,7 +178,7 @@ public final class DiskImage {
             payloadBytes += block.encodedPayload().length();
             last = checkpoints.getOrDefault(height, last);
             if (checkpoints.containsKey(height)
-                    && (headers.size() >= RANGE_HEADER_COUNT || payloadBytes >= RANGE_PAYLOAD_BYTES)) {
+                    && (headers.size() >= ReplicaStore.RANGE_BLOCK_COUNT || payloadBytes >= RANGE_PAYLOAD_BYTES)) {
                 break;
             }
         }

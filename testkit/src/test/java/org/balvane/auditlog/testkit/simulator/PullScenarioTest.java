@@ -1,0 +1,127 @@
+package org.balvane.auditlog.testkit.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.concurrent.atomic.AtomicInteger;
+import org.balvane.auditlog.consensus.message.ChunkReply;
+import org.balvane.auditlog.consensus.message.PayloadReply;
+import org.balvane.auditlog.consensus.message.Proposal;
+import org.balvane.auditlog.consensus.message.SnapshotReply;
+import org.balvane.auditlog.format.MemberSet;
+import org.balvane.auditlog.testkit.simulator.checkers.ObjectGraph;
+import org.junit.jupiter.api.Test;
+
+/** A node that pulls blocks must not stall a quorum that needs it, nor hold its whole backlog in memory. */
+class PullScenarioTest {
+    @Test
+    void unansweredPullsOfANeededNodeDoNotEndTheTerm() {
+        Scenario scenario = Scenario.start(4);
+        int[] followers = scenario.getFollowers(2).toArray();
+        scenario.shard.crash(followers[1]);
+        long lostHeight = scenario.shard.getNewestHeader().height() + 3;
+        AtomicInteger replyCount = new AtomicInteger();
+        scenario.network.setFilter((_, recipient, message) -> switch (message) {
+            case Proposal proposal ->
+                recipient != followers[0] || proposal.header().header().height() != lostHeight;
+            case PayloadReply _ -> replyCount.incrementAndGet() > 5;
+            default -> true;
+        });
+
+        scenario.assertStableFor(4000);
+
+        assertThat(replyCount).hasValueGreaterThan(5);
+        assertThat(scenario.shard.getNewestHeader().height()).isGreaterThan(lostHeight);
+    }
+
+    @Test
+    void lostRepliesDoNotRaiseTheTimeoutOfLaterPulls() {
+        Settings settings = Scenario.createSettings(4);
+        settings.bundleIntervalMillis = 60;
+        Scenario scenario = new Scenario(settings);
+        int[] followers = scenario.getFollowers(2).toArray();
+        long lastLostHeight = scenario.shard.getNewestHeader().height() + 25;
+        scenario.network.setFilter((_, recipient, message) ->
+                recipient != followers[0] || !(message instanceof Proposal || message instanceof PayloadReply));
+        scenario.waitUntil(() -> scenario.shard.getNewestHeader().height() > lastLostHeight + 5);
+        scenario.network.setFilter((_, _, message) -> !(message instanceof PayloadReply reply
+                && reply.header().header().height() == lastLostHeight));
+        scenario.runFor(1000);
+
+        scenario.network.setFilter(null);
+        scenario.shard.crash(followers[1]);
+
+        scenario.assertStableFor(3000);
+    }
+
+    @Test
+    void lostSnapshotOfANeededNodeDoesNotEndTheTerm() {
+        Settings settings = Scenario.createSettings(4);
+        settings.bundleIntervalMillis = 60;
+        settings.retainedBlockCount = 8;
+        Scenario scenario = new Scenario(settings);
+        int[] followers = scenario.getFollowers(2).toArray();
+        scenario.network.isolate(MemberSet.of(followers[0]));
+        scenario.runFor(5000);
+        AtomicInteger replyCount = new AtomicInteger();
+        scenario.network.setFilter(
+                (_, _, message) -> !(message instanceof SnapshotReply) || replyCount.incrementAndGet() > 1);
+        scenario.network.heal();
+        scenario.waitUntil(() -> replyCount.get() > 0);
+
+        scenario.shard.crash(followers[1]);
+
+        scenario.assertStableFor(3000);
+    }
+
+    @Test
+    void shortBacklogIsPulledAsPacedPayloadsAndNotAsChunks() {
+        Settings settings = Scenario.createSettings(7);
+        settings.tuning = Scenario.CODING_EVERY_BLOCK;
+        settings.bundleIntervalMillis = 50;
+        Scenario scenario = new Scenario(settings);
+        int follower = scenario.getFollower();
+        scenario.network.isolate(MemberSet.of(follower));
+        scenario.runFor(4000);
+        long backlogHeight = scenario.shard.getNewestHeader().height();
+        AtomicInteger chunkCount = new AtomicInteger();
+        scenario.network.setFilter((_, recipient, message) -> {
+            if (recipient == follower && message instanceof ChunkReply reply && reply.height() <= backlogHeight) {
+                chunkCount.incrementAndGet();
+            }
+            return true;
+        });
+
+        scenario.network.heal();
+        scenario.waitUntil(() -> scenario.shard
+                        .getNode(follower)
+                        .getReplica()
+                        .getCheckpointedState()
+                        .getHeader()
+                        .height()
+                >= backlogHeight);
+
+        assertThat(chunkCount).hasValueLessThan(10);
+    }
+
+    @Test
+    void nodeWithASlowDiskHoldsFewBlocksOfItsBacklog() {
+        Settings settings = Scenario.createSettings(4);
+        settings.network = NetworkProfile.LAN;
+        settings.producerCount = 3;
+        settings.bundleIntervalMillis = 3;
+        Scenario scenario = new Scenario(settings);
+        int follower = scenario.getFollower();
+        scenario.shard.crash(follower);
+        long crashHeight = scenario.shard.getNewestHeader().height();
+        scenario.waitUntil(() -> scenario.shard.getNewestHeader().height() > crashHeight + 800);
+        scenario.shard.start(follower);
+        scenario.shard.getNode(follower).setExtraSyncMillis(3000);
+
+        scenario.runFor(2000);
+
+        assertThat(ObjectGraph.countObjects(scenario.shard.getNode(follower).getReplica()))
+                .isLessThan(25_000);
+        scenario.shard.heal();
+        scenario.waitUntil(() -> scenario.getStatus(follower).available());
+    }
+}
