@@ -90,10 +90,17 @@ blocks. 32 MiB holds 21 MB, just below the 24 MiB that a home node forwards for 
 | Parallel receipts, and a length check that reads only up to one newline per 128 KiB | The same | 17.3, 18.1, 19.1 |
 | **That, and 32 MiB in flight** | The same | 12.3, 12.7, 13.2 |
 
-So the client's CPU was not the limit at 16 MiB, and the third row gains nothing by itself. It is kept because the main thread and the
-length check showed at 32 MiB in the probes; the idle machine did not time the window without it. The last row's nodes had served eight small
+So the client's CPU was not the limit at 16 MiB, and the third row gains nothing by itself. The last row's nodes had served eight small
 commands first. The next limit is the home node's event loop, which receives, decodes, re-encodes and forwards every byte, and then receives it
 again as chunks. Sending to the leader would avoid that, but gives up the home node's watch for censorship.
+
+Parallel receipts were first kept, because the main thread had been the busiest in the probes. Timed by themselves at 32 MiB, on an idle machine with all files on tmpfs,
+they gained nothing, and were removed. Five alternating runs each, median and range:
+
+| Receipts are formatted on | Seconds | CPU-seconds of `append` |
+|---|---|---|
+| Four threads | 12.2 (10.8 to 14.5) | 46.1 (44.6 to 50.5) |
+| **The main thread** | 11.8 (10.9 to 12.7) | 42.3 (40.2 to 45.5) |
 
 ## Open: entries of 256 KiB
 

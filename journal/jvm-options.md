@@ -112,9 +112,30 @@ The ratio of 4 was the default for a while (`d5cc5db`), until this run showed th
 **No option keeps a node that catches up under 512 MiB.** It held 230 to 340 MiB after mixed collections, and may fetch 192 MiB ahead. Seven members at 150,000 entries/s reached
 1,060 MiB with a ratio of 4 and 1,110 with 12, with 400 to 700 MiB in use after mixed collections. A lower `-Xmx` would turn that into an exit.
 
-**After load, an idle node of 45 keeps about 270 MiB, against a target of 200** (177 before any load). It fills its young generation every 12 s, so the
-periodic collection, which waits for 15 s without one, rarely runs. An interval of 5 s gave 247 MiB, and 220 with `MaxHeapFreeRatio` at 40 or 50, for 15% more processor time
-when idle. Periodic full collections gave 200 MiB, and pauses of 90 to 310 ms. None was kept.
+## Memory of an idle node
+
+After load, an idle node of 45 kept about 270 MiB, against a target of 200. About 130 MiB are outside the heap, and Netty's pools (8 MiB) and free `malloc` memory are too little
+of that to matter. The heap held 27 MiB of live objects in 130 to 210 committed. G1 shrinks it only after marking, and then only until 60% is free. Its periodic
+marking waits for 15 s without a collection, but the node filled its young generation every 12 to 17 s.
+
+Static options failed. An interval of 5 s gave 247 MiB, and 220 with `MaxHeapFreeRatio` at 40 or 50, which also applies under load. Periodic full collections gave 200 MiB, and pauses of 90 to 310 ms.
+One full collection does not last: G1 grew the heap from 48 to 96 MiB again within 16 s.
+
+Two changes followed. The scrubber made 3.9 of the 4.9 MB of garbage a second, and now reads through one buffer. `IdleHeapShrinker` lowers `MaxHeapFreeRatio` to 10 and shortens the interval
+after 10 s in which the process allocated under 8 MiB a second, and restores both after one second above that. Allocation is the signal because it covers appends, reads and catch-up alike.
+
+One cluster of 45 on 32 cores and tmpfs took 12,500 entries/s for 30 s, idled for 60 s, and took that load again for 15 s. Each row is 11 or 12 nodes; RSS is the median and range, the rest medians.
+
+| Idle interval | RSS after 35 s, MiB | After 60 s | Idle cores | Idle: pauses in 25 s, longest | Second load: CPU-seconds | Pauses: count, sum, longest |
+|---|---|---|---|---|---|---|
+| Neither change (another run, 45 nodes) | 290 (254 to 459) | | | | | |
+| Only the scrubber's buffer | 266 (249 to 281) | 269 (248 to 286) | 0.079 | 2, 14 ms | 9.3 | 15, 246 ms, 39 ms |
+| 15 s | 202 (195 to 235) | 206 (184 to 235) | 0.078 | 1, 17 ms | 9.3 | 24, 365 ms, 35 ms |
+| **5 s** | 190 (182 to 220) | 178 (169 to 193) | 0.084 | 7, 30 ms | 9.3 | 25, 407 ms, 45 ms |
+| 2 s | 177 (167 to 191) | 175 (171 to 184) | 0.097 | 21, 33 ms | 9.6 | 29, 454 ms, 40 ms |
+
+The guess that less garbage alone would let the periodic collection shrink the heap was wrong: the free ratio keeps it large. Sustained load sees the same options as before. The cost is
+ten more collections while the heap grows back, 160 ms in all; their effect on latency was not measured, since all variants shared one shard.
 
 ## Class caches: nodes use none
 
@@ -132,3 +153,15 @@ classes are never cached and its signature is checked at every start. Most of th
 lambda classes. `auditlog status` against a stopped cluster went from 2.4-2.8 s to 1.6-2.0 s with CDS and 1.8-2.3 s with an AOT cache,
 after a first run of 5 s and 11 s. For nodes, those gains did not justify a training run. Short commands now have a cache
 ([client-speed.md](client-speed.md)).
+
+A later run trained the caches on a node under load, with method profiles. Seven members on six shared cores, at 3,000 entries/s; CPU-seconds since the start, over two runs:
+
+| Vector API | Cache | Nodes per run | Ready | After 15 s of load, each run | After 30 s, each run |
+|---|---|---|---|---|---|
+| Yes | None | 2 | 4.0 to 4.2 | 11.3, 9.4 | 21.0, 15.9 |
+| Yes | Classes only, as the JVM disables the rest | 2 | 3.3 to 3.9 | 10.8, 9.0 | 20.3, 15.5 |
+| No | None | 1 | 3.6 to 3.8 | 10.3, 8.5 | 20.7, 15.8 |
+| No | Linked classes and profiles | 2 | 2.4 to 3.0 | 8.5, 7.4 | 17.3, 12.6 |
+
+Profiles would save about a quarter of the start, but only without the Vector API, on which signature checks and erasure coding depend at 45 members and peak load. With it a cache saves 4% of the
+first 15 s. Nodes still use none. Loading the module after the start, through the JDK's internal `Modules.loadModule`, might allow both, and was not tried.

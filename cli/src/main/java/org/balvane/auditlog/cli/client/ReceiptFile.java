@@ -1,20 +1,18 @@
 package org.balvane.auditlog.cli.client;
 
-import java.io.ByteArrayOutputStream;
+import java.io.BufferedOutputStream;
 import java.io.Closeable;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.io.PrintWriter;
-import java.io.UncheckedIOException;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
-import java.util.Iterator;
 import java.util.List;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
-import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import org.balvane.auditlog.client.SavedEntry;
 import org.balvane.auditlog.format.Bytes;
@@ -39,9 +37,7 @@ import org.jspecify.annotations.Nullable;
  * how the entries are numbered and sealed, so that running the command again continues it without duplicates.
  */
 final class ReceiptFile implements Closeable {
-    private static final int THREAD_COUNT = 4;
-    private static final int CHUNK_RECEIPT_COUNT = 128;
-    private static final int EXPECTED_RECEIPT_BYTES = 2048;
+    private static final int BUFFER_BYTES = 256 * 1024;
 
     /** These name an open stream, even if it is redirected to a regular file. */
     private static final Pattern DESCRIPTOR_PATH = Pattern.compile("/dev/(stdout|stderr|fd/.*)|/proc/.*");
@@ -149,15 +145,12 @@ final class ReceiptFile implements Closeable {
         }
     }
 
-    /** Builds and formats the receipts of {@code entries} in parallel, and writes them in order. */
     void write(List<SavedEntry> entries) throws IOException {
-        try (Stream<ByteArrayOutputStream> chunks = entries.stream()
-                .gather(Gatherers.windowFixed(CHUNK_RECEIPT_COUNT))
-                .gather(Gatherers.mapConcurrent(THREAD_COUNT, this::formatReceipts))) {
-            for (Iterator<ByteArrayOutputStream> iterator = chunks.iterator(); iterator.hasNext(); ) {
-                iterator.next().writeTo(Channels.newOutputStream(channel));
-            }
+        OutputStream output = new BufferedOutputStream(Channels.newOutputStream(channel), BUFFER_BYTES);
+        for (SavedEntry entry : entries) {
+            json.write(entry.getReceipt(), configurations.get(), output);
         }
+        output.flush();
         receiptCount += entries.size();
     }
 
@@ -191,19 +184,6 @@ final class ReceiptFile implements Closeable {
             throw new FormatException(file + ": another append is writing these receipts");
         }
         return opened;
-    }
-
-    private ByteArrayOutputStream formatReceipts(List<SavedEntry> entries) {
-        ReceiptJson formatter = new ReceiptJson();
-        ByteArrayOutputStream lines = new ByteArrayOutputStream(entries.size() * EXPECTED_RECEIPT_BYTES);
-        try {
-            for (SavedEntry entry : entries) {
-                formatter.write(entry.getReceipt(), configurations.get(), lines);
-            }
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
-        return lines;
     }
 
     private Path moveToBackup() throws IOException {
