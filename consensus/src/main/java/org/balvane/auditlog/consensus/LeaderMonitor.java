@@ -164,11 +164,14 @@ final class LeaderMonitor {
                         extendTimeout(timeoutMillis, head.getHeader().term()));
     }
 
-    /** The first block carries no entries, so a stalled run's deadline covers the second. Voting then needs no leader. */
+    /** The first block carries no entries, so after a stall the deadlines cover the second. Voting then needs no leader. */
     private boolean isSecondBlockOverdue() {
         BlockHeader prepared = tree.getPreparedState(votes.getTerm()).getHeader();
         return (prepared.isTermStart() || !votes.isCurrent(prepared.epoch(), prepared.term()))
-                && hasExpired(terms.getEnteredHealthMillis(), scale.limit(Long.MAX_VALUE, SECOND_BLOCK_HOP_COUNT));
+                && scale.isAfterStall()
+                && (isTermStartOverdue(terms.getElectedHealthMillis(), TERM_START_TIMEOUT_MILLIS)
+                        || hasExpired(
+                                terms.getEnteredHealthMillis(), scale.limit(Long.MAX_VALUE, SECOND_BLOCK_HOP_COUNT)));
     }
 
     /** Timeouts double after each f + 1 failed terms in a row, which must have included an honest candidate. */

@@ -97,6 +97,10 @@ final class TimeoutScale {
         hasTimedOut = false;
     }
 
+    boolean isAfterStall() {
+        return stalledTermCount > 0;
+    }
+
     boolean isInStalledRun() {
         return hasStalledTerms() && canCandidateBeFaulty();
     }
