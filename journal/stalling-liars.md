@@ -111,7 +111,33 @@ honest leader, because a follower sent only a notice and then complained about a
 member for 15.3 s instead of 4.4 s. Notices were removed, and that wait is now 5.4 s. The later offers that replace them count the stretch twice: one censor that also inflates
 timeouts held a member for 8.2 and 8.3 s, against 6.5 and 7.5 s without the first stretch.
 
+## A changed test hid a stronger liar
+
+Once leaders queued escalations at once, `STALL_AFTER_SECOND_BLOCK` began to save them, and its test took 14 s against a limit of 13 s. The liar was changed to drop them
+([busy-hosts.md](busy-hosts.md#notices-were-a-mistake)). A model that had not written that change checked it. **Verdict: the changed test was not as strict.** It still tested
+what its name says, but the liar that it discarded was a second attack, and the stronger one on a member's wait.
+
+Simulator, 45 members, seconds from the handover to the first liar. The first two rows have the test's 2 producers and seeds 1 to 8; the others have 45 producers and seeds 1 to 4.
+
+| | `5d57852`: drops escalations | `5d57852`: saves them | With the deadline: drops them | With the deadline: saves them |
+|---|---|---|---|---|
+| To an honest leader | 10.6 to 11.0 | 13.7 to 17.4; once 10.9 | 10.0 to 10.4 | 10.3 to 12.5 |
+| The slowest entry's receipt | 10.2 to 10.7 | 13.1 to 16.5; once 10.8 | 9.7 to 10.2 | 9.7 to 11.6 |
+| The shard's longest pause | 10.7 to 10.8 | 6.6 to 9.9 | 10.2 to 10.3 | 4.0 to 7.2 |
+| A member's longest time without a receipt | 10.9 to 11.0 | 12.6 to 14.7 | 10.3 to 10.5 | 8.3 to 12.2 |
+
+A saved escalation ends its inclusion timers, so the next liars kept their terms for the full progress timeout: 1.45 s each instead of 0.55 s. The system could be fixed
+instead of the test. In a stalled run, each later checkpoint now has a deadline too. With a first version, which lacked the stretch, 0 of 36 honest successors of 4 liars were
+deposed, as without it. The simulator cannot show its effect on busy hosts.
+
+The original liar is back as `STALL_AFTER_ESCALATED_BUNDLES`, under the original 13 s, and its test fails on `5d57852`. The test has 45 producers, because with 2 the
+seed no longer has an escalation arrive in time. **Both liars still exceed the 10 s for a member**, and 13 s is only a guard against regressions.
+
+The same check covered every other change to `testkit` and `checker` from `0da681c` to `5d57852`. No other limit, seed or step of a schedule was loosened. Two changes make runs easier to pass, and both
+remove an error of the tools: the switch's priority, above, and the rule for P6, which [promise-check.md](promise-check.md#second-reading-of-these-repairs) reviews.
+
 ## What remains
 
-11 s is the worst that these liars reached in the simulator; it is not a proven bound. Liars that serve a trickle of entries, or hand over late instead of stalling, were not measured.
+12.5 s is the worst that these liars reached in the simulator; it is not a proven bound. Their delays were not tuned to the deadline for later checkpoints. Liars that save entries in
+more than one block, or hand over late instead of stalling, were not measured.
 On an overloaded machine the first two terms alone take 3 to 5 s, because their timeouts are stretched.

@@ -43,6 +43,8 @@ public enum Lie {
     STALL_AFTER_TERM_START,
     /** As candidate, also proposes a second block, with the waiting reports and without other nodes' entries. */
     STALL_AFTER_SECOND_BLOCK,
+    /** Likewise, but that block has the bundles that were escalated to it, which ends their inclusion timers. */
+    STALL_AFTER_ESCALATED_BUNDLES,
     /** Sends nothing but its status to a random half of the members, which changes every few seconds. */
     WITHHOLD,
     /** Sends nothing but its status. */
@@ -76,6 +78,7 @@ public enum Lie {
             case STALL_AFTER_ELECTION -> new Stalling(liar, Stalling.Stage.AFTER_ELECTION);
             case STALL_AFTER_TERM_START -> new Stalling(liar, Stalling.Stage.AFTER_TERM_START);
             case STALL_AFTER_SECOND_BLOCK -> new Stalling(liar, Stalling.Stage.AFTER_SECOND_BLOCK);
+            case STALL_AFTER_ESCALATED_BUNDLES -> new Stalling(liar, Stalling.Stage.AFTER_ESCALATED_BUNDLES);
             case WITHHOLD -> new Withholding(liar, liar.memberCount / 2);
             case SILENCE -> new Withholding(liar, liar.memberCount);
             case DELAY -> new Delaying(liar, 0);

@@ -23,7 +23,8 @@ final class Stalling implements Behavior {
         BEFORE_ELECTION(0, 0, 0),
         AFTER_ELECTION(150, 0, 0),
         AFTER_TERM_START(150, 1, 300),
-        AFTER_SECOND_BLOCK(120, 2, 120);
+        AFTER_SECOND_BLOCK(120, 2, 120),
+        AFTER_ESCALATED_BUNDLES(120, 2, 120);
 
         private final int electionDelayMillis;
         private final int blockCount;
@@ -44,10 +45,14 @@ final class Stalling implements Behavior {
         this.stage = stage;
     }
 
-    /** The blocks that it does propose carry no entries. */
+    /** Keeps other nodes' entries out of the second block. */
     @Override
     public boolean onMessage(int sender, Message message) {
-        return stage != Stage.AFTER_SECOND_BLOCK || !(message instanceof Forward || message instanceof Escalation);
+        return switch (message) {
+            case Forward _ -> stage.blockCount < 2;
+            case Escalation _ -> stage != Stage.AFTER_SECOND_BLOCK;
+            default -> true;
+        };
     }
 
     @Override

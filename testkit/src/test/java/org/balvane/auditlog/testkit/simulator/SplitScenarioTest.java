@@ -2,6 +2,8 @@ package org.balvane.auditlog.testkit.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Collections;
+import java.util.List;
 import java.util.Set;
 import org.balvane.auditlog.format.MemberSet;
 import org.balvane.auditlog.testkit.liar.Lie;
@@ -79,6 +81,59 @@ class SplitScenarioTest {
         assertThat(measureStall(Lie.STALL_AFTER_SECOND_BLOCK)).isLessThan(13_000);
     }
 
+    /** Every member has a producer, so that some escalations arrive in time for a liar's second block. */
+    @Test
+    void fourteenLiarsThatSaveOnlyEscalatedBundlesAreAllDeposed() {
+        Settings settings = Scenario.createSettings(45);
+        settings.producerCount = 45;
+        settings.liars = Scenario.findCandidates(settings, 2, 14);
+        Scenario scenario = new Scenario(settings);
+        List<SimulatedProducer> honestProducers = scenario.shard.getWorkload().getProducers().stream()
+                .filter(producer -> !settings.liars.contains(producer.getId().member()))
+                .toList();
+        List<Long> latenciesMillis = Scenario.recordLatencies(honestProducers);
+        scenario.shard.setLies(Set.of(Lie.STALL_AFTER_ESCALATED_BUNDLES));
+        scenario.handOver();
+
+        long outageMillis = scenario.waitForReceipt();
+        assertThat(outageMillis).isLessThan(10_000);
+        assertThat(settings.liars.contains(scenario.shard.getLeader())).isTrue();
+        assertThat(outageMillis + waitForHonestLeader(scenario)).isLessThan(13_000);
+        scenario.waitUntil(() -> honestProducers.stream()
+                .allMatch(producer -> producer.hasReceiptSince(scenario.shard.getLastChangeMillis())));
+
+        long longestWaitMillis = Collections.max(latenciesMillis);
+        Scenario.printMeasurement("14 liars in a row save escalated bundles, longest wait, ms", longestWaitMillis);
+        assertThat(longestWaitMillis).isLessThan(13_000);
+    }
+
+    /** Deposing a liar takes every honest member, so one follower with long timeouts would hold up each term. */
+    @Test
+    void quorumResumesWithin10SecondsPastLiarsThatEachHideFromAllButOneObserver() {
+        Scenario scenario = Scenario.startWithLiars(45, 2);
+        int[] termByCandidate = new int[45];
+        int[] liarTermByObserver = new int[45];
+        for (int term = 2; term <= 15; term++) {
+            termByCandidate[findCandidate(scenario, term)] = term;
+            liarTermByObserver[findCandidate(scenario, term + 25)] = term;
+        }
+        int follower = findCandidate(scenario, 20);
+        scenario.network.setFilter((sender, recipient, _) -> !scenario.settings.liars.contains(sender)
+                || liarTermByObserver[recipient] == 0
+                || liarTermByObserver[recipient] == termByCandidate[sender]
+                || termByCandidate[sender] <= scenario.getStatus(follower).term());
+        scenario.runFor(1500);
+        // With the honest leader of term 1, each observer counts f failed or absent members.
+        MemberSet leader = MemberSet.of(scenario.shard.getLeader());
+        scenario.network.cut(scenario.network.getOthers(leader), leader);
+        scenario.waitUntil(() -> scenario.getStatus(follower).term() == 2);
+
+        scenario.network.heal();
+        scenario.shard.setLies(Set.of(Lie.STALL_AFTER_ELECTION));
+
+        assertThat(scenario.waitForReceipt()).isLessThan(10_000);
+    }
+
     @Test
     void honestLeaderKeepsItsTermUnderTheShortenedTimeouts() {
         Settings settings = Scenario.createSettings(45);
@@ -96,11 +151,21 @@ class SplitScenarioTest {
         scenario.shard.setLies(Set.of(lie));
         scenario.handOver();
 
-        long outageMillis = scenario.waitUntil(
-                () -> scenario.getTerm() > 1 && !scenario.settings.liars.contains(scenario.shard.getLeader()));
+        long outageMillis = waitForHonestLeader(scenario);
         Scenario.printMeasurement("14 liars in a row, " + lie + ", ms", outageMillis);
-        assertThat(scenario.getTerm()).isGreaterThanOrEqualTo(16);
         return outageMillis;
+    }
+
+    /** Returns the time until the liars of terms 2 to 15 have an honest successor. */
+    private static long waitForHonestLeader(Scenario scenario) {
+        long waitedMillis = scenario.waitUntil(
+                () -> scenario.getTerm() > 1 && !scenario.settings.liars.contains(scenario.shard.getLeader()));
+        assertThat(scenario.getTerm()).isGreaterThanOrEqualTo(16);
+        return waitedMillis;
+    }
+
+    private static int findCandidate(Scenario scenario, int term) {
+        return Scenario.findCandidates(scenario.settings, term, 1).toArray()[0];
     }
 
     private static void assertRefusal(Scenario scenario, int member) {
