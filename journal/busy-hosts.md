@@ -42,7 +42,7 @@ end of their period, and not while the member has its share. The same reader sho
 so a repeated escalation is always full size. `EscalationScenarioTest` has the four attacks.
 
 Because a leader now queues escalations at once, the liar that should propose only empty blocks began to serve them, which ended the stalled run and made its test take 14 s.
-That liar now drops escalations as well as forwarded bundles.
+That liar was changed to drop escalations as well, which [hid a stronger attack](stalling-liars.md#a-changed-test-hid-a-stronger-liar).
 
 ## Options not taken
 
