@@ -161,15 +161,12 @@ final class AppendLink {
         }
         probingHome = true;
         shard.handle(
-                shard.connect(home).thenCompose(opened -> AvailabilityProbe.start(shard, opened, 0)),
+                selector.connectTo(home).thenCompose(opened -> AvailabilityProbe.start(shard, opened, 0)),
                 opened -> {
                     probingHome = false;
                     adopt(opened);
                 },
-                error -> {
-                    probingHome = false;
-                    selector.recordFailure(home, NodeSelector.Failure.classify(error));
-                });
+                _ -> probingHome = false);
     }
 
     void disconnect() {

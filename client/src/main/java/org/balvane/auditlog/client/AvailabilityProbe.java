@@ -32,12 +32,17 @@ final class AvailabilityProbe {
         shard.runNowOrOnLoop(probe::pollStatus);
         shard.schedule(
                 pollingMillis + ANSWER_TIMEOUT_MILLIS,
-                () -> probe.fail(new IOException("member " + connection.getMember() + " did not report its status")));
+                () -> probe.fail(
+                        NodeSelector.Failure.STALLED,
+                        new IOException("member " + connection.getMember() + " did not report its status")));
         return probe.result;
     }
 
     private void pollStatus() {
-        shard.handle(connection.call(new Request.GetStatus(), NodeStatus.class), this::handleStatus, this::fail);
+        shard.handle(
+                connection.call(new Request.GetStatus(), NodeStatus.class),
+                this::handleStatus,
+                error -> fail(NodeSelector.Failure.classify(error), error));
     }
 
     private void handleStatus(NodeStatus status) {
@@ -46,15 +51,17 @@ final class AvailabilityProbe {
         } else if (Futures.getTimeMillis() + POLL_INTERVAL_MILLIS <= lastPollMillis) {
             shard.schedule(POLL_INTERVAL_MILLIS, this::pollStatus);
         } else {
-            fail(new IOException(
-                    "member " + connection.getMember() + " is catching up, or hears fewer than a quorum of its shard"));
+            fail(
+                    NodeSelector.Failure.UNREACHABLE,
+                    new IOException("member " + connection.getMember()
+                            + " is catching up, or hears fewer than a quorum of its shard"));
         }
     }
 
-    private void fail(Throwable problem) {
+    private void fail(NodeSelector.Failure failure, Throwable problem) {
         if (!result.isDone()) {
             connection.close();
-            shard.getSelector().recordFailure(connection.getMember(), NodeSelector.Failure.classify(problem));
+            shard.getSelector().recordFailure(connection.getMember(), failure);
             result.completeExceptionally(problem);
         }
     }

@@ -90,6 +90,15 @@ final class NodeSelector {
                 .toList());
     }
 
+    /** Makes one attempt to connect to {@code member}, and avoids it after a failure. */
+    CompletableFuture<NodeConnection> connectTo(int member) {
+        return shard.connect(member).whenComplete((_, error) -> {
+            if (error != null) {
+                recordFailure(member, Failure.UNREACHABLE);
+            }
+        });
+    }
+
     private CompletableFuture<NodeConnection> startRace(List<Integer> candidates) {
         Race race = new Race(candidates);
         shard.getLoop().execute(race::startAttempt);
@@ -119,14 +128,13 @@ final class NodeSelector {
                 }
             });
             shard.handle(
-                    shard.connect(member),
+                    connectTo(member),
                     connection -> {
                         if (!winner.complete(connection)) {
                             connection.close();
                         }
                     },
                     error -> {
-                        recordFailure(member, Failure.UNREACHABLE);
                         if (++failedCount == candidates.size()) {
                             winner.completeExceptionally(error);
                         }
