@@ -125,9 +125,6 @@ final class BlockFetcher {
         if (block == null || block.block != null || !block.rotation.hasAsked(sender)) {
             return;
         }
-        if (block.source >= 0 && block.source != sender && block.firstPulledPeer != sender) {
-            context.peers.avoid(block.source);
-        }
         if (block.pulledMillis != Peers.NEVER) {
             window.recordPayload(block.getPayloadLength());
             if (sender == block.source || sender == block.firstPulledPeer) {
@@ -162,7 +159,7 @@ final class BlockFetcher {
         }
         // The root cannot move without the blocks up to the next checkpoint, however far that is.
         return block.proposed
-                || Lookahead.covers(tree, block, precedingBytes)
+                || Lookahead.covers(context, tree, block, precedingBytes)
                 || (!passedCheckpoint
                         && precedingBytes <= 2 * CatchUp.MAX_RANGE_BYTES
                         && (block.ranged || context.getTimeMillis() - block.firstSeenMillis >= RANGE_WAIT_MILLIS));

@@ -180,7 +180,7 @@ final class BlockReceiver {
                 || header.height()
                         > tree.getRootHeight()
                                 + (head.getHeight() > tree.getRootHeight()
-                                        ? Lookahead.MAX_BLOCK_COUNT
+                                        ? Lookahead.MIN_BLOCK_COUNT
                                         : BlockTree.MAX_PROPOSAL_DEPTH)
                 || (!(header.isTermStart() && length <= MAX_EXEMPT_TERM_START_BYTES)
                         && tree.sumPayloadBytes(other -> other.proposed) + length > MAX_PROPOSED_BYTES)) {

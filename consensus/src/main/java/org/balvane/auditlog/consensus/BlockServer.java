@@ -98,7 +98,7 @@ final class BlockServer {
         if (recent != null) {
             context.send(sender, new RangeReply(recent));
         } else if (tryStartRead(sender)) {
-            context.store.readHeaders(request.firstHeight(), range -> {
+            context.store.readHeaders(request.firstHeight(), Lookahead.getRangeBlockCount(context), range -> {
                 readCounts[sender]--;
                 context.send(sender, range == null ? new HistoryMissing(request.firstHeight()) : new RangeReply(range));
             });

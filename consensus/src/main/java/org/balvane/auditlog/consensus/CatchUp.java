@@ -217,7 +217,10 @@ final class CatchUp {
         return linked == null
                 || (linked.getHeader().handover() != Handover.CONFIGURATION
                         && Lookahead.covers(
-                                tree, linked, tree.sumPayloadBytes(block -> block.getHeight() <= linked.getHeight())));
+                                context,
+                                tree,
+                                linked,
+                                tree.sumPayloadBytes(block -> block.getHeight() <= linked.getHeight())));
     }
 
     /**
@@ -239,7 +242,7 @@ final class CatchUp {
                 unrangedCount += block.proposed || block.ranged ? 0 : 1;
                 if (uncertifiedBytes > MAX_RANGE_BYTES
                         || unrangedBytes > MAX_UNRANGED_BYTES
-                        || unrangedCount > ReplicaStore.RANGE_BLOCK_COUNT) {
+                        || unrangedCount > Lookahead.getRangeBlockCount(context)) {
                     break;
                 }
                 if (block.checkpointSignatures != null) {

@@ -15,8 +15,6 @@ import org.jspecify.annotations.Nullable;
  * callback runs: the owner discards the replica and starts a new one from what the disk holds.
  */
 public interface ReplicaStore {
-    int RANGE_BLOCK_COUNT = 64;
-
     /** Stores a valid block whose parent was passed here before or is checkpointed. Callbacks run in call order. */
     void writeBlock(Block block, Runnable onDurable);
 
@@ -39,8 +37,8 @@ public interface ReplicaStore {
 
     /**
      * Reads committed headers from {@code firstHeight} to the first stored checkpoint that covers a few MiB of payload or
-     * {@link #RANGE_BLOCK_COUNT} blocks, or else to the newest one, and never past the end of an epoch. The requester holds the whole range's
+     * {@code blockCount} blocks, or else to the newest one, and never past the end of an epoch. The requester holds the whole range's
      * blocks in memory. Yields null if the headers are missing or damaged.
      */
-    void readHeaders(long firstHeight, Consumer<@Nullable CertifiedRange> callback);
+    void readHeaders(long firstHeight, int blockCount, Consumer<@Nullable CertifiedRange> callback);
 }

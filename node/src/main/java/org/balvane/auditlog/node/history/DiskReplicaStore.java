@@ -60,8 +60,8 @@ public final class DiskReplicaStore implements ReplicaStore {
     }
 
     @Override
-    public void readHeaders(long firstHeight, Consumer<@Nullable CertifiedRange> callback) {
-        read(() -> store.getHistory().readHeaders(firstHeight, RANGE_BLOCK_COUNT), callback);
+    public void readHeaders(long firstHeight, int blockCount, Consumer<@Nullable CertifiedRange> callback) {
+        read(() -> store.getHistory().readHeaders(firstHeight, blockCount), callback);
     }
 
     private <T> void read(Supplier<T> reader, Consumer<@Nullable T> callback) {

@@ -39,7 +39,7 @@ public record MeasuredStore(ReplicaStore delegate, NodeMetrics metrics) implemen
     }
 
     @Override
-    public void readHeaders(long firstHeight, Consumer<@Nullable CertifiedRange> callback) {
-        delegate.readHeaders(firstHeight, callback);
+    public void readHeaders(long firstHeight, int blockCount, Consumer<@Nullable CertifiedRange> callback) {
+        delegate.readHeaders(firstHeight, blockCount, callback);
     }
 }

@@ -11,7 +11,6 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
-import org.balvane.auditlog.consensus.ReplicaStore;
 import org.balvane.auditlog.consensus.StoredState;
 import org.balvane.auditlog.format.Block;
 import org.balvane.auditlog.format.BlockHeader;
@@ -163,7 +162,7 @@ public final class DiskImage {
     }
 
     @Nullable
-    CertifiedRange readHeaders(long firstHeight) {
+    CertifiedRange readHeaders(long firstHeight, int blockCount) {
         List<BlockHeader> headers = new ArrayList<>();
         CertifiedHeader last = null;
         long payloadBytes = 0;
@@ -178,7 +177,7 @@ public final class DiskImage {
             payloadBytes += block.encodedPayload().length();
             last = checkpoints.getOrDefault(height, last);
             if (checkpoints.containsKey(height)
-                    && (headers.size() >= ReplicaStore.RANGE_BLOCK_COUNT || payloadBytes >= RANGE_PAYLOAD_BYTES)) {
+                    && (headers.size() >= blockCount || payloadBytes >= RANGE_PAYLOAD_BYTES)) {
                 break;
             }
         }

@@ -110,8 +110,8 @@ final class SimulatedStore implements ReplicaStore {
     }
 
     @Override
-    public void readHeaders(long firstHeight, Consumer<@Nullable CertifiedRange> callback) {
-        scheduleCompletion(drawSyncMillis(), () -> callback.accept(image.readHeaders(firstHeight)));
+    public void readHeaders(long firstHeight, int blockCount, Consumer<@Nullable CertifiedRange> callback) {
+        scheduleCompletion(drawSyncMillis(), () -> callback.accept(image.readHeaders(firstHeight, blockCount)));
     }
 
     private void writeLog(int byteCount, Runnable write, Runnable onDurable) {

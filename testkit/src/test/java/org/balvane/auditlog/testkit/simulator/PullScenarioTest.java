@@ -2,12 +2,14 @@ package org.balvane.auditlog.testkit.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.balvane.auditlog.consensus.message.ChunkReply;
 import org.balvane.auditlog.consensus.message.PayloadReply;
 import org.balvane.auditlog.consensus.message.Proposal;
 import org.balvane.auditlog.consensus.message.SnapshotReply;
 import org.balvane.auditlog.format.MemberSet;
+import org.balvane.auditlog.testkit.liar.Lie;
 import org.balvane.auditlog.testkit.simulator.checkers.ObjectGraph;
 import org.junit.jupiter.api.Test;
 
@@ -101,6 +103,24 @@ class PullScenarioTest {
                 >= backlogHeight);
 
         assertThat(chunkCount).hasValueLessThan(10);
+    }
+
+    @Test
+    void neededNodeFetchesALongBacklogPastSilentLiars() {
+        Settings settings = Scenario.createSettings(16);
+        settings.producerCount = 4;
+        settings.bundleIntervalMillis = 10;
+        settings.retainedBlockCount = 10_000;
+        settings.liars = Scenario.findCandidates(settings, 2, settings.getFaultLimit());
+        Scenario scenario = new Scenario(settings);
+        int follower = scenario.getFollower();
+        scenario.shard.crash(follower);
+        scenario.runFor(25_000);
+
+        scenario.shard.start(follower);
+        scenario.shard.setLies(Set.of(Lie.SILENCE));
+
+        assertThat(scenario.waitForReceipt()).isLessThan(6000);
     }
 
     @Test
