@@ -76,9 +76,7 @@ final class CatchUp {
                         > context.config.tuning().snapshotLagBlocks()
                 || isHistoryMissing();
         if (snapshotRequested) {
-            request(
-                    context.peers.select(peer -> peer.committedHeight > tree.getRootHeight()),
-                    new SnapshotRequest(tree.getRootHeight()));
+            request(selectSnapshotHolders(), new SnapshotRequest(tree.getRootHeight()));
         } else if (!ahead.isEmpty() && (linkedHeight < head.getHeight() || linked == null) && hasRoom(linked)) {
             request(ahead, new RangeRequest(linkedHeight + 1));
         }
@@ -186,6 +184,17 @@ final class CatchUp {
                         && ahead.intersect(context.peers.getReachable())
                                 .subtract(lacking)
                                 .isEmpty());
+    }
+
+    /** A peer that is stuck at the same root may have committed a few more blocks, so being slightly ahead shows little. */
+    private MemberSet selectSnapshotHolders() {
+        long midpointHeight = (tree.getRootHeight() + head.getHeight()) / 2;
+        MemberSet farAhead = context.peers.select(peer -> peer.committedHeight > midpointHeight);
+        // Up to f liars can claim any height.
+        return farAhead.intersect(context.peers.getUsable()).size()
+                        > context.getCommittee().getFaultLimit()
+                ? farAhead
+                : context.peers.select(peer -> peer.committedHeight > tree.getRootHeight());
     }
 
     private long getTimeoutMillis() {

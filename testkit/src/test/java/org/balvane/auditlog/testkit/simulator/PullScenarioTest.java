@@ -4,14 +4,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.balvane.auditlog.consensus.message.CheckpointVote;
 import org.balvane.auditlog.consensus.message.ChunkReply;
 import org.balvane.auditlog.consensus.message.PayloadReply;
 import org.balvane.auditlog.consensus.message.Proposal;
+import org.balvane.auditlog.consensus.message.RangeReply;
 import org.balvane.auditlog.consensus.message.SnapshotReply;
+import org.balvane.auditlog.consensus.message.TentativeCheckpointVote;
 import org.balvane.auditlog.format.MemberSet;
 import org.balvane.auditlog.testkit.liar.Lie;
 import org.balvane.auditlog.testkit.simulator.checkers.ObjectGraph;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A node that pulls blocks must not stall a quorum that needs it, nor hold its whole backlog in memory. */
 class PullScenarioTest {
@@ -73,6 +78,33 @@ class PullScenarioTest {
         scenario.shard.crash(followers[1]);
 
         scenario.assertStableFor(3000);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3})
+    void nodesStuckAtOneRootDoNotAskEachOtherForASnapshot(int seed) {
+        Settings settings = new Settings(seed, 16);
+        settings.network = NetworkProfile.WAN;
+        settings.bundleIntervalMillis = 60;
+        settings.retainedBlockCount = 8;
+        Scenario scenario = new Scenario(settings);
+        MemberSet stuck = scenario.getFollowers(5);
+        // They commit a few blocks above their root, but get no checkpoint for them.
+        scenario.network.setFilter((_, recipient, message) -> switch (message) {
+            case CheckpointVote _, TentativeCheckpointVote _, RangeReply _ -> !stuck.contains(recipient);
+            default -> true;
+        });
+        scenario.runFor(200);
+        scenario.network.isolate(stuck);
+        scenario.runFor(2000);
+        long height = scenario.shard.getNewestHeader().height();
+
+        scenario.shard.heal();
+        scenario.runFor(1000);
+
+        assertThat(scenario.shard.getNodes())
+                .allMatch(node ->
+                        node.getReplica().getCheckpointedState().getHeader().height() >= height);
     }
 
     @Test
