@@ -91,7 +91,7 @@ Each seed replays on that commit. The fixes were checked by applying them to tha
 |---|---|---|---|
 | 50017894, 53526751, 56421536, 57112156, 58530587 | P8 | The only reachable peers that were ahead, at most `f`, had pruned their history and were in a later epoch. Their checkpoints could not raise the head, so no snapshot was requested, and `RangeRequest` and `HistoryMissing` alternated for ever | Fixed by `5462ce6` |
 | 62216570 | P8 | A node refused the snapshot that carried the only checkpoint it needed | Fixed |
-| 59827202 | `STABLE_LEADER` | A checkpoint of an earlier term halved a running timeout | Open |
+| 59827202 | `STABLE_LEADER` | A checkpoint of an earlier term halved a running timeout | Fixed in `b911f4f` |
 
 **Seed 62216570.** A resumed node learned of checkpoint 1914 while its root was over 256 blocks lower, so the signatures were not attached to a block. It then fetched
 every block for an election, and stored the new term's blocks on top. Its root stayed at 1745. With the seed's snapshot lag of 10 blocks it asked only for snapshots,
@@ -99,11 +99,11 @@ and refused each because it held later blocks. A node that far behind its head a
 Now the snapshot of a stored block supplies that block's checkpoint even if later blocks are stored; nothing is installed, so they stay reachable.
 The seed resumes 2.1 s after the last fault. `SnapshotScenarioTest` has the case, and fails without the fix.
 
-**Open: seed 59827202.** A follower that the quorum needed took 1.3 s of term 10 to fetch old blocks, because it chose the liar as its source four times in a row
+**Seed 59827202.** A follower that the quorum needed took 1.3 s of term 10 to fetch old blocks, because it chose the liar as its source four times in a row
 for one of them. Three terms had failed since the newest checkpoint, so the timeout for the first block was doubled to 1.4 s. When the follower voted, a block of term 8 was
 checkpointed 1 ms before the first block of term 10. In between, `LeaderMonitor` counted only one failed term, the timeout fell to 0.7 s, and the three honest nodes suspected.
 The cost is one needless election, 0.6 s here. Keeping the doubling for the whole term would give a node that enters it with a stale head up to 8 times the timeout.
-Restarting the timer at each checkpoint would let a liar extend its term with withheld checkpoints. The earlier of those two deadlines should avoid both; it is not built or measured.
+Restarting the timer at each checkpoint would let a liar extend its term with withheld checkpoints. `TimeoutScenarioTest` has the case, and [hedged pulls](hedged-pulls.md) remove the slow fetch.
 
 ## Campaigns
 
@@ -122,10 +122,9 @@ Each row has its own seeds. The faults and checkers grew between rows.
 | `43cf0c8` | 175,909 | 91 | Seed 22136794, fixed in [overload-control.md](overload-control.md#a-lost-backlog) |
 | `31af74a` | 2,950,011 | 1,480 | 15 seeds, below |
 | `2247713` | 494,888 | Not counted | None |
-| `a322b08` | 1,078,302 | Not counted | Open: needless elections in 109017716, 109816873 and 110035679, and 70,676 objects in 115421301 |
+| `a322b08` | 1,078,302 | Not counted | Needless elections in 109017716, 109816873 and 110035679, and 70,676 objects in 115421301. All are [fixed](hedged-pulls.md) |
 
-One of the 45 processes of the campaign on `a322b08` ran out of its 2 GB heap at seed 109603734, which has 40 s of 256 KiB entries and passes with a larger heap; its seeds are not counted.
-In 109816873 and 109017716, the quorum of a shard of four needed a node that was pulling blocks, and a pull took longer than the progress timeout. Why was not established.
+One of the 45 processes of the campaign on `a322b08` ran out of its 2 GB heap at seed 109603734, which has 40 s of 256 KiB entries in two shards, about 1.5 GB of log on its simulated disks, and passes with a larger heap; its seeds are not counted.
 
 The campaign on `31af74a` ran for four minutes on 360 cores. Earlier ones that were stopped are counted from their last progress line, which includes up to 12 running
 seeds. No seed violated P1 to P5 or P7. It had a failure per 200,000 seeds, so rarer ones probably remain.
@@ -135,5 +134,5 @@ seeds. No seed violated P1 to P5 or P7. It had a failure per 200,000 seeds, so r
 | 57122361, 61705847, 62319596 | P6 | The term ended before any follower voted, so nobody compared the conflicting headers | Fixed in `6c64c3e`; the seeds pass with it |
 | 58316370, 59504280, 61808095 | An exception | A liar's own code used the leader number of a header that it had mutated (two seeds traced) | Fixed in the liar |
 | 62425875 | Memory | A node held the blocks above its root, but none with a checkpoint. Refusals of the next, pruned one were forgotten, so it never asked for a snapshot | Fixed in `609baee`; `RegressionTest` has the case, and fails without the fix |
-| 62530209 | Memory | A wiped node held 674 blocks of tiny entries while catching up, 71,026 objects against the checker's 70,000. The lookahead is bounded in blocks and bytes, not in entries | Open |
-| Six seeds, and 59827202 | P8, and a deposed leader | See the next section | Six fixed; 59827202 open |
+| 62530209 | Memory | A wiped node held 674 blocks of tiny entries while catching up, 71,026 objects against the checker's 70,000. The lookahead was bounded in blocks and bytes, not in entries | [Fixed](hedged-pulls.md#the-lookahead) |
+| Six seeds, and 59827202 | P8, and a deposed leader | See the next section | Fixed |
