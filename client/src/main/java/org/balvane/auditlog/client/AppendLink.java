@@ -18,11 +18,6 @@ final class AppendLink {
      */
     private static final int PROBING_FAILURE_COUNT = 2;
 
-    /** Each further failure adds this to the time for which one node is polled, which saves handshakes in a long outage. */
-    private static final long POLLING_STEP_MILLIS = 100;
-
-    private static final long MAX_POLLING_MILLIS = 1_200;
-
     /** A node's stall count is reset only after it has served this long, since a faulty one gives some receipts. */
     private static final long FAILURE_RESET_MILLIS = 30_000;
 
@@ -161,7 +156,7 @@ final class AppendLink {
         }
         probingHome = true;
         shard.handle(
-                selector.connectTo(home).thenCompose(opened -> AvailabilityProbe.start(shard, opened, 0)),
+                selector.connectTo(home).thenCompose(opened -> AvailabilityProbe.start(shard, opened)),
                 opened -> {
                     probingHome = false;
                     adopt(opened);
@@ -183,12 +178,9 @@ final class AppendLink {
     }
 
     private CompletableFuture<NodeConnection> connectToCandidate() {
-        if (consecutiveFailureCount < PROBING_FAILURE_COUNT) {
-            return selector.connect();
-        }
-        long pollingMillis =
-                Math.min((consecutiveFailureCount - PROBING_FAILURE_COUNT) * POLLING_STEP_MILLIS, MAX_POLLING_MILLIS);
-        return selector.connect().thenCompose(opened -> AvailabilityProbe.start(shard, opened, pollingMillis));
+        return consecutiveFailureCount < PROBING_FAILURE_COUNT
+                ? selector.connect()
+                : selector.connect().thenCompose(opened -> AvailabilityProbe.start(shard, opened));
     }
 
     private void adopt(NodeConnection opened) {

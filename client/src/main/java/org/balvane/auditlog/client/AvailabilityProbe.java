@@ -7,38 +7,34 @@ import org.balvane.auditlog.transport.api.Request;
 
 /** Asks a node whether it takes appends, which costs it less than a window of bundles to refuse. Confined to the shard's event loop. */
 final class AvailabilityProbe {
-    private static final long POLL_INTERVAL_MILLIS = 250;
-
     /** Below the timeout of a call, so that a silent node costs no more time than a stalling one. */
     private static final long ANSWER_TIMEOUT_MILLIS = 2_000;
 
     private final ShardContext shard;
     private final NodeConnection connection;
-    private final long lastPollMillis;
     private final CompletableFuture<NodeConnection> result = new CompletableFuture<>();
 
-    private AvailabilityProbe(ShardContext shard, NodeConnection connection, long pollingMillis) {
+    private AvailabilityProbe(ShardContext shard, NodeConnection connection) {
         this.shard = shard;
         this.connection = connection;
-        this.lastPollMillis = Futures.getTimeMillis() + pollingMillis;
     }
 
     /**
-     * Yields {@code connection} once its node says that it takes appends. If it does not within {@code pollingMillis},
-     * closes the connection, has the selector avoid the node, and fails.
+     * Yields {@code connection} if its node says that it takes appends. Otherwise closes the connection, has the selector
+     * avoid the node, and fails. It asks once, because the node may be on the minority side of a split.
      */
-    static CompletableFuture<NodeConnection> start(ShardContext shard, NodeConnection connection, long pollingMillis) {
-        AvailabilityProbe probe = new AvailabilityProbe(shard, connection, pollingMillis);
-        shard.runNowOrOnLoop(probe::pollStatus);
+    static CompletableFuture<NodeConnection> start(ShardContext shard, NodeConnection connection) {
+        AvailabilityProbe probe = new AvailabilityProbe(shard, connection);
+        shard.runNowOrOnLoop(probe::requestStatus);
         shard.schedule(
-                pollingMillis + ANSWER_TIMEOUT_MILLIS,
+                ANSWER_TIMEOUT_MILLIS,
                 () -> probe.fail(
                         NodeSelector.Failure.STALLED,
                         new IOException("member " + connection.getMember() + " did not report its status")));
         return probe.result;
     }
 
-    private void pollStatus() {
+    private void requestStatus() {
         shard.handle(
                 connection.call(new Request.GetStatus(), NodeStatus.class),
                 this::handleStatus,
@@ -48,8 +44,6 @@ final class AvailabilityProbe {
     private void handleStatus(NodeStatus status) {
         if (status.available()) {
             result.complete(connection);
-        } else if (Futures.getTimeMillis() + POLL_INTERVAL_MILLIS <= lastPollMillis) {
-            shard.schedule(POLL_INTERVAL_MILLIS, this::pollStatus);
         } else {
             fail(
                     NodeSelector.Failure.UNREACHABLE,

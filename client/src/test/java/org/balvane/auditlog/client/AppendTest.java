@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutionException;
 import java.util.stream.IntStream;
@@ -177,6 +178,23 @@ final class AppendTest extends ClientTestBase {
         shard.refusals.remove(3);
         TestNetwork.waitUntil(
                 "the signed entry is saved", () -> shard.getTexts().equals(List.of("a")));
+    }
+
+    @Test
+    void unavailableNodeIsLeftAfterOneAnswerEvenInALongOutage() throws Exception {
+        client.prepareAppends().get();
+        List<Integer> askedMembers = new CopyOnWriteArrayList<>();
+        IntStream.range(0, MockShard.MEMBER_COUNT)
+                .forEach(member -> setLie(member, NodeStatus.class, status -> {
+                    askedMembers.add(member);
+                    return status;
+                }));
+        setRefusalOnAllNodes(Optional.of(RefusalReason.UNAVAILABLE));
+
+        var _ = client.append(createEntry("a"));
+        TestNetwork.waitUntil("ten statuses were requested", () -> askedMembers.size() >= 10);
+
+        assertThat(IntStream.range(1, 10)).noneMatch(i -> askedMembers.get(i).equals(askedMembers.get(i - 1)));
     }
 
     @Test
