@@ -91,7 +91,7 @@ Commit `a322b08`, with the fixes in [busy-hosts.md](busy-hosts.md), on other mac
 The expectation was that the last failure would improve too: on one shard, 13 returning members had kept the p99 under 400 ms. It was much worse, mostly in shards 0 to 2, whose p99s
 over the whole run were 6.8 to 14.5 s against 1.7 to 3.8 s. One of their machines lost 3.3 cores during the run, and with 14 members down its nodes were needed for every block. The terms of shard 0
 that were read ended by `TERM_START_NOT_CHECKPOINTED`, `CANDIDATE_SILENT` and `NO_ELECTION`, and there were about `f` of them, which is the length of a stalled run. So the likely cause is that its deadlines follow a
-low estimate of a round of votes, taken before the quorum became bare. That is not confirmed, and the run was not repeated.
+low estimate of a round of votes, taken before the quorum became bare. The simulator later reproduced the failure and refuted that guess ([bare-quorum.md](bare-quorum.md)). The run was not repeated.
 
-Two things to try next: no stalled run while only a bare quorum is reachable, although liars could then feign that, and a hop estimate that rises with each failed term.
-The site's return still costs the busiest member about a second, probably because the backlog takes its fair share under the leader's initial rate limit.
+Returning nodes also pulled a short backlog without pacing ([hedged-pulls.md](hedged-pulls.md#the-lookahead)). With that fixed, 14 nodes returning to one shard of 45 machines kept every second's p99 under 400 ms.
+For at least 20 s the p50 was 225 ms instead of 167, probably from the longer block interval while peers lag. The site's return still costs the busiest member about a second, probably because the backlog takes its fair share under the leader's initial rate limit.

@@ -95,6 +95,7 @@ The plan, rate and limits are those of the second run, with the added handovers.
 | No notices, a cheaper start of the gateway; busier machines | 2 | 719,878 | 4, 12.7 s | 685 late entries. One wiped node was still catching up when its peers stopped, so its own member's receipts were reported as missing from its log |
 | `a322b08`: nice -5, and peers stay for 90 s instead of 25 | 2 | 661,938 | 31, 14.6 s | 956 late entries |
 | The same | 4 | 822,920 | None, 6.2 s | None |
+| `e3c13fc`: longer timeouts for a bare quorum, hedged pulls | 4 | 827,768 | None, 7.5 s | None |
 
 **The check passes only after a change of hardware**, to the four cores on which every latency figure is measured. The two-core run stays in the documentation as a failure.
 Priority is a trade there: at nice -10 the nodes kept up and the gateways starved, and at -5 the pauses were longer, although one run each cannot show that this was the cause.

@@ -136,6 +136,14 @@ seed no longer has an escalation arrive in time. **Both liars still exceed the 1
 The same check covered every other change to `testkit` and `checker` from `0da681c` to `5d57852`. No other limit, seed or step of a schedule was loosened. Two changes make runs easier to pass, and both
 remove an error of the tools: the switch's priority, above, and the rule for P6, which [promise-check.md](promise-check.md#second-reading-of-these-repairs) reviews.
 
+## The second term
+
+On real nodes the second liar's term was the longest, 1.8 s: its first block earned it the full progress timeout. After one stalled term, the term-start timeout now covers the second block too.
+In the simulator, liars that stall after their first block took 6.2 to 6.4 s instead of 6.9 to 7.1, and the other kinds were unchanged. On real nodes the longest wait was 9.6 s instead of 10.1, one run each.
+A review found no honest successor deposed by it in 96 trials. Starting the whole stalled run after one term was rejected on paper: on busy hosts one timeout would then cost up to `f` terms.
+
+Liars that save escalated bundles held a member for 15.6 s on real nodes, against 12.5 s at most in the simulator.
+
 ## What remains
 
 12.5 s is the worst that these liars reached in the simulator; it is not a proven bound. Their delays were not tuned to the deadline for later checkpoints. Liars that save entries in
