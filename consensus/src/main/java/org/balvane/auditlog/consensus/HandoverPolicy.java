@@ -14,6 +14,9 @@ import org.balvane.auditlog.format.Report;
 final class HandoverPolicy {
     private static final long SLOW_WRITE_MILLIS = 250;
     private static final long SLOW_DISSEMINATION_MILLIS = 400;
+    /** Well below {@link #DEGRADED_FOR_MILLIS}, so that a split without any quorum causes no handover. */
+    private static final long RECENT_CHECKPOINT_MILLIS = 2500;
+
     /** Degraded time counts up and other time counts down, so occasional stalls never add up to this. */
     private static final long DEGRADED_FOR_MILLIS = 4000;
 
@@ -37,6 +40,7 @@ final class HandoverPolicy {
     private long tenureStartMillis;
     private long spacingMillis;
     private long degradedMillis;
+    private long checkpointMillis = Peers.NEVER;
 
     HandoverPolicy(
             Context context,
@@ -56,6 +60,7 @@ final class HandoverPolicy {
 
     void onCheckpoint(List<Block> blocks) {
         long now = context.getTimeMillis();
+        checkpointMillis = now;
         for (Block block : blocks) {
             Handover handover = block.header().handover();
             if (handover == Handover.ROLLBACK) {
@@ -90,7 +95,9 @@ final class HandoverPolicy {
         if (!proposer.isLeader() || tree.getRoot().getHeader().term() != votes.getTerm()) {
             return;
         }
-        long stepMillis = isDiskSlow() || isLinkSlow() ? HealthClock.TICK_MILLIS : -HealthClock.TICK_MILLIS / 2;
+        long stepMillis = isDiskSlow() || isLinkSlow() || isPartlyCutOff()
+                ? HealthClock.TICK_MILLIS
+                : -HealthClock.TICK_MILLIS / 2;
         degradedMillis = Math.clamp(degradedMillis + stepMillis, 0, DEGRADED_FOR_MILLIS);
         if (degradedMillis == DEGRADED_FOR_MILLIS && now - tenureStartMillis >= spacingMillis) {
             proposer.requestHandover(Handover.DEGRADED);
@@ -106,6 +113,16 @@ final class HandoverPolicy {
                 && tree.getBlocks().stream()
                         .anyMatch(block -> block.checkpointSignatures != null
                                 && context.getTimeMillis() - block.certifiedMillis >= SLOW_WRITE_MILLIS / 2);
+    }
+
+    /**
+     * Relays keep this node's blocks committing, although many home nodes cannot forward to it. Liars and one lossy link
+     * are too few for that.
+     */
+    private boolean isPartlyCutOff() {
+        int silentCount = context.others.subtract(context.peers.getReachable()).size();
+        return silentCount > context.getCommittee().getFaultLimit() + 1 + context.getStragglerLimit()
+                && context.getTimeMillis() - checkpointMillis < RECENT_CHECKPOINT_MILLIS;
     }
 
     /** The quorum prepares long after this node, which then votes quickly, and overload does not explain it. */

@@ -41,6 +41,19 @@ class SplitScenarioTest {
         assertThat(outageMillis).isLessThan(10_000);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {14, 22})
+    void leaderThatReachesOnlySomeFollowersIsReplacedWithin10Seconds(int reachableCount) {
+        Scenario scenario = Scenario.start(45);
+        int leader = scenario.shard.getLeader();
+        MemberSet unreachable = scenario.getFollowers(44).subtract(scenario.getFollowers(reachableCount));
+        scenario.network.cut(MemberSet.of(leader), unreachable);
+        scenario.network.cut(unreachable, MemberSet.of(leader));
+
+        assertThat(scenario.waitUntil(() -> scenario.shard.getLeader() != leader))
+                .isLessThan(10_000);
+    }
+
     @Test
     void leaderKeepsItsTermWithExactlyAQuorum() {
         Scenario scenario = Scenario.start(45);
