@@ -35,7 +35,7 @@ after 15 terms. The stretch could not help, because it is sampled at checkpoints
   heard its leader for 1.2 s of real time now suspects as soon as a majority does. Liars are no majority, and the node has its own evidence.
 
 `TimeoutScenarioTest` has the cases, and each fails without its rule. On 45 real processes, `slow-bare-quorum.txt` gave no receipt within 10 s and 8 terms before, and a
-receipt after 7.6 s and 2 terms afterwards; one run each, with different rings. Skipping a crashed candidate still costs one round trip of the slow node.
+receipt after 7.6 s and 2 terms afterwards, with different rings. Two later runs took 7.0 s and over 10 s. In the latter, one term elected nobody and lasted 3 s; the logs do not show why. Skipping a crashed candidate still costs one round trip of the slow node.
 
 The cost, in the simulator: an election that a bare quorum wastes takes 1.4 s longer, and a liar that leads while an honest member still catches up can hold one term for 4.8 s.
 

@@ -46,3 +46,15 @@ In the first full run the old client also violated P8 before any restart, at the
 - **A class cache for nodes** saves 4% of their first 15 s ([jvm-options.md](jvm-options.md#class-caches-nodes-use-none)).
 
 Two-core hosts with a gateway were not measured again.
+
+## Polling was a regression
+
+The fault schedules showed it. After a long outage that ended in a 31/14 split, a client polled each node of the minority for 1.2 s before it tried another, and near nodes win the race to connect.
+A client now asks each node once. The slowest member's wait on 45 nodes, one run each:
+
+| | Before both changes | With polling | Asking once |
+|---|---|---|---|
+| 23/22, then 31/14 | 3.7, 3.9 s | 6.9 s | 3.7 s |
+| 14 cut off, and the leader restarted | 4.1 s | 6.5 s | 3.9 s |
+
+The table under Results was measured with polling, and its waits were not measured again.

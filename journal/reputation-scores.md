@@ -102,3 +102,14 @@ loop, on one core of a shared AMD EPYC machine; bundles hold 7 entries whose lea
 Sections gain nothing on the smallest state, or when every member appends in every block; they stop one member's many
 producers from slowing every block. The 45 signature checks of `FULL` cost about 20 times the rest of a typical block. A
 tree per member would cut the last column, and was not built because only all members at their limit reach it.
+
+## A leader that most members cannot reach
+
+`half-cut-leader.txt` had run only with 7 members, where the progress timeout replaced the leader in 1.6 s. With 45, its 14 followers relayed enough for checkpoints to continue.
+The other 30 could not forward, and the 14 got each escalated bundle included, so they had no cause to suspect. Members waited 15.9 s, and no verdict came in that time. In the simulator the
+previous release kept such a leader for over 16 s in 6 of 6 seeds.
+
+The leader now counts this as a degraded link: its blocks commit while over `f + 1 + f / 4` peers are silent. Fourteen liars and one lossy link stay below that. It is replaced after 8.1 to 8.8 s with 14 followers
+and 5.5 s with 22 in the simulator, and after 9.7 s on real nodes (3.2 s in a second run, without a handover). Refusing to propose without a quorum would be faster, but then liars and one lossy link could depose any leader.
+
+With 15 to 18 members cut off from the leader the rule does not apply, and it waits for the spacing between handovers. Neither case was measured.
