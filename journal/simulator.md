@@ -124,6 +124,10 @@ Each row has its own seeds. The faults and checkers grew between rows.
 | `2247713` | 494,888 | Not counted | None |
 | `a322b08` | 1,078,302 | Not counted | Needless elections in 109017716, 109816873 and 110035679, and 70,676 objects in 115421301. All are [fixed](hedged-pulls.md) |
 | `e3c13fc` | 1,040,000 | 545 | None |
+| `b9d5b6e` | 1,000,000 | 497 | Open: P8 in 702085696, and a verdict against a healthy leader in 702078267 |
+
+Both open seeds also fail with the consensus code of `e3c13fc`, so its clean million was partly luck. Neither is diagnosed. In 702085696 the liar leads, entries have up to 255 KiB, and
+checkpoints continue at about ten blocks a second, so the new entries probably wait behind their producers' backlog.
 
 One of the 45 processes of the campaign on `a322b08` ran out of its 2 GB heap at seed 109603734, which has 40 s of 256 KiB entries in two shards, about 1.5 GB of log on its simulated disks, and passes with a larger heap; its seeds are not counted.
 
