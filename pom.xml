@@ -3,7 +3,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>org.balvane.auditlog</groupId>
   <artifactId>auditlog-parent</artifactId>
-  <version>0.1.0</version>
+  <version>${revision}</version>
   <packaging>pom</packaging>
   <description>A Byzantine fault-tolerant, tamper-evident audit log</description>
 
@@ -23,6 +23,8 @@
   </modules>
 
   <properties>
+    <!-- The version of every module. -->
+    <revision>0.3.0-SNAPSHOT</revision>
     <maven.compiler.release>25</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <native.classifier>linux-x86_64</native.classifier>
@@ -188,6 +190,43 @@
       <properties>
         <native.classifier>osx-aarch_64</native.classifier>
       </properties>
+    </profile>
+    <!-- bin/release deploys the client library into the Maven repository of its archive. -->
+    <profile>
+      <id>client-repository</id>
+      <properties>
+        <maven.install.skip>true</maven.install.skip>
+      </properties>
+      <build>
+        <plugins>
+          <plugin>
+            <groupId>org.codehaus.mojo</groupId>
+            <artifactId>flatten-maven-plugin</artifactId>
+            <version>1.7.3</version>
+            <executions>
+              <execution>
+                <phase>process-resources</phase>
+                <goals>
+                  <goal>flatten</goal>
+                </goals>
+              </execution>
+            </executions>
+            <configuration>
+              <flattenMode>resolveCiFriendliesOnly</flattenMode>
+              <updatePomFile>true</updatePomFile>
+              <outputDirectory>${project.build.directory}</outputDirectory>
+            </configuration>
+          </plugin>
+          <plugin>
+            <artifactId>maven-install-plugin</artifactId>
+            <version>3.1.4</version>
+          </plugin>
+          <plugin>
+            <artifactId>maven-deploy-plugin</artifactId>
+            <version>3.1.4</version>
+          </plugin>
+        </plugins>
+      </build>
     </profile>
     <!-- Static analysis is on unless -Dquick is given. -->
     <profile>

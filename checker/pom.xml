@@ -4,7 +4,7 @@
   <parent>
     <groupId>org.balvane.auditlog</groupId>
     <artifactId>auditlog-parent</artifactId>
-    <version>0.1.0</version>
+    <version>${revision}</version>
   </parent>
   <artifactId>auditlog-checker</artifactId>
 
@@ -13,6 +13,13 @@
       <groupId>org.balvane.auditlog</groupId>
       <artifactId>auditlog-testkit</artifactId>
       <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>org.balvane.auditlog</groupId>
+      <artifactId>auditlog-format</artifactId>
+      <version>${project.version}</version>
+      <type>test-jar</type>
+      <scope>test</scope>
     </dependency>
     <dependency>
       <groupId>com.tngtech.archunit</groupId>

@@ -4,7 +4,7 @@
   <parent>
     <groupId>org.balvane.auditlog</groupId>
     <artifactId>auditlog-parent</artifactId>
-    <version>0.1.0</version>
+    <version>${revision}</version>
   </parent>
   <artifactId>auditlog-node</artifactId>
 

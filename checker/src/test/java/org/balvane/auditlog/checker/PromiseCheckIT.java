@@ -21,6 +21,7 @@ import org.balvane.auditlog.checker.run.MemberHost;
 import org.balvane.auditlog.checker.verdict.MemberCheck;
 import org.balvane.auditlog.checker.verdict.MemberReport;
 import org.balvane.auditlog.checker.verdict.Promise;
+import org.balvane.auditlog.format.ExternalPrograms;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -44,6 +45,9 @@ final class PromiseCheckIT {
                         && Files.isWritable(Path.of("/dev/net/tun"))
                         && Files.isWritable(Path.of("/dev/loop-control")),
                 "needs root, /dev/net/tun and loop devices");
+        ExternalPrograms.requireProgram("ip", "iproute2");
+        ExternalPrograms.requireProgram("nft", "nftables");
+        ExternalPrograms.requireProgram("mkfs.ext4", "e2fsprogs");
         ProcessBuilder builder = new ProcessBuilder(
                 ROOT.resolve("bin/check-promises").toString(),
                 "local",

@@ -17,7 +17,7 @@ public final class GoProgram {
     public static List<Boolean> collectVerdicts(String sourceName, Path... arguments)
             throws IOException, InterruptedException {
         ExternalPrograms.requireCondition(
-                Files.isDirectory(GOPATH.resolve("src/golang.org/x/mod")),
+                ExternalPrograms.isOnPath("go") && Files.isDirectory(GOPATH.resolve("src/golang.org/x/mod")),
                 "install golang-go and golang-golang-x-mod-dev");
         Path source = Path.of(System.getProperty("auditlog.root"), "format/src/test/go", sourceName);
         ProcessBuilder builder = new ProcessBuilder("go", "run", source.toString()).redirectErrorStream(true);

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.jar.JarFile;
 import org.balvane.auditlog.cli.cluster.ClusterGenerator;
 import org.balvane.auditlog.cli.cluster.LaunchHooks;
@@ -15,6 +16,8 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** Builds the archives from an unbuilt copy of the sources, and runs them in another directory. */
 class ReleaseIT {
+    private static final Path SOURCES = Path.of(System.getProperty("auditlog.root"));
+
     @TempDir
     Path root;
 
@@ -23,15 +26,7 @@ class ReleaseIT {
         Path sources = Files.createDirectory(root.resolve("sources"));
         Path user = Files.createDirectory(root.resolve("a user's directory"));
         Commands.runSuccessfully(
-                root,
-                "tar",
-                "-cf",
-                "sources.tar",
-                "--exclude=target",
-                "--exclude=.git",
-                "-C",
-                System.getProperty("auditlog.root"),
-                ".");
+                root, "tar", "-cf", "sources.tar", "--exclude=target", "--exclude=.git", "-C", SOURCES.toString(), ".");
         Commands.runSuccessfully(sources, "tar", "-xf", "../sources.tar");
         Commands.runSuccessfully(sources, "bin/release");
         try (DirectoryStream<Path> archives = Files.newDirectoryStream(sources.resolve("target/release"))) {
@@ -51,16 +46,77 @@ class ReleaseIT {
                 JarFile provider = new JarFile(jars.iterator().next().toFile())) {
             assertThat(provider.getEntry("META-INF/PROVIDER.SF")).isNotNull();
         }
+        Path client = user.resolve("auditlog-client-" + version);
+        String mavenClassPath = resolveWithMaven(client, version);
         try (LocalCluster cluster = LocalCluster.startNew(root.resolve("cluster"), 4, 1, LaunchHooks.NONE)) {
-            assertThat(Commands.runSuccessfully(
-                            user.resolve("auditlog-client-" + version),
-                            System.getProperty("java.home") + "/bin/java",
-                            "--enable-native-access=ALL-UNNAMED",
-                            "-cp",
-                            "lib/*:examples",
-                            "AppendAndRead",
-                            cluster.getDirectory().getMember(0).getClientFile().toString()))
-                    .contains("read back: nurse-4 read the chart");
+            for (String classPath : List.of("lib/*", mavenClassPath)) {
+                assertThat(Commands.runSuccessfully(
+                                client,
+                                System.getProperty("java.home") + "/bin/java",
+                                "--enable-native-access=ALL-UNNAMED",
+                                "-cp",
+                                classPath + ":examples",
+                                "AppendAndRead",
+                                cluster.getDirectory()
+                                        .getMember(0)
+                                        .getClientFile()
+                                        .toString()))
+                        .contains("read back: nurse-4 read the chart");
+            }
         }
+    }
+
+    @Test
+    void testScriptNamesTheMissingProgramsBeforeItStartsMaven() throws Exception {
+        Path programs = Files.createDirectory(root.resolve("programs"));
+        Commands.runSuccessfully(
+                programs,
+                "bash",
+                "-c",
+                "ln -s $(type -P bash dirname readlink nproc sed) . && ln -s $(type -P echo) mvn");
+
+        String output = Commands.runSuccessfully(root, "env", "CI=", "PATH=" + programs, SOURCES + "/bin/test");
+
+        assertThat(output)
+                .containsSubsequence(
+                        "will be skipped", "apt install spin", "apt install nftables", "seaweedfs", "--batch-mode");
+    }
+
+    /** Returns the class path of a project with the documented POM elements and an empty local repository. */
+    private String resolveWithMaven(Path client, String version) throws Exception {
+        Path project = Files.createDirectory(root.resolve("project"));
+        Files.writeString(project.resolve("pom.xml"), """
+                <project>
+                  <modelVersion>4.0.0</modelVersion>
+                  <groupId>example</groupId><artifactId>example</artifactId><version>1</version>
+                  %s
+                </project>
+                """.formatted(Documentation.readCodeBlock(
+                        "client.md", "<repositories>")
+                .replace("file:///opt/auditlog-client-VERSION/", client.toUri().toString())
+                .replace("VERSION", version)));
+        // The build's own local repository stands in for Maven Central, so that nothing is downloaded again.
+        Files.writeString(project.resolve("settings.xml"), """
+                <settings>
+                  <localRepository>%s</localRepository>
+                  <mirrors><mirror><id>cache</id><mirrorOf>central</mirrorOf><url>%s</url></mirror></mirrors>
+                </settings>
+                """.formatted(
+                        project.resolve("repository"),
+                        Path.of(System.getProperty("localRepository")).toUri()));
+        Path classPathFile = project.resolve("class-path.txt");
+        Commands.runSuccessfully(
+                SOURCES,
+                "bash",
+                "-c",
+                "source bin/common.sh && run_maven \"$@\"",
+                "bash",
+                "--file",
+                project.resolve("pom.xml").toString(),
+                "--settings",
+                project.resolve("settings.xml").toString(),
+                "org.apache.maven.plugins:maven-dependency-plugin:3.11.0:build-classpath",
+                "-Dmdep.outputFile=" + classPathFile);
+        return Files.readString(classPathFile);
     }
 }
