@@ -11,6 +11,7 @@ import java.security.SignatureException;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
 import java.security.spec.ECGenParameterSpec;
+import java.security.spec.RSAKeyGenParameterSpec;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Collection;
@@ -142,8 +143,13 @@ public final class CertificateAuthority {
     private static Credentials issue(
             Subject subject, Duration validity, @Nullable Credentials issuer, List<String> hosts) {
         try {
-            KeyPairGenerator generator = KeyPairGenerator.getInstance("EC", Credentials.PROVIDER);
-            generator.initialize(new ECGenParameterSpec("secp256r1"));
+            // A certificate that names hosts serves syslog, whose mandatory cipher suites (RFC 9662) need an RSA key.
+            KeyPairGenerator generator =
+                    KeyPairGenerator.getInstance(hosts.isEmpty() ? "EC" : "RSA", Credentials.PROVIDER);
+            generator.initialize(
+                    hosts.isEmpty()
+                            ? new ECGenParameterSpec("secp256r1")
+                            : new RSAKeyGenParameterSpec(2048, RSAKeyGenParameterSpec.F4));
             KeyPair keyPair = generator.generateKeyPair();
             Instant now = Instant.now();
             X509v3CertificateBuilder builder = new JcaX509v3CertificateBuilder(

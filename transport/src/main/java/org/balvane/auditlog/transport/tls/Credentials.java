@@ -24,7 +24,7 @@ import org.balvane.auditlog.format.FormatException;
 import org.balvane.auditlog.format.json.AtomicFiles;
 import org.balvane.auditlog.format.json.TextFiles;
 
-/** An X.509 certificate and its P-256 private key. Both are stored in one PEM file, so that a renewal is atomic. */
+/** An X.509 certificate and its private key. Both are stored in one PEM file, so that a renewal is atomic. */
 public record Credentials(X509Certificate certificate, PrivateKey privateKey) {
     static final Provider PROVIDER = AmazonCorrettoCryptoProvider.INSTANCE;
     static final String SIGNATURE_ALGORITHM = "SHA256withECDSA";
@@ -35,9 +35,10 @@ public record Credentials(X509Certificate certificate, PrivateKey privateKey) {
     public static Credentials read(Path file) throws IOException {
         String text = TextFiles.read(file).toUtf8();
         try {
+            X509Certificate certificate = parseCertificate(Bytes.wrap(decodePem(text, CERTIFICATE_LABEL)));
             Credentials credentials = new Credentials(
-                    parseCertificate(Bytes.wrap(decodePem(text, CERTIFICATE_LABEL))),
-                    KeyFactory.getInstance("EC", PROVIDER)
+                    certificate,
+                    KeyFactory.getInstance(certificate.getPublicKey().getAlgorithm(), PROVIDER)
                             .generatePrivate(new PKCS8EncodedKeySpec(decodePem(text, KEY_LABEL))));
             credentials.checkKeyPair();
             return credentials;
