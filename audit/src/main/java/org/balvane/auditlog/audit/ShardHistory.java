@@ -24,6 +24,7 @@ final class ShardHistory {
     private final SortedMap<Long, ShardReport.Activation> activations = new TreeMap<>();
     private final Set<Evidence> evidence = new LinkedHashSet<>();
     private final SortedMap<ProducerId, Long> entryCounts = new TreeMap<>();
+    private final GapEntries gapEntries = new GapEntries();
 
     /** Records {@code block}, which led from {@code parent} to {@code state}. */
     void addBlock(BlockHeader parent, Block block, LedgerState state) {
@@ -77,9 +78,11 @@ final class ShardHistory {
         for (Bundle bundle : block.payload().bundles()) {
             entryCounts.put(bundle.getProducer(), bundle.getEndSequence());
         }
+        gapEntries.addBlock(block);
     }
 
     void merge(ShardHistory other) {
+        gapEntries.merge(other.gapEntries);
         terms.putAll(other.terms);
         eligibilityChanges.putAll(other.eligibilityChanges);
         activations.putAll(other.activations);
@@ -97,6 +100,10 @@ final class ShardHistory {
 
     List<ShardReport.Activation> getActivations() {
         return List.copyOf(activations.values());
+    }
+
+    GapEntries getGapEntries() {
+        return gapEntries;
     }
 
     Set<Evidence> getEvidence() {

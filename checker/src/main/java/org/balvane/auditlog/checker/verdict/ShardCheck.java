@@ -80,7 +80,9 @@ final class ShardCheck {
     private void checkOwnLeaves(boolean hasLied) {
         for (int index = 0; index < log.getLeaves().size(); index++) {
             Leaf leaf = log.getLeaves().get(index);
-            if (leaf.getMember() == member && (leaf.getClientNumber() == 0 || !hasLied)) {
+            // A gateway appends a gap entry of its own after each restart.
+            boolean isGapEntry = Arrays.equals(leaf.getKey(), "auditlog:gap".getBytes(UTF_8));
+            if (leaf.getMember() == member && (leaf.getClientNumber() == 0 || !hasLied) && !isGapEntry) {
                 findings.countCheck(Promise.EXACTLY_ONCE);
                 String entryHash = Hashes.formatHex(leaf.getEntryHash());
                 Event.Sent sent = sendsByHash.get(entryHash);

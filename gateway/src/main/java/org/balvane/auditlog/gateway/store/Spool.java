@@ -12,6 +12,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
+import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import org.balvane.auditlog.client.ProducerStream;
 import org.balvane.auditlog.format.Bytes;
@@ -128,6 +129,25 @@ public final class Spool {
     /** Like {@link #put(Entry)}, and stores {@code cursor} atomically with the entries. */
     public void put(List<Entry> entries, Bytes cursorName, Bytes cursor) throws InterruptedException {
         put(entries, batch -> batch.put(Table.CURSORS, cursorName, cursor));
+    }
+
+    /** Like {@link #put(Entry)}, and stores {@code cursors} by name atomically with the entries. An empty one is deleted. */
+    public void put(List<Entry> entries, Map<Bytes, Bytes> cursors) throws InterruptedException {
+        put(
+                entries,
+                batch -> cursors.forEach((name, cursor) -> {
+                    if (cursor.length() == 0) {
+                        batch.delete(Table.CURSORS, name);
+                    } else {
+                        batch.put(Table.CURSORS, name, cursor);
+                    }
+                }));
+    }
+
+    /** Passes the names and cursors from {@code firstName} on to {@code visitor}, until it returns false. */
+    public void scanCursors(Bytes firstName, BiPredicate<Bytes, Bytes> visitor) {
+        flush();
+        database.scan(Table.CURSORS, firstName, visitor);
     }
 
     /** Returns the cursor that was last put under {@code cursorName}, or null. */
