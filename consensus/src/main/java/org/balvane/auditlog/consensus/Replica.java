@@ -3,6 +3,16 @@ package org.balvane.auditlog.consensus;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
+import org.balvane.auditlog.consensus.dissemination.BlockPacer;
+import org.balvane.auditlog.consensus.dissemination.BlockReceiver;
+import org.balvane.auditlog.consensus.dissemination.ChunkState;
+import org.balvane.auditlog.consensus.dissemination.EarlyBlocks;
+import org.balvane.auditlog.consensus.leader.Proposer;
+import org.balvane.auditlog.consensus.mempool.BundlePool;
+import org.balvane.auditlog.consensus.mempool.Escalations;
+import org.balvane.auditlog.consensus.mempool.Forwarder;
+import org.balvane.auditlog.consensus.mempool.InclusionTimers;
+import org.balvane.auditlog.consensus.mempool.RecordPool;
 import org.balvane.auditlog.consensus.message.Ballot;
 import org.balvane.auditlog.consensus.message.CheckpointVote;
 import org.balvane.auditlog.consensus.message.Chunk;
@@ -35,6 +45,42 @@ import org.balvane.auditlog.consensus.message.TentativeCheckpointVote;
 import org.balvane.auditlog.consensus.message.TermAnnouncement;
 import org.balvane.auditlog.consensus.message.TermProof;
 import org.balvane.auditlog.consensus.message.VoteRequest;
+import org.balvane.auditlog.consensus.pacemaker.HandoverPolicy;
+import org.balvane.auditlog.consensus.pacemaker.LeaderMonitor;
+import org.balvane.auditlog.consensus.pacemaker.Reporter;
+import org.balvane.auditlog.consensus.pacemaker.Retransmitter;
+import org.balvane.auditlog.consensus.pacemaker.TimeoutScale;
+import org.balvane.auditlog.consensus.pacemaker.VoteRequester;
+import org.balvane.auditlog.consensus.progress.HealthClock;
+import org.balvane.auditlog.consensus.progress.LagMonitor;
+import org.balvane.auditlog.consensus.progress.Peers;
+import org.balvane.auditlog.consensus.progress.PipelineMetrics;
+import org.balvane.auditlog.consensus.progress.VoteLossMonitor;
+import org.balvane.auditlog.consensus.read.FreshnessCheck;
+import org.balvane.auditlog.consensus.recovery.Recovery;
+import org.balvane.auditlog.consensus.runtime.Context;
+import org.balvane.auditlog.consensus.safety.BlockTable;
+import org.balvane.auditlog.consensus.safety.BlockTree;
+import org.balvane.auditlog.consensus.safety.BlockValidator;
+import org.balvane.auditlog.consensus.safety.CertifiedHead;
+import org.balvane.auditlog.consensus.safety.CheckpointTally;
+import org.balvane.auditlog.consensus.safety.CheckpointVoter;
+import org.balvane.auditlog.consensus.safety.CommitVoter;
+import org.balvane.auditlog.consensus.safety.Committer;
+import org.balvane.auditlog.consensus.safety.Convictions;
+import org.balvane.auditlog.consensus.safety.Elector;
+import org.balvane.auditlog.consensus.safety.HeaderRegistry;
+import org.balvane.auditlog.consensus.safety.PendingBlock;
+import org.balvane.auditlog.consensus.safety.PrepareTally;
+import org.balvane.auditlog.consensus.safety.PrepareVoter;
+import org.balvane.auditlog.consensus.safety.StoredStateLoader;
+import org.balvane.auditlog.consensus.safety.TermKeeper;
+import org.balvane.auditlog.consensus.safety.VoteJournal;
+import org.balvane.auditlog.consensus.sync.BlockFetcher;
+import org.balvane.auditlog.consensus.sync.BlockServer;
+import org.balvane.auditlog.consensus.sync.CatchUp;
+import org.balvane.auditlog.consensus.sync.CatchUpPacer;
+import org.balvane.auditlog.consensus.sync.StatusExchange;
 import org.balvane.auditlog.format.Block;
 import org.balvane.auditlog.format.Bundle;
 import org.balvane.auditlog.format.CertifiedHeader;
@@ -61,6 +107,7 @@ public final class Replica {
     private static final int MIN_DEFERRING_BLOCK_COUNT = 40;
 
     private final Context context;
+    private final Peers peers;
     private final BlockTree tree;
     private final PipelineMetrics metrics;
     private final HealthClock health;
@@ -108,37 +155,69 @@ public final class Replica {
         Snapshot snapshot = stored.snapshot();
         tree = new BlockTree(context, restoreState(config, snapshot), snapshot == null ? null : snapshot.certified());
         unloaded = stored;
+        peers = new Peers(context);
+        BlockTable<ChunkState> chunkStates = tree.createTable(ChunkState::new);
         metrics = new PipelineMetrics(context);
-        health = new HealthClock(context);
-        timeoutScale = new TimeoutScale(context, tree, health, metrics);
-        votes = new VoteJournal(context, health, stored);
-        head = new CertifiedHead(context, tree, votes, health);
+        health = new HealthClock(context, peers);
+        timeoutScale = new TimeoutScale(context, peers, tree, health, metrics);
+        votes = new VoteJournal(context, stored);
+        head = new CertifiedHead(context, tree, votes, health::getMillis);
         inclusion = new InclusionTimers(context, tree, votes, health, metrics, timeoutScale);
         records = new RecordPool(context, tree, votes, inclusion);
-        convictions = new Convictions(context, tree, votes, records);
+        convictions = new Convictions(context, tree, votes, records::publish);
         headers = new HeaderRegistry(context, convictions);
         voteLoss = new VoteLossMonitor(context);
-        BlockPacer pacer = new BlockPacer(context, tree, metrics, voteLoss);
-        server = new BlockServer(context, tree, headers, pacer);
-        status = new StatusExchange(context, tree, votes, head, server);
-        validator = new BlockValidator(context, tree, health);
-        receiver = new BlockReceiver(context, tree, votes, head, headers, validator, status);
+        BlockPacer pacer = new BlockPacer(context, peers, chunkStates, tree, metrics, voteLoss);
+        server = new BlockServer(context, peers, chunkStates, tree, headers, pacer);
+        status = new StatusExchange(context, peers, tree, votes, head, server);
+        validator = new BlockValidator(context, tree);
+        fetcher = new BlockFetcher(
+                context,
+                peers,
+                chunkStates,
+                tree,
+                votes,
+                health,
+                metrics,
+                head,
+                new CatchUpPacer(context, peers, head, health));
+        receiver =
+                new BlockReceiver(context, peers, chunkStates, fetcher, tree, votes, head, headers, validator, status);
+        tree.addObserver(fetcher);
+        tree.addObserver(receiver);
         earlyBlocks = new EarlyBlocks(context, votes, receiver);
-        fetcher =
-                new BlockFetcher(context, tree, votes, health, metrics, head, new CatchUpPacer(context, head, health));
-        committer = new Committer(context, tree, head, metrics, voteLoss, this::onCheckpoint);
-        catchUp = new CatchUp(context, tree, head, committer, health);
+
+        committer = new Committer(context, tree, head, this::recordCommit, this::onCheckpoint);
+        catchUp = new CatchUp(context, fetcher, peers, tree, head, committer, health);
         lag = new LagMonitor(tree, head);
-        prepareTally = new PrepareTally(context, tree, votes, head, headers, status);
-        prepareVoter = new PrepareVoter(context, tree, votes, head, convictions, prepareTally);
-        commitVoter = new CommitVoter(context, tree, votes, convictions);
-        checkpointTally = new CheckpointTally(context, tree, votes, head, headers, status);
-        checkpointVoter = new CheckpointVoter(context, tree, votes, head, commitVoter, checkpointTally);
-        terms = new TermKeeper(context, tree, votes, head, health, status, this::onTermChange);
-        recovery = new Recovery(context, tree, votes, head, health, terms, prepareVoter, status);
-        elector = new Elector(context, tree, fetcher, votes, head, terms, convictions, recovery);
+        prepareTally = new PrepareTally(context, peers, tree, votes, head, headers, status::probe);
+        prepareVoter = new PrepareVoter(
+                context,
+                peers,
+                block -> chunkStates.get(block).chunks != null,
+                tree,
+                votes,
+                head,
+                convictions,
+                prepareTally);
+        commitVoter = new CommitVoter(context, peers, tree, votes, convictions);
+        checkpointTally = new CheckpointTally(context, peers, tree, votes, head, headers, status::probe);
+        checkpointVoter = new CheckpointVoter(context, peers, tree, votes, head, commitVoter, checkpointTally);
+        terms = new TermKeeper(context, peers, tree, votes, head, health::getMillis, status::probe, this::onTermChange);
+        recovery = new Recovery(context, peers, tree, votes, head, health, terms, prepareVoter, status);
+        elector = new Elector(
+                context,
+                peers,
+                tree,
+                fetcher::requestFromLockHolder,
+                votes,
+                head,
+                terms,
+                convictions,
+                recovery::isInRecoveredTerm);
         monitor = new LeaderMonitor(
                 context,
+                peers,
                 tree,
                 votes,
                 head,
@@ -153,12 +232,13 @@ public final class Replica {
                 status);
         pool = new BundlePool(context, tree, votes);
         forwarder = new Forwarder(context, tree, votes, metrics, pool);
-        proposer = new Proposer(context, tree, votes, headers, validator, pool, records, pacer);
-        escalations = new Escalations(context, tree, head, health, metrics, timeoutScale, forwarder, inclusion);
-        reporter = new Reporter(context, tree, votes, head, health, metrics, records, forwarder, recovery);
-        handoverPolicy = new HandoverPolicy(context, tree, votes, health, metrics, proposer);
+        proposer = new Proposer(context, peers, chunkStates, tree, votes, headers, validator, pool, records, pacer);
+        escalations = new Escalations(context, peers, tree, head, health, metrics, timeoutScale, forwarder, inclusion);
+        reporter = new Reporter(context, peers, tree, votes, head, health, metrics, records, forwarder, recovery);
+        handoverPolicy = new HandoverPolicy(context, peers, tree, votes, metrics, proposer);
         retransmitter = new Retransmitter(
                 context,
+                peers,
                 tree,
                 head,
                 health,
@@ -170,7 +250,15 @@ public final class Replica {
                 checkpointVoter,
                 elector);
         voteRequester = new VoteRequester(
-                context, head, committer, prepareVoter, prepareTally, commitVoter, checkpointVoter, checkpointTally);
+                context,
+                peers,
+                head,
+                committer,
+                prepareVoter,
+                prepareTally,
+                commitVoter,
+                checkpointVoter,
+                checkpointTally);
         freshness = new FreshnessCheck(context, tree, votes);
     }
 
@@ -198,7 +286,7 @@ public final class Replica {
     }
 
     public void onMessage(int sender, Message message) {
-        if (!context.others.contains(sender) || !context.peers.recordMessage(sender)) {
+        if (!context.others.contains(sender) || !peers.recordMessage(sender)) {
             return;
         }
         // Requests change nothing, and the frequent messages mark a change themselves when they cross a threshold.
@@ -232,7 +320,7 @@ public final class Replica {
     /** Repeats what {@code member} may have missed while it was disconnected. */
     public void onPeerConnected(int member) {
         recovery.onPeerConnected(member);
-        context.peers.get(member).readsFastVotes = false;
+        peers.get(member).readsFastVotes = false;
         retransmitter.resend(MemberSet.of(member));
     }
 
@@ -298,7 +386,7 @@ public final class Replica {
 
     /** Returns the peers that keep up with the shard. One that is still catching up is connected, but adds no vote. */
     public MemberSet getVotingPeers() {
-        return context.peers.getVoting(tree.getRootHeight());
+        return peers.getVoting(tree.getRootHeight());
     }
 
     /** Returns whether lost votes have recently delayed blocks, so that votes are worth their parity. */
@@ -319,7 +407,7 @@ public final class Replica {
                 context.getEpoch(),
                 votes.getTerm(),
                 votes.getLeader(),
-                context.peers.getReachable(),
+                peers.getReachable(),
                 terms.getHistory(),
                 head.getHeight(),
                 forwarder.getQueuedBytes() + pool.getQueuedBytes(),
@@ -337,9 +425,7 @@ public final class Replica {
     }
 
     private boolean isAvailable() {
-        return context.isRecovered()
-                && !lag.isLagging()
-                && context.peers.getReachable().size() + 1 >= context.getQuorum();
+        return context.isRecovered() && !lag.isLagging() && peers.getReachable().size() + 1 >= context.getQuorum();
     }
 
     private void onStateMessage(int sender, Message message) {
@@ -402,7 +488,7 @@ public final class Replica {
     }
 
     private void tick() {
-        context.schedule(HealthClock.TICK_MILLIS, this::tick);
+        context.schedule(Context.TICK_MILLIS, this::tick);
         context.selectSigner();
         health.tick();
         timeoutScale.tick();
@@ -415,6 +501,13 @@ public final class Replica {
         inclusion.tick();
         reporter.tick();
         handoverPolicy.tick();
+    }
+
+    private void recordCommit(List<PendingBlock> chain) {
+        chain.reversed().forEach(voteLoss::recordCommit);
+        metrics.recordCheckpoint(
+                chain.getLast(),
+                chain.stream().mapToLong(PendingBlock::getPayloadLength).sum());
     }
 
     private void onTermChange() {

@@ -86,6 +86,26 @@ final class ArchitectureTest {
     }
 
     @Test
+    void safetyRulesDependOnNoTuning() {
+        String consensus = ROOT_PACKAGE + ".consensus";
+        classes()
+                .that()
+                .resideInAnyPackage(getPackages("consensus.safety", "consensus.runtime", "consensus.message"))
+                .should()
+                .onlyDependOnClassesThat(resideOutsideOfPackage(consensus + ".*..")
+                        .or(resideInAnyPackage(
+                                getPackages("consensus.safety", "consensus.runtime", "consensus.message"))))
+                .check(CLASSES);
+        noClasses()
+                .that()
+                .resideInAnyPackage(getPackages("consensus.safety", "consensus.runtime"))
+                .should()
+                .dependOnClassesThat()
+                .haveNameMatching(consensus + "\\.(Tuning|Replica)")
+                .check(CLASSES);
+    }
+
+    @Test
     void offlineVerificationHasNoNetworkCode() {
         noClasses()
                 .that()

@@ -20,13 +20,13 @@ enum PlantedBug {
             "getQuorum",
             replaceBody(code -> code.iconst_3().ireturn())),
     BLOCK_COUNTS_AS_DURABLE_BEFORE_ITS_SYNC(
-            "consensus.BlockValidator", "persist", MethodTransform.transformingCode(new CodeTransform() {
+            "consensus.safety.BlockValidator", "persist", MethodTransform.transformingCode(new CodeTransform() {
                 @Override
                 public void atStart(CodeBuilder code) {
                     code.aload(1)
                             .iconst_1()
                             .putfield(
-                                    ClassDesc.of(PACKAGE + "consensus.PendingBlock"),
+                                    ClassDesc.of(PACKAGE + "consensus.safety.PendingBlock"),
                                     "durable",
                                     ConstantDescs.CD_boolean);
                 }
@@ -36,8 +36,9 @@ enum PlantedBug {
                     code.with(element);
                 }
             })),
-    COMMIT_VOTE_BEFORE_THE_LOCK_IS_SYNCED("consensus.VoteJournal", "getDurable", redirectField("durable", "current")),
-    LOCK_FALLS_IN_A_NEW_TERM("consensus.VoteState", "withProof", readFieldAsNull("lock")),
+    COMMIT_VOTE_BEFORE_THE_LOCK_IS_SYNCED(
+            "consensus.safety.VoteJournal", "getDurable", redirectField("durable", "current")),
+    LOCK_FALLS_IN_A_NEW_TERM("consensus.safety.VoteState", "withProof", readFieldAsNull("lock")),
     BUNDLE_SIGNATURES_UNCHECKED("format.Bundle", "isSignedBy", returnBoolean(true)),
     READ_WITHOUT_CONFIRMATION(
             "consensus.Replica",
@@ -49,16 +50,16 @@ enum PlantedBug {
                             "accept",
                             MethodTypeDesc.of(ConstantDescs.CD_void, ConstantDescs.CD_Object))
                     .return_())),
-    EVIDENCE_IGNORED("consensus.Convictions", "accept", replaceBody(CodeBuilder::return_)),
+    EVIDENCE_IGNORED("consensus.safety.Convictions", "accept", replaceBody(CodeBuilder::return_)),
     APPENDS_ACCEPTED_WITHOUT_A_QUORUM("consensus.Replica", "isAvailable", returnBoolean(true)),
-    TIMEOUTS_NEVER_EXPIRE("consensus.LeaderMonitor", "hasExpired", returnBoolean(false)),
-    SNAPSHOTS_IGNORED("consensus.CatchUp", "onSnapshot", replaceBody(CodeBuilder::return_)),
+    TIMEOUTS_NEVER_EXPIRE("consensus.pacemaker.LeaderMonitor", "hasExpired", returnBoolean(false)),
+    SNAPSHOTS_IGNORED("consensus.sync.CatchUp", "onSnapshot", replaceBody(CodeBuilder::return_)),
     BOOT_ID_REUSED(
             "consensus.ReplicaConfig",
             "bootId",
             replaceBody(code -> code.lconst_1().lreturn())),
-    INCLUSION_TIMER_NEVER_CANCELLED("consensus.Escalations$OpenEscalation", "isOpen", returnBoolean(true)),
-    VOTES_NEVER_RELEASED("consensus.SignatureTally", "removeThrough", replaceBody(CodeBuilder::return_));
+    INCLUSION_TIMER_NEVER_CANCELLED("consensus.mempool.Escalations$OpenEscalation", "isOpen", returnBoolean(true)),
+    VOTES_NEVER_RELEASED("consensus.safety.SignatureTally", "removeThrough", replaceBody(CodeBuilder::return_));
 
     static final String PACKAGE = "org.balvane.auditlog.";
 

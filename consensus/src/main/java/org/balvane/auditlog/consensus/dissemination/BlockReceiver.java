@@ -1,0 +1,269 @@
+package org.balvane.auditlog.consensus.dissemination;
+
+import java.util.Objects;
+import java.util.Optional;
+import org.balvane.auditlog.consensus.message.Chunk;
+import org.balvane.auditlog.consensus.message.ChunkReply;
+import org.balvane.auditlog.consensus.progress.Peers;
+import org.balvane.auditlog.consensus.runtime.Context;
+import org.balvane.auditlog.consensus.safety.BlockKey;
+import org.balvane.auditlog.consensus.safety.BlockTable;
+import org.balvane.auditlog.consensus.safety.BlockTree;
+import org.balvane.auditlog.consensus.safety.BlockValidator;
+import org.balvane.auditlog.consensus.safety.CertifiedHead;
+import org.balvane.auditlog.consensus.safety.HeaderRegistry;
+import org.balvane.auditlog.consensus.safety.PendingBlock;
+import org.balvane.auditlog.consensus.safety.VoteJournal;
+import org.balvane.auditlog.consensus.sync.BlockFetcher;
+import org.balvane.auditlog.consensus.sync.Lookahead;
+import org.balvane.auditlog.consensus.sync.StatusExchange;
+import org.balvane.auditlog.format.BlockHeader;
+import org.balvane.auditlog.format.Bytes;
+import org.balvane.auditlog.format.Election;
+import org.balvane.auditlog.format.MemberSet;
+import org.balvane.auditlog.format.SignedHeader;
+import org.jspecify.annotations.Nullable;
+
+/** Takes in headers, chunks and payloads: relays this node's chunk and rebuilds each block. */
+public final class BlockReceiver implements BlockTree.Observer {
+    /** Twice the leader's largest window. */
+    private static final long MAX_PROPOSED_BYTES = 2 * BlockPacer.MAX_WINDOW_BYTES;
+
+    /** A term-start block up to this size is always accepted: its checkpoint frees what failed terms left behind. */
+    private static final int MAX_EXEMPT_TERM_START_BYTES = 64 * 1024;
+
+    private final Context context;
+    private final Peers peers;
+    private final BlockTable<ChunkState> chunkStates;
+    private final BlockFetcher fetcher;
+    private final BlockTree tree;
+    private final VoteJournal votes;
+    private final CertifiedHead head;
+    private final HeaderRegistry headers;
+    private final BlockValidator validator;
+    private final StatusExchange status;
+
+    public BlockReceiver(
+            Context context,
+            Peers peers,
+            BlockTable<ChunkState> chunkStates,
+            BlockFetcher fetcher,
+            BlockTree tree,
+            VoteJournal votes,
+            CertifiedHead head,
+            HeaderRegistry headers,
+            BlockValidator validator,
+            StatusExchange status) {
+        this.context = context;
+        this.peers = peers;
+        this.chunkStates = chunkStates;
+        this.fetcher = fetcher;
+        this.tree = tree;
+        this.votes = votes;
+        this.head = head;
+        this.headers = headers;
+        this.validator = validator;
+        this.status = status;
+    }
+
+    public void onChunk(int sender, Chunk chunk) {
+        HeaderRegistry.Registration registration = registerProposal(sender, chunk.header());
+        if (registration == null) {
+            return;
+        }
+        BlockHeader header = chunk.header().header();
+        boolean isFromLeader = sender == header.leader();
+        ChunkSet.Piece piece = new ChunkSet.Piece(sender, chunk.index(), chunk.data(), chunk.proof());
+        if (!isCoded(header)
+                || !ChunkSet.hasExpectedLength(header.payload(), chunk.data())
+                || chunk.index() != ChunkSet.getChunkIndex(isFromLeader ? context.self : sender, header.leader())
+                || (isFromLeader
+                        && !registration.relayed
+                        && !piece.isProven(header.payload(), context.others.size()))) {
+            context.reject(sender, "invalid chunk " + chunk.index() + " at height " + header.height());
+            return;
+        }
+        PendingBlock block = admit(registration);
+        if (isFromLeader && !registration.relayed) {
+            registration.relayed = true;
+            MemberSet supplied = peers.selectHolders(header.computeId());
+            context.send(
+                    context.others
+                            .without(sender)
+                            .subtract(supplied)
+                            .subtract(peers.getFarBehind(tree.getRootHeight())),
+                    new Chunk(registration.signedHeader, chunk.index(), chunk.proof(), chunk.data()));
+        }
+        if (block != null) {
+            addPiece(block, piece);
+        }
+    }
+
+    public void onChunkReply(int sender, ChunkReply reply) {
+        PendingBlock block = tree.find(new BlockKey(reply.height(), reply.hash()));
+        if (block != null
+                && chunkStates.get(block).chunks != null
+                && fetcher.isSource(block, sender)
+                && reply.index() < block.getHeader().payload().dataChunkCount()
+                && ChunkSet.hasExpectedLength(block.getHeader().payload(), reply.data())) {
+            addPiece(block, new ChunkSet.Piece(sender, reply.index(), reply.data(), null));
+        }
+    }
+
+    /** Takes a whole block, whether the leader proposed it or a peer answered a request. */
+    public void onPayload(int sender, SignedHeader signedHeader, Bytes payload) {
+        PendingBlock block = acceptHeader(sender, signedHeader);
+        if (block == null
+                || block.findSignedHeader() == null
+                || block.findBlock() != null
+                || block.isBusy()
+                || block.isInvalid()) {
+            return;
+        }
+        SignedHeader verified = block.findSignedHeader();
+        tree.compute(block, () -> Optional.ofNullable(ChunkSet.parseBlock(verified, payload)), parsed -> {
+            if (parsed.isEmpty()) {
+                context.reject(sender, "the payload at height " + block.getHeight() + " does not match its header");
+                fetcher.retryNow(block);
+                decodeIfComplete(block);
+            } else if (!block.isRemoved()) {
+                tree.setBlock(block, parsed.get());
+            }
+        });
+    }
+
+    /** Takes a header that is either the current leader's or that of a required block. Returns its block if it is. */
+    public @Nullable PendingBlock acceptHeader(int sender, SignedHeader signedHeader) {
+        HeaderRegistry.Registration registration = registerProposal(sender, signedHeader);
+        PendingBlock block = tree.find(new BlockKey(
+                signedHeader.header().height(), signedHeader.header().computeHash()));
+        // No chunks will come for an endorsed block, and as a proposal it would escape the limits of catch-up.
+        PendingBlock admitted =
+                registration == null || (block != null && block.isEndorsed()) ? null : admit(registration);
+        if (admitted != null) {
+            return admitted;
+        }
+        if (block == null
+                || !block.isRequired(votes.getTerm())
+                || signedHeader.header().epoch() != context.getEpoch()) {
+            return null;
+        }
+        if (block.findSignedHeader() == null) {
+            if (!isAuthentic(sender, signedHeader)) {
+                return null;
+            }
+            headers.register(signedHeader);
+            tree.setSignedHeader(block, signedHeader);
+        }
+        return block;
+    }
+
+    @Override
+    public void onPayload(PendingBlock block) {
+        chunkStates.get(block).chunks = null;
+    }
+
+    /** Returns the registration of a header by the current leader, or null for any other header. */
+    private HeaderRegistry.@Nullable Registration registerProposal(int sender, SignedHeader signedHeader) {
+        BlockHeader header = signedHeader.header();
+        HeaderRegistry.Registration registration = headers.findRegistration(header);
+        if (registration != null) {
+            return registration;
+        }
+        Election election = votes.getElection();
+        if (election == null
+                || header.height() > head.getHorizon()
+                || !header.leadership()
+                        .equals(election.candidacy()
+                                .toLeadership(header.leadership().startHeight()))) {
+            headers.compare(sender, signedHeader);
+            if (votes.isBehind(header.epoch(), header.term()) || votes.isCurrent(header.epoch(), header.term())) {
+                status.probe(sender);
+            }
+            return null;
+        }
+        return isAuthentic(sender, signedHeader) ? headers.register(signedHeader) : null;
+    }
+
+    private boolean isAuthentic(int sender, SignedHeader signedHeader) {
+        boolean authentic = signedHeader.isAuthentic(context.getCommittee());
+        if (!authentic) {
+            context.reject(
+                    sender,
+                    "invalid signature on the header at height "
+                            + signedHeader.header().height());
+        }
+        return authentic;
+    }
+
+    /** Returns the block of a registered header, adding it to the tree if the limits allow. */
+    private @Nullable PendingBlock admit(HeaderRegistry.Registration registration) {
+        PendingBlock block = tree.find(registration.key);
+        if (block != null && block.findSignedHeader() != null) {
+            return block;
+        }
+        BlockHeader header = registration.signedHeader.header();
+        int length = header.payload().length();
+        if (!votes.isCurrent(header.epoch(), header.term())
+                || header.height() <= tree.getRootHeight()
+                || header.height()
+                        > tree.getRootHeight()
+                                + (head.getHeight() > tree.getRootHeight()
+                                        ? Lookahead.MIN_BLOCK_COUNT
+                                        : BlockTree.MAX_PROPOSAL_DEPTH)
+                || (!(header.isTermStart() && length <= MAX_EXEMPT_TERM_START_BYTES)
+                        && tree.sumPayloadBytes(other -> other.isProposed()) + length > MAX_PROPOSED_BYTES)) {
+            return null;
+        }
+        block = Objects.requireNonNull(tree.trackProposal(registration.key, registration.signedHeader));
+        if (isCoded(header)) {
+            chunkStates.get(block).chunks = new ChunkSet(registration.signedHeader, context.others.size());
+        }
+        return block;
+    }
+
+    /** A code with fewer than f + 1 data chunks is never relayed: it would multiply every follower's traffic. */
+    private boolean isCoded(BlockHeader header) {
+        int dataChunkCount = header.payload().dataChunkCount();
+        return dataChunkCount > context.getCommittee().getFaultLimit()
+                && dataChunkCount <= context.others.size()
+                && header.payload().length() > 0;
+    }
+
+    private void addPiece(PendingBlock block, ChunkSet.Piece piece) {
+        ChunkSet chunks = chunkStates.get(block).chunks;
+        if (chunks != null) {
+            chunks.add(piece);
+            decodeIfComplete(block);
+        }
+    }
+
+    private void decodeIfComplete(PendingBlock block) {
+        ChunkSet chunks = chunkStates.get(block).chunks;
+        if (chunks == null || block.isBusy() || block.isRemoved() || chunks.getMissingCount() > 0) {
+            return;
+        }
+        tree.compute(block, chunks.createDecodeTask(), outcome -> {
+            if (block.isRemoved()) {
+                return;
+            }
+            if (outcome.block() != null) {
+                tree.setBlock(block, outcome.block());
+            } else if (outcome.unproven().isEmpty()) {
+                // The block itself may be valid: it is pulled whole if others prepare it.
+                chunkStates.get(block).chunks = null;
+                validator.blameLeader(block.getHeader(), "its chunks do not decode to its payload");
+            } else {
+                for (ChunkSet.Piece piece : outcome.unproven()) {
+                    chunks.remove(piece);
+                    if (piece.proof() != null) {
+                        context.reject(
+                                piece.sender(),
+                                "chunk " + piece.index() + " at height " + block.getHeight() + " has an invalid path");
+                    }
+                }
+                decodeIfComplete(block);
+            }
+        });
+    }
+}

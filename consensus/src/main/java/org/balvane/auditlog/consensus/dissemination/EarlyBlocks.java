@@ -1,0 +1,65 @@
+package org.balvane.auditlog.consensus.dissemination;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.balvane.auditlog.consensus.message.Chunk;
+import org.balvane.auditlog.consensus.message.Proposal;
+import org.balvane.auditlog.consensus.runtime.Context;
+import org.balvane.auditlog.consensus.safety.VoteJournal;
+import org.balvane.auditlog.format.BlockHeader;
+
+/**
+ * Passes proposals and chunks to the receiver, and repeats those that overtook their term's election once it is known.
+ * Fetching them instead takes two round trips, for which a bare quorum waits.
+ */
+public final class EarlyBlocks {
+    private static final int MAX_SENDER_BYTES = 256 * 1024;
+
+    /** Limits the number of one sender's messages too. */
+    private static final int MIN_MESSAGE_BYTES = 32 * 1024;
+
+    private final VoteJournal votes;
+    private final BlockReceiver receiver;
+    private final List<Runnable> deliveries = new ArrayList<>();
+    private final int[] bytesBySender;
+    private long replayedTerm;
+
+    public EarlyBlocks(Context context, VoteJournal votes, BlockReceiver receiver) {
+        this.votes = votes;
+        this.receiver = receiver;
+        this.bytesBySender = new int[context.getCommittee().getMemberCount()];
+    }
+
+    public void onChunk(int sender, Chunk chunk) {
+        deliver(sender, chunk.header().header(), chunk.data().length(), () -> receiver.onChunk(sender, chunk));
+    }
+
+    public void onProposal(int sender, Proposal proposal) {
+        deliver(
+                sender,
+                proposal.header().header(),
+                proposal.payload().length(),
+                () -> receiver.onPayload(sender, proposal.header(), proposal.payload()));
+    }
+
+    public void advance() {
+        if (votes.getElection() != null && votes.getTerm() != replayedTerm) {
+            replayedTerm = votes.getTerm();
+            deliveries.forEach(Runnable::run);
+            deliveries.clear();
+            Arrays.fill(bytesBySender, 0);
+        }
+    }
+
+    private void deliver(int sender, BlockHeader header, int length, Runnable delivery) {
+        boolean isEarly =
+                header.term() > votes.getTerm() || (header.term() == votes.getTerm() && votes.getElection() == null);
+        int cost = Math.max(length, MIN_MESSAGE_BYTES);
+        if (isEarly && bytesBySender[sender] + cost <= MAX_SENDER_BYTES) {
+            bytesBySender[sender] += cost;
+            deliveries.add(delivery);
+        }
+        delivery.run();
+    }
+}

@@ -1,0 +1,145 @@
+package org.balvane.auditlog.consensus.leader;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.IntUnaryOperator;
+import java.util.stream.IntStream;
+import org.balvane.auditlog.consensus.mempool.BundlePool;
+import org.balvane.auditlog.consensus.message.Chunk;
+import org.balvane.auditlog.format.Block;
+import org.balvane.auditlog.format.BlockHeader;
+import org.balvane.auditlog.format.Bundle;
+import org.balvane.auditlog.format.Bytes;
+import org.balvane.auditlog.format.ClientCertificate;
+import org.balvane.auditlog.format.ClientId;
+import org.balvane.auditlog.format.Committee;
+import org.balvane.auditlog.format.ControlRecord;
+import org.balvane.auditlog.format.Handover;
+import org.balvane.auditlog.format.Hash;
+import org.balvane.auditlog.format.Leadership;
+import org.balvane.auditlog.format.PayloadDescriptor;
+import org.balvane.auditlog.format.PublicKey;
+import org.balvane.auditlog.format.SignedConfiguration;
+import org.balvane.auditlog.format.SignedHeader;
+import org.balvane.auditlog.format.Signer;
+import org.balvane.auditlog.format.coding.ReedSolomon;
+import org.balvane.auditlog.format.merkle.MemoryTree;
+import org.balvane.auditlog.format.merkle.MerkleHashes;
+import org.balvane.auditlog.format.merkle.MerkleProofs;
+import org.balvane.auditlog.ledger.BlockBuilder;
+import org.balvane.auditlog.ledger.Draft;
+import org.balvane.auditlog.ledger.InvalidBlockException;
+import org.balvane.auditlog.ledger.LedgerState;
+import org.balvane.auditlog.ledger.Validation;
+
+/** The computation that turns a selection into a signed, coded block. It touches no mutable state of the replica. */
+record BlockAssembly(
+        LedgerState parent,
+        Leadership leadership,
+        Committee committee,
+        Signer signer,
+        List<ControlRecord> records,
+        List<BundlePool.Run> runs,
+        Handover handover,
+        IntUnaryOperator codeRule) {
+    /**
+     * @param chunks by chunk index; empty if the block is uncoded
+     * @param forgedRuns runs with an invalid signature or a key of another shard, which no honest node forwards
+     * @param refusedRuns runs that the ledger does not allow
+     */
+    record Result(
+            Block block,
+            LedgerState state,
+            List<Chunk> chunks,
+            List<BundlePool.Run> forgedRuns,
+            List<BundlePool.Run> refusedRuns) {}
+
+    Result assemble() {
+        List<BundlePool.Run> forgedRuns = new ArrayList<>();
+        List<BundlePool.Run> refusedRuns = new ArrayList<>();
+        Draft draft = createDraft(forgedRuns, refusedRuns);
+        Bytes payload = draft.payload().encode();
+        int dataChunkCount =
+                parent.getHeader().height() < leadership.startHeight() ? 0 : codeRule.applyAsInt(payload.length());
+        List<Bytes> pieces = dataChunkCount == 0
+                ? List.of()
+                : ReedSolomon.encode(payload, dataChunkCount, committee.getMemberCount() - 1);
+        MemoryTree chunkTree =
+                new MemoryTree(pieces.stream().map(MerkleHashes::hashLeaf).toList());
+        Hash chunkRoot = pieces.isEmpty() ? Hash.ZERO : MerkleProofs.computeRoot(chunkTree, pieces.size());
+        SignedHeader header = SignedHeader.sign(
+                new BlockHeader(
+                        committee.origin(),
+                        leadership,
+                        parent.getHeader().height() + 1,
+                        parent.getId().hash(),
+                        new PayloadDescriptor(
+                                draft.payload().computeHash(), payload.length(), dataChunkCount, chunkRoot),
+                        draft.summary(),
+                        draft.handover()),
+                signer);
+        List<Chunk> chunks = IntStream.range(0, pieces.size())
+                .mapToObj(index -> new Chunk(
+                        header,
+                        index,
+                        MerkleProofs.buildInclusionProof(chunkTree, index, pieces.size()),
+                        pieces.get(index)))
+                .toList();
+        Block block = new Block(header, draft.payload(), payload);
+        try {
+            return new Result(block, parent.apply(block, Validation.TRUSTED), chunks, forgedRuns, refusedRuns);
+        } catch (InvalidBlockException e) {
+            throw new IllegalStateException(
+                    "the leader built an invalid block at height "
+                            + header.header().height(),
+                    e);
+        }
+    }
+
+    private Draft createDraft(List<BundlePool.Run> forgedRuns, List<BundlePool.Run> refusedRuns) {
+        BlockBuilder builder = new BlockBuilder(parent, leadership);
+        for (ControlRecord record : records) {
+            if (builder.tryAdd(record) && record instanceof SignedConfiguration) {
+                return builder.build(handover);
+            }
+        }
+        Map<ClientId, PublicKey> newKeys = new HashMap<>();
+        IdentityHashMap<BundlePool.Run, Bundle> verified = new IdentityHashMap<>();
+        for (BundlePool.Run run : runs) {
+            Bundle bundle = Bundle.concatenate(run.bundles());
+            ClientId client = bundle.getProducer().getClientId();
+            ClientCertificate certificate = run.certificate();
+            PublicKey key = newKeys.getOrDefault(client, parent.findClientKey(client));
+            if (certificate == null
+                    ? key == null
+                    : !parent.canAppend(bundle.getProducer(), certificate)
+                            || (key != null && !key.equals(certificate.publicKey()))) {
+                refusedRuns.add(run);
+                continue;
+            }
+            if (key == null && certificate != null && parent.isAuthentic(certificate)) {
+                if (!builder.tryAdd(certificate)) {
+                    refusedRuns.add(run);
+                    continue;
+                }
+                key = certificate.publicKey();
+                newKeys.put(client, key);
+            }
+            if (key != null && bundle.isSignedBy(key, committee)) {
+                verified.put(run, bundle);
+            } else {
+                forgedRuns.add(run);
+            }
+        }
+        for (BundlePool.Run run : runs) {
+            Bundle bundle = verified.get(run);
+            if (bundle != null && !builder.tryAdd(bundle)) {
+                (bundle.routesTo(committee) ? refusedRuns : forgedRuns).add(run);
+            }
+        }
+        return builder.build(handover);
+    }
+}

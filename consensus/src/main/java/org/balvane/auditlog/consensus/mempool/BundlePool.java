@@ -1,0 +1,307 @@
+package org.balvane.auditlog.consensus.mempool;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.PriorityQueue;
+import java.util.TreeMap;
+import org.balvane.auditlog.consensus.message.Forward;
+import org.balvane.auditlog.consensus.message.ForwardRequest;
+import org.balvane.auditlog.consensus.runtime.Context;
+import org.balvane.auditlog.consensus.safety.BlockTree;
+import org.balvane.auditlog.consensus.safety.VoteJournal;
+import org.balvane.auditlog.format.Bundle;
+import org.balvane.auditlog.format.ClientCertificate;
+import org.balvane.auditlog.format.Limits;
+import org.balvane.auditlog.format.ProducerId;
+import org.balvane.auditlog.format.ProducerState;
+import org.balvane.auditlog.ledger.LedgerState;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The leader's forwarded bundles, and their fair selection for a block. Signatures are checked only at selection, once
+ * per producer, so each sender has its own queues: a forged bundle cannot displace a real one.
+ */
+public final class BundlePool {
+    /** A gap this old is a loss and not a reordering. */
+    static final long GAP_MILLIS = 10;
+
+    /** What one signature check costs, in entry bytes, when shares are compared. */
+    static final int RUN_COST_BYTES = 4096;
+
+    private static final long GAP_REQUEST_INTERVAL_MILLIS = 80;
+    private static final long GUARANTEED_ACCOUNT_BYTES = 1536 * 1024;
+    private static final long MAX_ACCOUNT_BYTES = 24 * 1024 * 1024;
+    private static final long SHARED_BYTES = 64 * 1024 * 1024;
+    private static final long EXPIRY_MILLIS = 10_000;
+    private static final int MAX_RUNS_PER_MEMBER = 16;
+
+    /** Every selection visits every queue, so a queue counts as this many bytes of its account. */
+    private static final long QUEUE_COST_BYTES = 16 * 1024;
+
+    /** Consecutive bundles of one producer from one sender, not yet verified. */
+    public record Run(int sender, @Nullable ClientCertificate certificate, List<Bundle> bundles) {
+        long getEndSequence() {
+            return bundles.getLast().getEndSequence();
+        }
+    }
+
+    /** One producer's queues, by sender. */
+    private static final class Producer {
+        final Map<Integer, ProducerQueue> queues = new TreeMap<>();
+        long waitingSinceMillis;
+        long gapRequestedMillis = Context.NEVER;
+
+        Producer(long nowMillis) {
+            waitingSinceMillis = nowMillis;
+        }
+    }
+
+    /** One member's part of a selection in progress. */
+    private static final class Share {
+        final Deque<Run> runs = new ArrayDeque<>();
+        /** Breaks ties in favor of the longest wait, so that a large bundle is first in some block and fits. */
+        final int rank;
+
+        int takenCount;
+        long cost;
+
+        Share(int rank, long cost) {
+            this.rank = rank;
+            this.cost = cost;
+        }
+    }
+
+    private final Context context;
+    private final BlockTree tree;
+    private final VoteJournal votes;
+    private final Map<ProducerId, Producer> producers = new TreeMap<>();
+
+    /** By {@link #getAccount}. */
+    private final long[] weightByAccount;
+
+    /** By member: how far its last bundle took it past the others. A block holds too few large bundles to even that out. */
+    private final long[] excessCosts;
+
+    private long totalWeight;
+    private boolean offered;
+
+    public BundlePool(Context context, BlockTree tree, VoteJournal votes) {
+        this.context = context;
+        this.tree = tree;
+        this.votes = votes;
+        this.weightByAccount = new long[2 * context.getCommittee().getMemberCount()];
+        this.excessCosts = new long[context.getCommittee().getMemberCount()];
+    }
+
+    public long getQueuedBytes() {
+        return totalWeight;
+    }
+
+    /** Returns whether a selection could yield something. */
+    public boolean hasWork() {
+        return offered;
+    }
+
+    public void add(int sender, Forward forward) {
+        Bundle bundle = forward.bundle();
+        if (!votes.isCurrent(forward.epoch(), forward.term()) || votes.getLeader() != context.self) {
+            return;
+        }
+        if (!context.getCommittee().hasMember(bundle.getProducer().member())
+                || bundle.getEncodedLength() > 2 * Limits.MAX_SUBMITTED_BUNDLE_BYTES) {
+            context.reject(sender, "forwarded " + bundle + " is too large or names no member");
+            return;
+        }
+        LedgerState tip = tree.getTipState(votes.getTerm());
+        ClientCertificate certificate = forward.certificate();
+        // Without a usable key, selection could neither take the bundle nor prove it forged.
+        boolean hasKey = certificate == null
+                ? tip.findClientKey(bundle.getProducer().getClientId()) != null
+                : tip.canAppend(bundle.getProducer(), certificate);
+        int account = getAccount(sender, bundle.getProducer());
+        if (!hasKey || !hasRoom(account, bundle, tip)) {
+            return;
+        }
+        ProducerQueue queue = producers
+                .computeIfAbsent(bundle.getProducer(), _ -> new Producer(context.getTimeMillis()))
+                .queues
+                .computeIfAbsent(sender, _ -> createQueue(account));
+        // A member can certify two keys for one client, and an honest node may then forward bundles of both.
+        if (certificate != null && !certificate.equals(queue.certificate)) {
+            queue.clear();
+            queue.certificate = certificate;
+        }
+        // Hashing now keeps it off the path from the cut to the proposal.
+        bundle.getLeafHashes();
+        QueuedBundle queued = new QueuedBundle(bundle, context.getTimeMillis());
+        queue.add(queued);
+        addWeight(account, queued.getWeight());
+        if (!offered) {
+            offered = true;
+            context.markChanged();
+        }
+    }
+
+    public void removeProducer(ProducerId id, int sender) {
+        Producer producer = producers.get(id);
+        ProducerQueue queue = producer == null ? null : producer.queues.remove(sender);
+        if (queue != null) {
+            queue.clear();
+            addWeight(getAccount(sender, id), -QUEUE_COST_BYTES);
+        }
+        offered = true;
+    }
+
+    public void removeSender(int sender) {
+        List.copyOf(producers.keySet()).forEach(id -> removeProducer(id, sender));
+    }
+
+    public void clear() {
+        producers.clear();
+        Arrays.fill(weightByAccount, 0);
+        totalWeight = 0;
+        offered = false;
+    }
+
+    /** Drops what {@code tip} holds or what has expired, and asks for what was lost on the way. */
+    public void prune(LedgerState tip) {
+        long now = context.getTimeMillis();
+        producers.forEach((id, producer) -> {
+            long nextSequence = tip.getProducerState(id).nextSequence();
+            producer.queues.forEach((sender, queue) -> {
+                queue.removeThrough(nextSequence);
+                queue.removeOlderThan(now - EXPIRY_MILLIS);
+                if (queue.isEmpty()) {
+                    addWeight(getAccount(sender, id), -QUEUE_COST_BYTES);
+                    return;
+                }
+                QueuedBundle first = queue.getAfter(0).iterator().next();
+                long waitedMillis = now - first.queuedMillis;
+                if (first.bundle.getFirstSequence() > nextSequence
+                        && waitedMillis >= GAP_MILLIS
+                        && now - producer.gapRequestedMillis
+                                >= Math.max(GAP_REQUEST_INTERVAL_MILLIS, waitedMillis / 2)) {
+                    producer.gapRequestedMillis = now;
+                    context.send(sender, new ForwardRequest(id, nextSequence, first.bundle.getFirstSequence()));
+                }
+            });
+            producer.queues.values().removeIf(ProducerQueue::isEmpty);
+        });
+        producers.values().removeIf(producer -> producer.queues.isEmpty());
+    }
+
+    /**
+     * Selects about {@code byteLimit} bytes that continue {@code tip}. The member with the least so far always goes
+     * next, and within a member the producer that has waited longest, so a flood delays only its own member.
+     */
+    public List<Run> select(LedgerState tip, long byteLimit) {
+        Map<Integer, Share> shares = collectShares(tip, byteLimit);
+        PriorityQueue<Share> waiting = new PriorityQueue<>(
+                Comparator.<Share>comparingLong(share -> share.cost).thenComparingInt(share -> share.rank));
+        waiting.addAll(shares.values());
+        List<Run> selected = new ArrayList<>();
+        long byteCount = 0;
+        long entryCount = 0;
+        long commonCost = 0;
+        while (!waiting.isEmpty()
+                && byteCount < byteLimit
+                && selected.size() + waiting.size() < Limits.MAX_BLOCK_BUNDLE_COUNT) {
+            Share share = waiting.remove();
+            Run run = share.runs.getFirst();
+            Bundle bundle = run.bundles().get(share.takenCount);
+            if (entryCount + bundle.getEntries().size() > Limits.MAX_BLOCK_ENTRY_COUNT) {
+                offered = true;
+                continue;
+            }
+            commonCost = share.cost;
+            share.cost += bundle.getEncodedLength() + (share.takenCount == 0 ? RUN_COST_BYTES : 0);
+            byteCount += bundle.getEncodedLength();
+            entryCount += bundle.getEntries().size();
+            if (++share.takenCount == run.bundles().size()) {
+                selected.add(share.runs.removeFirst());
+                share.takenCount = 0;
+            }
+            if (!share.runs.isEmpty()) {
+                waiting.add(share);
+            }
+        }
+        for (int member = 0; member < excessCosts.length; member++) {
+            Share share = shares.get(member);
+            excessCosts[member] = Math.max(0, (share == null ? excessCosts[member] : share.cost) - commonCost);
+        }
+        for (Share share : shares.values()) {
+            if (share.takenCount > 0) {
+                Run run = share.runs.getFirst();
+                selected.add(
+                        new Run(run.sender(), run.certificate(), run.bundles().subList(0, share.takenCount)));
+            }
+        }
+        offered |= !waiting.isEmpty() || byteCount >= byteLimit;
+        selected.forEach(run ->
+                Objects.requireNonNull(producers.get(run.bundles().getFirst().getProducer())).waitingSinceMillis =
+                        context.getTimeMillis());
+        return selected;
+    }
+
+    private Map<Integer, Share> collectShares(LedgerState tip, long byteLimit) {
+        offered = false;
+        Map<Integer, Share> shares = new TreeMap<>();
+        producers.entrySet().stream()
+                .sorted(Comparator.comparingLong(entry -> entry.getValue().waitingSinceMillis))
+                .forEach(entry -> {
+                    Run run = findLongestRun(entry.getValue(), tip.getProducerState(entry.getKey()), byteLimit);
+                    if (run != null) {
+                        Share share = shares.computeIfAbsent(
+                                entry.getKey().member(), member -> new Share(shares.size(), excessCosts[member]));
+                        if (share.runs.size() < MAX_RUNS_PER_MEMBER) {
+                            share.runs.add(run);
+                        } else {
+                            offered = true;
+                        }
+                    }
+                });
+        return shares;
+    }
+
+    /** Preferring the longest keeps a lying home node from trickling entries that it has escalated. */
+    private static @Nullable Run findLongestRun(Producer producer, ProducerState state, long byteLimit) {
+        return producer.queues.entrySet().stream()
+                .map(entry -> new Run(
+                        entry.getKey(),
+                        entry.getValue().certificate,
+                        entry.getValue().findRun(state, byteLimit)))
+                .filter(run -> !run.bundles().isEmpty())
+                .max(Comparator.comparingLong(Run::getEndSequence))
+                .orElse(null);
+    }
+
+    /** A bundle that the next block can take has room of its own, so that bundles behind gaps cannot crowd it out. */
+    private boolean hasRoom(int account, Bundle bundle, LedgerState tip) {
+        return weightByAccount[account] < MAX_ACCOUNT_BYTES
+                && (weightByAccount[account] < GUARANTEED_ACCOUNT_BYTES
+                        || totalWeight < SHARED_BYTES
+                        || (totalWeight < 2 * SHARED_BYTES
+                                && bundle.findContinuation(tip.getProducerState(bundle.getProducer())) != null));
+    }
+
+    /** Each sender has two accounts, so that other members' clients cannot use up the room of its own. */
+    private static int getAccount(int sender, ProducerId producer) {
+        return 2 * sender + (producer.member() == sender ? 0 : 1);
+    }
+
+    private ProducerQueue createQueue(int account) {
+        addWeight(account, QUEUE_COST_BYTES);
+        return new ProducerQueue(queued -> addWeight(account, -queued.getWeight()));
+    }
+
+    private void addWeight(int account, long weight) {
+        weightByAccount[account] += weight;
+        totalWeight += weight;
+    }
+}

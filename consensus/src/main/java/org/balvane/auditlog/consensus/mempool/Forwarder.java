@@ -1,0 +1,315 @@
+package org.balvane.auditlog.consensus.mempool;
+
+import java.util.Comparator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SequencedSet;
+import java.util.TreeMap;
+import org.balvane.auditlog.consensus.Admission;
+import org.balvane.auditlog.consensus.message.Forward;
+import org.balvane.auditlog.consensus.message.ForwardRequest;
+import org.balvane.auditlog.consensus.progress.PipelineMetrics;
+import org.balvane.auditlog.consensus.runtime.Context;
+import org.balvane.auditlog.consensus.runtime.SlidingSum;
+import org.balvane.auditlog.consensus.safety.BlockTree;
+import org.balvane.auditlog.consensus.safety.VoteJournal;
+import org.balvane.auditlog.format.Bundle;
+import org.balvane.auditlog.format.ClientCertificate;
+import org.balvane.auditlog.format.Election;
+import org.balvane.auditlog.format.ProducerId;
+import org.balvane.auditlog.format.ProducerState;
+import org.balvane.auditlog.ledger.LedgerState;
+import org.jspecify.annotations.Nullable;
+
+/** The home node's part: admits bundles, sends them to the leader, and keeps them until they are checkpointed. */
+public final class Forwarder {
+    private static final long OWN_MEMBER_BYTES = 24 * 1024 * 1024;
+    private static final long OTHER_MEMBER_BYTES = 4 * 1024 * 1024;
+    private static final long ALL_OTHER_MEMBERS_BYTES = 16 * 1024 * 1024;
+
+    /** Shared by all home nodes, which send their whole windows at once when a term starts. */
+    private static final long INITIAL_WINDOWS_BYTES = 6 * 1024 * 1024;
+
+    private static final long MAX_WINDOW_BYTES = 16 * 1024 * 1024;
+    private static final long RESEND_MILLIS = 250;
+    private static final long RESEND_BYTES = 128 * 1024;
+    private static final long EXPIRY_MILLIS = 30_000;
+
+    /** The oldest bundles that the log could take next, and how long ago the first was first sent to a leader. */
+    public record Backlog(ClientCertificate certificate, List<Bundle> run, long waitedMillis) {}
+
+    /** The bundles that wait to be sent, and the size of those that were sent and are not checkpointed. */
+    private static final class Window {
+        final SequencedSet<QueuedBundle> unsent = new LinkedHashSet<>();
+        long outstandingBytes;
+    }
+
+    private final Context context;
+    private final BlockTree tree;
+    private final VoteJournal votes;
+    private final PipelineMetrics metrics;
+    private final BundlePool pool;
+    private final Map<ProducerId, ProducerQueue> queues = new TreeMap<>();
+    /** For the own member, then for the others, whose clients could fill a window with bundles that the log never takes. */
+    private final List<Window> windows = List.of(new Window(), new Window());
+
+    private final long[] weightByMember;
+    private final SlidingSum completedBytes = new SlidingSum(1000);
+    private long totalWeight;
+    private @Nullable Election election;
+
+    public Forwarder(Context context, BlockTree tree, VoteJournal votes, PipelineMetrics metrics, BundlePool pool) {
+        this.context = context;
+        this.tree = tree;
+        this.votes = votes;
+        this.metrics = metrics;
+        this.pool = pool;
+        this.weightByMember = new long[context.getCommittee().getMemberCount()];
+    }
+
+    public long getQueuedBytes() {
+        return totalWeight;
+    }
+
+    public Admission submit(ClientCertificate certificate, Bundle bundle) {
+        ProducerId producer = bundle.getProducer();
+        ProducerQueue queue = queues.get(producer);
+        if (queue == null ? !isAppendable(producer, certificate) : !certificate.equals(queue.certificate)) {
+            return Admission.UNAVAILABLE;
+        }
+        if ((queue != null && queue.contains(bundle))
+                || bundle.getEndSequence()
+                        <= tree.getRoot().getProducerState(producer).nextSequence()) {
+            return Admission.ACCEPTED;
+        }
+        if (isFull(producer.member()) && !isNextInSequence(queue, bundle)) {
+            return Admission.OVERLOADED;
+        }
+        queue = queues.computeIfAbsent(producer, _ -> new ProducerQueue(this::release));
+        queue.certificate = certificate;
+        QueuedBundle queued = new QueuedBundle(bundle, context.getTimeMillis());
+        queue.add(queued);
+        getWindow(producer).unsent.add(queued);
+        weightByMember[producer.member()] += queued.getWeight();
+        totalWeight += queued.getWeight();
+        advance();
+        return Admission.ACCEPTED;
+    }
+
+    /** Sends what the window allows. The window follows this node's throughput, so the leader's queues stay short. */
+    public void advance() {
+        if (!isSameElection()) {
+            election = votes.getElection();
+            List<QueuedBundle> all = queues.values().stream()
+                    .flatMap(queue -> queue.getAfter(0).stream())
+                    .sorted(Comparator.comparingLong(queued -> queued.queuedMillis))
+                    .toList();
+            for (Window window : windows) {
+                window.unsent.clear();
+                window.outstandingBytes = 0;
+            }
+            for (QueuedBundle queued : all) {
+                queued.sentMillis = Context.NEVER;
+                getWindow(queued.bundle.getProducer()).unsent.add(queued);
+            }
+        }
+        long windowBytes = Math.min(
+                MAX_WINDOW_BYTES,
+                INITIAL_WINDOWS_BYTES / weightByMember.length + completedBytes.get(context.getTimeMillis()));
+        for (Window window : windows) {
+            while (election != null && !window.unsent.isEmpty() && window.outstandingBytes < windowBytes) {
+                send(window.unsent.getFirst());
+            }
+        }
+    }
+
+    /** Sends a producer's next bundles again if no block has carried them in time. */
+    public void tick() {
+        long now = context.getTimeMillis();
+        LedgerState tip = tree.getTipState(votes.getTerm());
+        long timeoutMillis = RESEND_MILLIS + 2 * metrics.getBlockMillis() + getLeaderQueueMillis();
+        queues.forEach((producer, queue) -> {
+            queue.removeOlderThan(now - EXPIRY_MILLIS);
+            long nextSequence = tip.getProducerState(producer).nextSequence();
+            if (nextSequence > queue.proposedSequence) {
+                queue.proposedMillis = now;
+            }
+            queue.proposedSequence = nextSequence;
+            // While blocks carry the producer's earlier bundles, the later ones are queued at the leader and not lost.
+            if (now - queue.proposedMillis >= timeoutMillis) {
+                if (nextSequence == queue.resentSequence) {
+                    requeue(queue, nextSequence);
+                } else {
+                    long resentSequence = resend(queue, nextSequence, Long.MAX_VALUE, now - timeoutMillis);
+                    queue.resentSequence = resentSequence < 0 ? queue.resentSequence : resentSequence;
+                }
+            }
+        });
+        queues.values().removeIf(ProducerQueue::isEmpty);
+        advance();
+    }
+
+    /** Returns how long a bundle may wait at an honest leader behind the windows of the other home nodes. */
+    long getLeaderQueueMillis() {
+        return metrics.getDrainMillis(INITIAL_WINDOWS_BYTES);
+    }
+
+    /** Drops the bundles of a producer that has left. It submits them elsewhere, and two copies would be forwarded. */
+    public void removeProducer(ProducerId producer) {
+        ProducerQueue queue = queues.remove(producer);
+        if (queue != null) {
+            queue.clear();
+        }
+    }
+
+    public void onForwardRequest(int sender, ForwardRequest request) {
+        ProducerQueue queue = queues.get(request.producer());
+        if (queue != null && sender == votes.getLeader()) {
+            resend(
+                    queue,
+                    request.firstSequence(),
+                    request.endSequence(),
+                    context.getTimeMillis() - BundlePool.GAP_MILLIS);
+        }
+    }
+
+    public void onCheckpoint(boolean isNewEpoch) {
+        queues.forEach((producer, queue) -> {
+            ClientCertificate certificate = Objects.requireNonNull(queue.certificate);
+            Window window = getWindow(producer);
+            long bytesBefore = window.outstandingBytes;
+            queue.removeThrough(tree.getRoot().getProducerState(producer).nextSequence());
+            completedBytes.add(context.getTimeMillis(), bytesBefore - window.outstandingBytes);
+            if (isNewEpoch
+                    ? !isAppendable(producer, certificate)
+                    : !tree.getRoot().canAppend(producer, certificate)) {
+                queue.clear();
+            }
+        });
+        queues.values().removeIf(ProducerQueue::isEmpty);
+    }
+
+    /** Returns the backlog that has waited longest among those whose first bundle was sent to the current leader. */
+    public @Nullable Backlog findBacklog(long byteLimit) {
+        Backlog oldest = null;
+        for (Map.Entry<ProducerId, ProducerQueue> entry : queues.entrySet()) {
+            ProducerState state = tree.getRoot().getProducerState(entry.getKey());
+            ProducerQueue queue = entry.getValue();
+            List<Bundle> run = queue.findRun(state, byteLimit);
+            if (!run.isEmpty()) {
+                QueuedBundle first = queue.getAfter(run.getFirst().getEndSequence() - 1)
+                        .iterator()
+                        .next();
+                long waitedMillis = context.getTimeMillis() - first.firstSentMillis;
+                if (first.sentMillis != Context.NEVER && (oldest == null || waitedMillis > oldest.waitedMillis())) {
+                    oldest = new Backlog(Objects.requireNonNull(queue.certificate), run, waitedMillis);
+                }
+            }
+        }
+        return oldest;
+    }
+
+    /** Sends a verified bundle to the current leader, if there is one. */
+    void sendToLeader(ClientCertificate certificate, Bundle bundle) {
+        Forward forward = new Forward(
+                context.getEpoch(),
+                votes.getTerm(),
+                tree.getRoot().findClientKey(certificate.client()) == null ? certificate : null,
+                bundle);
+        if (votes.getLeader() == context.self) {
+            pool.add(context.self, forward);
+        } else if (votes.getLeader() >= 0) {
+            context.send(votes.getLeader(), forward);
+        }
+    }
+
+    boolean isAppendable(ProducerId producer, ClientCertificate certificate) {
+        LedgerState root = tree.getRoot();
+        return root.canAppend(producer, certificate)
+                && (root.findClientKey(certificate.client()) != null || root.isAuthentic(certificate));
+    }
+
+    private boolean isSameElection() {
+        Election current = votes.getElection();
+        return Objects.equals(
+                current == null ? null : current.candidacy(), election == null ? null : election.candidacy());
+    }
+
+    private Window getWindow(ProducerId producer) {
+        return producer.member() == context.self ? windows.getFirst() : windows.getLast();
+    }
+
+    private boolean isFull(int member) {
+        return member == context.self
+                ? weightByMember[member] >= OWN_MEMBER_BYTES
+                : weightByMember[member] >= OTHER_MEMBER_BYTES
+                        || totalWeight - weightByMember[context.self] >= ALL_OTHER_MEMBERS_BYTES;
+    }
+
+    /** A full queue must take the bundle that its other bundles wait for. */
+    private boolean isNextInSequence(@Nullable ProducerQueue queue, Bundle bundle) {
+        ProducerState state = tree.getRoot().getProducerState(bundle.getProducer());
+        return queue != null
+                && totalWeight < 2 * OWN_MEMBER_BYTES
+                && bundle.findContinuation(state) != null
+                && queue.findRun(state, 1).isEmpty();
+    }
+
+    /** The leader took what was resent and nothing after it, so all later bundles are lost and return to the window. */
+    private void requeue(ProducerQueue queue, long nextSequence) {
+        queue.resentSequence = -1;
+        for (QueuedBundle queued : List.copyOf(queue.getAfter(nextSequence)).reversed()) {
+            Window window = getWindow(queued.bundle.getProducer());
+            if (!window.unsent.contains(queued)) {
+                window.outstandingBytes -= queued.bundle.getEncodedLength();
+                window.unsent.addFirst(queued);
+                queued.sentMillis = Context.NEVER;
+            }
+        }
+    }
+
+    /** Returns the end of the last bundle that it sent, or -1 if none was due. */
+    private long resend(ProducerQueue queue, long firstSequence, long endSequence, long sentBeforeMillis) {
+        long byteCount = 0;
+        long resentSequence = -1;
+        for (QueuedBundle queued : queue.getAfter(firstSequence)) {
+            // An unsent bundle waits for the window, unless those that fill the window wait for it.
+            boolean isDue = queued.sentMillis == Context.NEVER
+                    ? byteCount == 0 && queued.queuedMillis <= sentBeforeMillis
+                    : queued.sentMillis <= sentBeforeMillis;
+            if (election == null
+                    || !isDue
+                    || byteCount >= RESEND_BYTES
+                    || queued.bundle.getFirstSequence() >= endSequence) {
+                break;
+            }
+            byteCount += queued.bundle.getEncodedLength();
+            resentSequence = queued.bundle.getEndSequence();
+            send(queued);
+        }
+        return resentSequence;
+    }
+
+    private void send(QueuedBundle queued) {
+        Window window = getWindow(queued.bundle.getProducer());
+        if (window.unsent.remove(queued)) {
+            window.outstandingBytes += queued.bundle.getEncodedLength();
+        }
+        queued.sentMillis = context.getTimeMillis();
+        queued.firstSentMillis = Math.min(queued.firstSentMillis, queued.sentMillis);
+        sendToLeader(
+                Objects.requireNonNull(Objects.requireNonNull(queues.get(queued.bundle.getProducer())).certificate),
+                queued.bundle);
+    }
+
+    private void release(QueuedBundle queued) {
+        weightByMember[queued.bundle.getProducer().member()] -= queued.getWeight();
+        totalWeight -= queued.getWeight();
+        Window window = getWindow(queued.bundle.getProducer());
+        if (!window.unsent.remove(queued)) {
+            window.outstandingBytes -= queued.bundle.getEncodedLength();
+        }
+    }
+}

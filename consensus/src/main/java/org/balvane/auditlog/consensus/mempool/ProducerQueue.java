@@ -1,0 +1,101 @@
+package org.balvane.auditlog.consensus.mempool;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.balvane.auditlog.consensus.runtime.Context;
+import org.balvane.auditlog.format.Bundle;
+import org.balvane.auditlog.format.ClientCertificate;
+import org.balvane.auditlog.format.Limits;
+import org.balvane.auditlog.format.ProducerState;
+import org.jspecify.annotations.Nullable;
+
+/** One producer's waiting bundles. They may overlap, conflict or leave gaps, since retries are re-bundled and reordered. */
+final class ProducerQueue {
+    @Nullable
+    ClientCertificate certificate;
+
+    /** At a home node: the producer's next sequence number in the newest block, and when it last rose. */
+    long proposedSequence = Long.MAX_VALUE;
+
+    long proposedMillis = Context.NEVER;
+
+    /** At a home node: the end of the bundles that the last timeout sent again. */
+    long resentSequence = -1;
+
+    private final NavigableMap<Long, QueuedBundle> bundlesByEnd = new TreeMap<>();
+    private final Consumer<QueuedBundle> onRemove;
+
+    ProducerQueue(Consumer<QueuedBundle> onRemove) {
+        this.onRemove = onRemove;
+    }
+
+    boolean isEmpty() {
+        return bundlesByEnd.isEmpty();
+    }
+
+    boolean contains(Bundle bundle) {
+        QueuedBundle queued = bundlesByEnd.get(bundle.getEndSequence());
+        return queued != null
+                && queued.bundle.getSignature().equals(bundle.getSignature())
+                && queued.bundle.getFirstSequence() <= bundle.getFirstSequence();
+    }
+
+    /** Adds a bundle in place of any other with the same end. */
+    void add(QueuedBundle queued) {
+        QueuedBundle replaced = bundlesByEnd.put(queued.bundle.getEndSequence(), queued);
+        if (replaced != null) {
+            onRemove.accept(replaced);
+        }
+    }
+
+    /** Returns the bundles that end after {@code sequence}, in order. */
+    Collection<QueuedBundle> getAfter(long sequence) {
+        return bundlesByEnd.tailMap(sequence, false).values();
+    }
+
+    /** Returns consecutive bundles from {@code state} on, up to {@code byteLimit} and the entries of one block. */
+    List<Bundle> findRun(ProducerState state, long byteLimit) {
+        List<Bundle> run = new ArrayList<>();
+        ProducerState end = state;
+        long byteCount = 0;
+        long lastEndSequence = state.nextSequence() + Limits.MAX_BLOCK_ENTRY_COUNT;
+        for (QueuedBundle queued : bundlesByEnd
+                .subMap(state.nextSequence(), false, lastEndSequence, true)
+                .values()) {
+            Bundle next = queued.bundle.findContinuation(end);
+            if (next != null) {
+                run.add(next);
+                end = next.getEnd();
+                byteCount += next.getEncodedLength();
+                if (byteCount >= byteLimit) {
+                    break;
+                }
+            }
+        }
+        return run;
+    }
+
+    void removeThrough(long sequence) {
+        Map<Long, QueuedBundle> passed = bundlesByEnd.headMap(sequence, true);
+        passed.values().forEach(onRemove);
+        passed.clear();
+    }
+
+    void removeOlderThan(long timeMillis) {
+        bundlesByEnd.values().removeIf(queued -> {
+            if (queued.queuedMillis < timeMillis) {
+                onRemove.accept(queued);
+            }
+            return queued.queuedMillis < timeMillis;
+        });
+    }
+
+    void clear() {
+        removeThrough(Long.MAX_VALUE);
+    }
+}

@@ -1,0 +1,246 @@
+package org.balvane.auditlog.consensus.runtime;
+
+import java.util.Arrays;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+import org.balvane.auditlog.consensus.ReplicaConfig;
+import org.balvane.auditlog.consensus.ReplicaHost;
+import org.balvane.auditlog.consensus.ReplicaListener;
+import org.balvane.auditlog.consensus.ReplicaStore;
+import org.balvane.auditlog.consensus.Warning;
+import org.balvane.auditlog.consensus.message.Message;
+import org.balvane.auditlog.format.Committee;
+import org.balvane.auditlog.format.MemberSet;
+import org.balvane.auditlog.format.Origin;
+import org.balvane.auditlog.format.PublicKey;
+import org.balvane.auditlog.format.Signer;
+import org.balvane.auditlog.format.VerificationException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What every part of a replica shares: its identity, its committee, and access to the host. The parts are
+ * level-triggered: an event records a fact and calls {@link #markChanged}, and the replica then lets each part act on
+ * the resulting state.
+ */
+public final class Context {
+    /** A time before any event; adding or subtracting a duration cannot overflow. */
+    public static final long NEVER = Long.MIN_VALUE / 4;
+
+    /** The resolution of the periodic timers. */
+    public static final long TICK_MILLIS = 50;
+
+    private static final long MUTE_MILLIS = 5000;
+
+    public final ReplicaConfig config;
+    public final ReplicaStore store;
+    public final ReplicaListener listener;
+    public final int self;
+    public final MemberSet others;
+    public final RandomGenerator random;
+
+    private final ReplicaHost host;
+    private final long[] mutedUntilMillis;
+    private final NavigableMap<Long, Long> writeStartMillisBySequence = new TreeMap<>();
+    private long nextWriteSequence;
+    private Runnable advance = () -> {};
+    private Committee committee;
+    private @Nullable Signer signer;
+    private boolean recovered;
+    private boolean changed;
+    private boolean advancing;
+    private boolean isAdvanceScheduled;
+
+    public Context(ReplicaConfig config, ReplicaHost host, ReplicaStore store, ReplicaListener listener) {
+        this.config = config;
+        this.host = host;
+        this.store = store;
+        this.listener = listener;
+        this.self = config.member();
+        this.committee = config.genesis().getCommittee(config.shard());
+        this.others = MemberSet.ofAll(committee.getMemberCount()).without(self);
+        this.random = new SplittableRandom(config.bootId());
+        this.mutedUntilMillis = new long[committee.getMemberCount()];
+        Arrays.fill(mutedUntilMillis, NEVER);
+    }
+
+    public long getTimeMillis() {
+        return host.getTimeMillis();
+    }
+
+    public long getWallClockMillis() {
+        return host.getWallClockMillis();
+    }
+
+    public Committee getCommittee() {
+        return committee;
+    }
+
+    public Origin getOrigin() {
+        return committee.origin();
+    }
+
+    public int getEpoch() {
+        return committee.getEpoch();
+    }
+
+    public int getQuorum() {
+        return committee.getQuorum();
+    }
+
+    /** Returns how many peers may be slow, or lose a chunk, without that being a sign of congestion. */
+    public int getStragglerLimit() {
+        return committee.getFaultLimit() / 4;
+    }
+
+    public void setCommittee(Committee newCommittee) {
+        committee = newCommittee;
+        signer = null;
+        if (!selectSigner()) {
+            listener.onWarning(
+                    Warning.MISSING_KEY, self, "no local signing key is in the configuration of epoch " + getEpoch());
+        }
+    }
+
+    /** Looks for the epoch's signing key, which an operator may add at any time. Returns whether there is one. */
+    public boolean selectSigner() {
+        if (signer == null) {
+            PublicKey expected = committee.configuration().members().get(self).signingKey();
+            signer = config.signers().stream()
+                    .filter(key -> key.getPublicKey().equals(expected))
+                    .findFirst()
+                    .orElse(null);
+        }
+        return signer != null;
+    }
+
+    public boolean isRecovered() {
+        return recovered;
+    }
+
+    public void markRecovered() {
+        recovered = true;
+        markChanged();
+    }
+
+    public boolean canVote() {
+        return recovered && signer != null;
+    }
+
+    /** Requires {@link #canVote}. */
+    public Signer getSigner() {
+        return Objects.requireNonNull(signer);
+    }
+
+    public void send(int recipient, Message message) {
+        send(MemberSet.of(recipient), message);
+    }
+
+    public void send(MemberSet recipients, Message message) {
+        MemberSet remote = recipients.intersect(others);
+        if (!remote.isEmpty()) {
+            host.send(remote, message);
+        }
+    }
+
+    public void broadcast(Message message) {
+        host.send(others, message);
+    }
+
+    /** Mutes a peer whose message no honest node sends, which bounds the work that it can cause. */
+    public void reject(int sender, @Nullable String reason) {
+        if (sender != self) {
+            mutedUntilMillis[sender] = getTimeMillis() + MUTE_MILLIS;
+        }
+        listener.onWarning(Warning.INVALID_MESSAGE, sender, String.valueOf(reason));
+    }
+
+    /** A check of data from a peer. */
+    public interface Check {
+        void run() throws VerificationException;
+    }
+
+    /** Returns whether {@code check} passes, and rejects {@code sender} if it does not. */
+    public boolean verify(int sender, Check check) {
+        try {
+            check.run();
+            return true;
+        } catch (VerificationException e) {
+            reject(sender, e.getMessage());
+            return false;
+        }
+    }
+
+    public void schedule(long delayMillis, Runnable callback) {
+        host.schedule(delayMillis, asEvent(callback));
+    }
+
+    public <T> void compute(Supplier<T> task, Consumer<T> callback) {
+        host.compute(task, result -> asEvent(() -> callback.accept(result)).run());
+    }
+
+    /** Wraps a callback from the host or the store so that the replica acts on its effects. */
+    public Runnable asEvent(Runnable callback) {
+        return () -> {
+            callback.run();
+            markChanged();
+            finishEvent();
+        };
+    }
+
+    public void setAdvance(Runnable newAdvance) {
+        advance = newAdvance;
+    }
+
+    public void markChanged() {
+        changed = true;
+    }
+
+    /** Like {@link #finishEvent}, after the events that the host has queued already. */
+    public void finishEventLater() {
+        if (changed && !isAdvanceScheduled) {
+            isAdvanceScheduled = true;
+            schedule(0, () -> isAdvanceScheduled = false);
+        }
+    }
+
+    /** Advances the replica until its state is stable. A call from a listener during that loop only extends it. */
+    public void finishEvent() {
+        if (advancing) {
+            return;
+        }
+        advancing = true;
+        try {
+            while (changed) {
+                changed = false;
+                advance.run();
+            }
+        } finally {
+            advancing = false;
+        }
+    }
+
+    /** Notes the start of a write, and returns the callback for its end. */
+    public Runnable trackWrite(Runnable onDurable) {
+        long sequence = nextWriteSequence++;
+        writeStartMillisBySequence.put(sequence, getTimeMillis());
+        return asEvent(() -> {
+            writeStartMillisBySequence.remove(sequence);
+            onDurable.run();
+        });
+    }
+
+    public long getOldestWriteAgeMillis() {
+        return writeStartMillisBySequence.isEmpty()
+                ? 0
+                : getTimeMillis() - writeStartMillisBySequence.firstEntry().getValue();
+    }
+
+    public boolean isMuted(int member) {
+        return getTimeMillis() < mutedUntilMillis[member];
+    }
+}

@@ -1,0 +1,95 @@
+package org.balvane.auditlog.consensus.safety;
+
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.balvane.auditlog.consensus.runtime.Context;
+import org.balvane.auditlog.format.BlockHeader;
+import org.balvane.auditlog.format.BlockId;
+import org.balvane.auditlog.format.Evidence;
+import org.balvane.auditlog.format.Hash;
+import org.balvane.auditlog.format.SignedHeader;
+import org.jspecify.annotations.Nullable;
+
+/** The recent signed headers, one per term and height. Every new header is compared with its neighbors for equivocation. */
+public final class HeaderRegistry {
+    private static final int CAPACITY = 512;
+
+    /** A verified header. */
+    public static final class Registration {
+        public final SignedHeader signedHeader;
+        public final BlockKey key;
+        public boolean relayed;
+
+        private Registration(SignedHeader signedHeader, BlockKey key) {
+            this.signedHeader = signedHeader;
+            this.key = key;
+        }
+    }
+
+    private final Context context;
+    private final Convictions convictions;
+
+    /** The comparator ignores the hash. */
+    private final NavigableMap<BlockId, Registration> bySlot = new TreeMap<>(BlockId.ORDER);
+
+    private final Map<BlockKey, Registration> byKey = new HashMap<>();
+
+    public HeaderRegistry(Context context, Convictions convictions) {
+        this.context = context;
+        this.convictions = convictions;
+    }
+
+    public @Nullable SignedHeader find(BlockKey key) {
+        Registration registration = byKey.get(key);
+        return registration == null ? null : registration.signedHeader;
+    }
+
+    /** Returns the registration of exactly this header, without hashing it. */
+    public @Nullable Registration findRegistration(BlockHeader header) {
+        Registration registration = bySlot.get(getSlot(header));
+        return registration != null && registration.signedHeader.header().equals(header) ? registration : null;
+    }
+
+    /** Returns whether another block is registered at the term and height of {@code id}, by a leader not yet convicted. */
+    boolean isContested(BlockId id) {
+        Registration registration = bySlot.get(id);
+        return registration != null
+                && !registration.key.hash().equals(id.hash())
+                && !convictions.isConvicted(registration.signedHeader.header().leader());
+    }
+
+    /** Adds an authentic header of an elected leader. Returns null if its slot holds a different one. */
+    public @Nullable Registration register(SignedHeader signedHeader) {
+        compare(context.self, signedHeader);
+        BlockHeader header = signedHeader.header();
+        if (!bySlot.containsKey(getSlot(header))) {
+            Registration registration =
+                    new Registration(signedHeader, new BlockKey(header.height(), header.computeHash()));
+            bySlot.put(getSlot(header), registration);
+            byKey.put(registration.key, registration);
+            if (bySlot.size() > CAPACITY) {
+                byKey.remove(bySlot.pollFirstEntry().getValue().key);
+            }
+        }
+        return findRegistration(header);
+    }
+
+    /** Convicts the signer if an unverified header from {@code sender} conflicts with a registered one. */
+    public void compare(int sender, SignedHeader signedHeader) {
+        BlockId slot = getSlot(signedHeader.header());
+        for (Map.Entry<BlockId, Registration> neighbor :
+                Arrays.asList(bySlot.floorEntry(slot), bySlot.higherEntry(slot))) {
+            if (neighbor != null
+                    && Evidence.isConflict(neighbor.getValue().signedHeader.header(), signedHeader.header())) {
+                convictions.accept(sender, new Evidence(neighbor.getValue().signedHeader, signedHeader));
+            }
+        }
+    }
+
+    private static BlockId getSlot(BlockHeader header) {
+        return new BlockId(header.epoch(), header.term(), header.height(), Hash.ZERO);
+    }
+}

@@ -1,0 +1,105 @@
+package org.balvane.auditlog.consensus.safety;
+
+import java.util.List;
+import java.util.stream.Stream;
+import org.balvane.auditlog.consensus.message.TermProof;
+import org.balvane.auditlog.format.BlockId;
+import org.balvane.auditlog.format.Bytes;
+import org.balvane.auditlog.format.CertifiedHeader;
+import org.balvane.auditlog.format.Decoder;
+import org.balvane.auditlog.format.Encodable;
+import org.balvane.auditlog.format.Encoder;
+import org.balvane.auditlog.format.Evidence;
+import org.balvane.auditlog.format.FormatException;
+import org.balvane.auditlog.format.Limits;
+import org.balvane.auditlog.format.PrepareCertificate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a node must remember across a crash, apart from its blocks. Term votes are absent: after a restart a node casts
+ * none in the term that it recovers.
+ *
+ * @param proof null in the first term of an epoch, until it has an election
+ * @param lock null if the node has no lock in this epoch
+ * @param earlyTip the highest block that this node may have prepared early, in any term; null once a stored block has reached it
+ * @param epochEnds the checkpoints that closed the latest epochs; the store need not have synced them
+ */
+public record VoteState(
+        int epoch,
+        long term,
+        @Nullable TermProof proof,
+        @Nullable PrepareCertificate lock,
+        @Nullable BlockId earlyTip,
+        List<Evidence> evidence,
+        List<CertifiedHeader> epochEnds)
+        implements Encodable {
+    static final VoteState INITIAL = new VoteState(0, 0, null, null, null, List.of(), List.of());
+
+    /** Version 1 lacks {@code earlyTip}. It is written whenever that is null, so that release 0.1.0 can read it. */
+    private static final int VERSION = 2;
+
+    private static final int MAX_EPOCH_END_COUNT = 2;
+
+    public static VoteState decode(Bytes encoded) {
+        return encoded.length() == 0 ? INITIAL : Decoder.decode(encoded, VoteState::readFrom);
+    }
+
+    private static VoteState readFrom(Decoder decoder) {
+        int version = FormatException.checkRange("vote state version", decoder.readU8(), 1, VERSION);
+        return new VoteState(
+                decoder.readU32(),
+                decoder.readU64(),
+                decoder.readNullable(TermProof.CODEC::readFrom),
+                decoder.readNullable(PrepareCertificate::readFrom),
+                version == 1 ? null : BlockId.readFrom(decoder),
+                decoder.readList("evidence", Limits.MAX_MEMBER_COUNT, Evidence::readFrom),
+                decoder.readList("epoch end", MAX_EPOCH_END_COUNT, CertifiedHeader::readFrom));
+    }
+
+    VoteState withProof(TermProof newProof) {
+        return new VoteState(epoch, newProof.getTerm(), newProof, lock, earlyTip, evidence, epochEnds);
+    }
+
+    public VoteState withLock(@Nullable PrepareCertificate newLock) {
+        return new VoteState(epoch, term, proof, newLock, earlyTip, evidence, epochEnds);
+    }
+
+    VoteState withEarlyTip(@Nullable BlockId newTip) {
+        return new VoteState(epoch, term, proof, lock, newTip, evidence, epochEnds);
+    }
+
+    VoteState withEvidence(List<Evidence> newEvidence) {
+        return new VoteState(epoch, term, proof, lock, earlyTip, newEvidence, epochEnds);
+    }
+
+    /** Returns the state in {@code newEpoch}, which {@code checkpoint} either opens or belongs to. */
+    VoteState withEpoch(int newEpoch, CertifiedHeader checkpoint) {
+        boolean isEpochEnd = checkpoint.header().epoch() < newEpoch;
+        List<CertifiedHeader> ends = Stream.concat(
+                        epochEnds.stream().skip(Math.max(0, epochEnds.size() + 1 - MAX_EPOCH_END_COUNT)),
+                        Stream.of(checkpoint))
+                .toList();
+        // Inside an epoch the checkpoint's term is proven by its election, which peers supply.
+        return new VoteState(
+                newEpoch,
+                isEpochEnd ? checkpoint.header().term() + 1 : 0,
+                null,
+                null,
+                earlyTip,
+                evidence,
+                isEpochEnd ? ends : List.of());
+    }
+
+    @Override
+    public void writeTo(Encoder encoder) {
+        encoder.writeU8(earlyTip == null ? 1 : VERSION)
+                .writeU32(epoch)
+                .writeI64(term)
+                .writeNullable(proof == null ? null : TermProof.CODEC.tag(proof))
+                .writeNullable(lock);
+        if (earlyTip != null) {
+            encoder.write(earlyTip);
+        }
+        encoder.writeList(evidence).writeList(epochEnds);
+    }
+}

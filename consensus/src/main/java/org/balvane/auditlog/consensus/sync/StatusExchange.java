@@ -1,0 +1,91 @@
+package org.balvane.auditlog.consensus.sync;
+
+import java.util.List;
+import org.balvane.auditlog.consensus.message.RangeReply;
+import org.balvane.auditlog.consensus.message.Status;
+import org.balvane.auditlog.consensus.message.TermAnnouncement;
+import org.balvane.auditlog.consensus.message.TermProof;
+import org.balvane.auditlog.consensus.progress.Peers;
+import org.balvane.auditlog.consensus.runtime.Context;
+import org.balvane.auditlog.consensus.safety.BlockTree;
+import org.balvane.auditlog.consensus.safety.CertifiedHead;
+import org.balvane.auditlog.consensus.safety.VoteJournal;
+import org.balvane.auditlog.format.CertifiedHeader;
+import org.balvane.auditlog.format.CertifiedRange;
+
+/** Tells peers how far this node has come, and sends those that are behind the proofs that they lack. */
+public final class StatusExchange {
+    public static final long INTERVAL_MILLIS = 200;
+
+    private static final int REPLY_BYTES = 256 * 1024;
+
+    private final Context context;
+    private final Peers peers;
+    private final BlockTree tree;
+    private final VoteJournal votes;
+    private final CertifiedHead head;
+    private final BlockServer server;
+
+    public StatusExchange(
+            Context context, Peers peers, BlockTree tree, VoteJournal votes, CertifiedHead head, BlockServer server) {
+        this.context = context;
+        this.peers = peers;
+        this.tree = tree;
+        this.votes = votes;
+        this.head = head;
+        this.server = server;
+    }
+
+    public Status createStatus() {
+        return new Status(
+                context.config.bootId(),
+                context.getEpoch(),
+                votes.getTerm(),
+                votes.getElection() != null,
+                head.getHeight(),
+                tree.getRootHeight());
+    }
+
+    /** Sends this node's status to a peer that seems to be ahead, at most once per interval. */
+    public void probe(int member) {
+        Peers.Peer peer = peers.get(member);
+        if (context.getTimeMillis() - peer.probedMillis >= INTERVAL_MILLIS) {
+            peer.probedMillis = context.getTimeMillis();
+            context.send(member, createStatus());
+        }
+    }
+
+    public void recordStatus(int sender, Status status) {
+        Peers.Peer peer = peers.get(sender);
+        peer.recordBootId(status.bootId());
+        peer.committedHeight = status.committedHeight();
+    }
+
+    public void onStatus(int sender, Status status) {
+        recordStatus(sender, status);
+        if (!peers.tryServe(sender, REPLY_BYTES)) {
+            return;
+        }
+        CertifiedHeader newest = head.get();
+        if (newest != null && status.certifiedHeight() < head.getHeight()) {
+            CertifiedRange recent = status.certifiedHeight() < tree.getRootHeight()
+                    ? server.findRecentRange(status.committedHeight() + 1)
+                    : null;
+            context.send(sender, new RangeReply(recent != null ? recent : new CertifiedRange(List.of(), newest)));
+        }
+        TermProof proof = votes.get().proof();
+        if (proof != null
+                && status.epoch() == context.getEpoch()
+                && (status.term() < votes.getTerm()
+                        || (status.term() == votes.getTerm()
+                                && !status.hasElection()
+                                && votes.getElection() != null))) {
+            context.send(sender, new TermAnnouncement(proof));
+        }
+        if (votes.isBehind(status.epoch(), status.term())
+                || status.epoch() < context.getEpoch()
+                || status.committedHeight() < tree.getRootHeight()) {
+            probe(sender);
+        }
+    }
+}
