@@ -24,10 +24,13 @@ public final class LogReader implements AutoCloseable {
     private long nextIndex;
     private long endIndex = Long.MAX_VALUE;
     private boolean confirmFreshness;
-    private @Nullable Prefetch prefetch;
 
     /** The request for the next page, sent before the current one is verified. */
-    private record Prefetch(NodeConnection connection, CompletableFuture<Response.Page> page) {}
+    private @Nullable PageRequest prefetch;
+
+    /** A request whose answer must extend the tree of {@code base}. */
+    private record PageRequest(
+            NodeConnection connection, @Nullable CertifiedCheckpoint base, CompletableFuture<Response.Page> page) {}
 
     LogReader(ShardContext shard, ReadOptions options) throws VerificationException {
         if (options.checkpoint() != null) {
@@ -36,7 +39,6 @@ public final class LogReader implements AutoCloseable {
         this.shard = shard;
         this.session = new QuerySession(shard, options.member());
         this.follow = options.follow();
-        this.known = shard.getVerified().getNewestCheckpoint(shard.getShard());
         this.nextIndex = options.firstIndex();
         this.confirmFreshness = options.checkpoint() == null;
     }
@@ -70,22 +72,25 @@ public final class LogReader implements AutoCloseable {
 
     private List<LogEntry> readPage(NodeConnection connection)
             throws IOException, VerificationException, InterruptedException {
-        CompletableFuture<Response.Page> pending = prefetch != null
-                        && prefetch.connection().equals(connection)
-                ? prefetch.page()
-                : requestPage(connection, new Freshness(VerifiedState.getTreeSize(known), confirmFreshness), nextIndex);
+        CertifiedCheckpoint newest = shard.getVerified().getNewestCheckpoint(shard.getShard());
+        PageRequest request = prefetch != null && prefetch.connection().equals(connection)
+                ? prefetch
+                : requestPage(connection, known == null ? newest : known, confirmFreshness, nextIndex);
         prefetch = null;
-        Response.Page page = session.await(pending);
+        Response.Page page = session.await(request.page());
         long treeSize = page.head().getTreeSize();
         long pageEnd = nextIndex + (page.excerpt() == null ? 0 : page.excerpt().getEntryCount());
         if (pageEnd < Math.min(endIndex, treeSize)) {
-            prefetch = new Prefetch(connection, requestPage(connection, new Freshness(treeSize, false), pageEnd));
+            prefetch = requestPage(connection, page.head().certified(), false, pageEnd);
         }
-        CertifiedCheckpoint head = shard.getVerified().verifyHead(page.head(), shard.getShard(), known);
+        CertifiedCheckpoint head = shard.getVerified().verifyHead(page.head(), shard.getShard(), request.base());
         List<LogEntry> entries = PageVerifier.verify(shard, head, nextIndex, page.excerpt());
         if (!follow) {
             endIndex = Math.min(endIndex, treeSize);
             entries = entries.subList(0, Math.clamp(endIndex - nextIndex, 0, entries.size()));
+        } else if (entries.isEmpty() && treeSize < VerifiedState.getTreeSize(newest)) {
+            throw new UnavailableException("the node's tree size is " + treeSize + "; this client has verified "
+                    + VerifiedState.getTreeSize(newest));
         }
         known = head;
         nextIndex += entries.size();
@@ -94,8 +99,12 @@ public final class LogReader implements AutoCloseable {
         return entries;
     }
 
-    private CompletableFuture<Response.Page> requestPage(
-            NodeConnection connection, Freshness freshness, long firstIndex) {
-        return connection.call(new Request.Read(freshness, firstIndex, MAX_PAGE_BYTES, follow), Response.Page.class);
+    private PageRequest requestPage(
+            NodeConnection connection, @Nullable CertifiedCheckpoint base, boolean confirm, long firstIndex) {
+        Freshness freshness = new Freshness(VerifiedState.getTreeSize(base), confirm);
+        return new PageRequest(
+                connection,
+                base,
+                connection.call(new Request.Read(freshness, firstIndex, MAX_PAGE_BYTES, follow), Response.Page.class));
     }
 }
