@@ -12,6 +12,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import org.balvane.auditlog.client.lookup.KeyMatcher;
+import org.balvane.auditlog.client.seal.KeyTagger;
 import org.balvane.auditlog.client.seal.SealingDirectory;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.CertifiedCheckpoint;
@@ -180,12 +182,13 @@ public final class AuditLogClient implements AutoCloseable {
     public KeyLookup openLookup(KeyQuery query) throws IOException, VerificationException, InterruptedException {
         int shard = computeShard(query.key());
         SealingDirectory sealing = config.getSealingDirectory();
-        if (!sealing.hasTagSecret()) {
-            return new KeyLookup(getShard(shard), query, List.of(query.key()), null, fetchCheckpoint(shard));
-        }
-        Bytes tag = sealing.createTagger(getShardCount()).computeTag(query.key());
+        List<KeyTagger> taggers = sealing.hasTagSecret() ? List.of(sealing.createTagger(getShardCount())) : List.of();
         return new KeyLookup(
-                getShard(shard), query, List.of(query.key(), tag), config.getHomeMember(), fetchCheckpoint(shard));
+                getShard(shard),
+                query,
+                new KeyMatcher(query.key(), taggers, sealing.createOpener()),
+                taggers.isEmpty() ? null : config.getHomeMember(),
+                fetchCheckpoint(shard));
     }
 
     /** Returns a checkpoint that covers every receipt issued so far. */

@@ -3,9 +3,15 @@ package org.balvane.auditlog.client;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.TreeSet;
-import org.balvane.auditlog.format.Bytes;
+import org.balvane.auditlog.client.lookup.KeyMatcher;
+import org.balvane.auditlog.client.lookup.LookupFilter;
+import org.balvane.auditlog.client.lookup.LookupVerdict;
+import org.balvane.auditlog.client.lookup.RangeStart;
+import org.balvane.auditlog.format.BlockHeader;
 import org.balvane.auditlog.format.CertifiedCheckpoint;
+import org.balvane.auditlog.format.CertifiedRange;
 import org.balvane.auditlog.format.Checkpoint;
 import org.balvane.auditlog.format.VerificationException;
 import org.balvane.auditlog.transport.api.Freshness;
@@ -15,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the entries of a {@link KeyQuery} in the tree of one fresh checkpoint. Every entry returned is verified, but
- * only {@link #scanRange} proves that none is missing. Blocking, and not thread-safe.
+ * only the verdict of {@link #scanRange} can prove that none is missing. Blocking, and not thread-safe.
  */
 public final class KeyLookup {
     /** Matches at most this far apart are fetched in one page. */
@@ -38,18 +44,18 @@ public final class KeyLookup {
 
     private final ShardContext shard;
     private final KeyQuery query;
-    private final List<Bytes> keys;
+    private final KeyMatcher matcher;
     private final @Nullable Integer indexMember;
     private final CertifiedCheckpoint head;
 
-    /** Matches any of {@code keys}; {@code indexMember} is the only member that may learn them, or null for any. */
+    /** {@code indexMember} is the only member that may learn the key and its tags, or null for any. */
     KeyLookup(
             ShardContext shard,
             KeyQuery query,
-            List<Bytes> keys,
+            KeyMatcher matcher,
             @Nullable Integer indexMember,
             CertifiedCheckpoint head) {
-        this.keys = keys;
+        this.matcher = matcher;
         this.indexMember = indexMember;
         this.shard = shard;
         this.query = query;
@@ -62,51 +68,78 @@ public final class KeyLookup {
     }
 
     /** Asks a node's index. A lying node can omit matches. */
-    public void searchIndex(Sink sink) throws IOException, VerificationException, InterruptedException {
+    public LookupVerdict searchIndex(Sink sink) throws IOException, VerificationException, InterruptedException {
+        RangeStart start = findRangeStart();
+        LookupFilter filter = new LookupFilter(query, matcher, start, getCheckpoint(), LookupVerdict.Method.INDEX);
         try (QuerySession session = new QuerySession(shard, indexMember)) {
-            for (Step step = new Step(List.of(), 0); step.nextIndex() < getTreeSize(); ) {
-                Step previous = step;
-                step = session.run(connection -> previous.isDense()
-                        ? filterPage(session, connection, previous.nextIndex())
-                        : readMatches(session, connection, previous.nextIndex()));
-                sink.accept(step.entries());
+            for (Step step = new Step(List.of(), start.index()); step.nextIndex() < getTreeSize(); ) {
+                boolean dense = step.isDense();
+                Request.FindKey request = new Request.FindKey(
+                        getTreeSize(),
+                        step.nextIndex(),
+                        matcher.getStoredKeys(),
+                        start.minLogTimeMillis(),
+                        query.untilMillis());
+                step = session.run(connection -> dense
+                        ? filterPage(session, connection, request.firstIndex(), filter)
+                        : readMatches(session, connection, request, filter));
+                sink.accept(filter.selectMatches(step.entries()));
             }
         }
+        return filter.getVerdict();
     }
 
-    /** Reads and verifies every entry of the time range, and the two that bound it; log time never decreases. */
-    public void scanRange(Sink sink) throws IOException, VerificationException, InterruptedException {
+    /** Verifies every entry of the time range, and opens the sealed ones that the client has an identity for. */
+    public LookupVerdict scanRange(Sink sink) throws IOException, VerificationException, InterruptedException {
+        RangeStart start = findRangeStart();
+        LookupFilter filter = new LookupFilter(query, matcher, start, getCheckpoint(), LookupVerdict.Method.SCAN);
         try (LogReader reader =
-                new LogReader(shard, ReadOptions.from(findProvenStart()).withCheckpoint(head))) {
+                new LogReader(shard, ReadOptions.from(start.index()).withCheckpoint(head))) {
             for (List<LogEntry> page = reader.readNext(); !page.isEmpty(); page = reader.readNext()) {
-                sink.accept(page.stream().filter(this::isMatch).toList());
+                sink.accept(filter.selectMatches(page));
                 if (page.getLast().getTimeMillis() >= query.untilMillis()) {
-                    return;
+                    break;
                 }
             }
         }
+        return filter.getVerdict();
     }
 
-    private long findProvenStart() throws IOException, VerificationException, InterruptedException {
+    private RangeStart findRangeStart() throws IOException, VerificationException, InterruptedException {
         try (QuerySession session = new QuerySession(shard, null)) {
-            return session.run(connection -> {
-                long start =
-                        Math.min(findMatches(session, connection, 0, List.of()).startIndex(), getTreeSize());
-                if (start > 0
-                        && readPage(session, connection, start - 1, 0)
-                                        .getFirst()
-                                        .getTimeMillis()
-                                >= query.sinceMillis()) {
-                    throw new VerificationException("the time range starts before index " + start);
-                }
-                return start;
-            });
+            return RangeStart.find(
+                    timeMillis -> session.run(connection -> fetchLastHeaderBefore(session, connection, timeMillis))
+                            .orElse(null),
+                    query.sinceMillis());
         }
     }
 
-    private Step readMatches(QuerySession session, NodeConnection connection, long firstIndex)
+    private Optional<BlockHeader> fetchLastHeaderBefore(
+            QuerySession session, NodeConnection connection, long timeMillis)
             throws IOException, VerificationException, InterruptedException {
-        Response.KeyMatches matches = findMatches(session, connection, firstIndex, keys);
+        CertifiedRange range = session.await(
+                        connection.call(new Request.FindTime(getTreeSize(), timeMillis), Response.TimeBoundary.class))
+                .headers();
+        List<BlockHeader> headers = shard.getVerified().verifyHeaders(range, shard.getShard());
+        List<BlockHeader> earlier = headers.stream()
+                .takeWhile(header -> header.summary().timeMillis() < timeMillis)
+                .toList();
+        if (earlier.isEmpty() && headers.getFirst().height() > 1) {
+            throw new VerificationException("the headers start after log time " + timeMillis);
+        }
+        if (earlier.size() == headers.size()
+                && headers.getLast().height() < getCheckpoint().height()) {
+            throw new UnavailableException(
+                    "the node's headers end before height " + getCheckpoint().height());
+        }
+        return earlier.reversed().stream().findFirst();
+    }
+
+    private Step readMatches(
+            QuerySession session, NodeConnection connection, Request.FindKey request, LookupFilter filter)
+            throws IOException, VerificationException, InterruptedException {
+        long firstIndex = request.firstIndex();
+        Response.KeyMatches matches = session.await(connection.call(request, Response.KeyMatches.class));
         long nextIndex = Math.min(matches.nextIndex(), getTreeSize());
         TreeSet<Long> pending = new TreeSet<>(matches.indexes());
         if (nextIndex <= firstIndex
@@ -119,7 +152,7 @@ public final class KeyLookup {
             int span = (int) (pending.headSet(index + MAX_PAGE_SPAN).last() - index);
             for (LogEntry entry : readPage(session, connection, index, span * TYPICAL_ENTRY_BYTES)) {
                 if (pending.remove(entry.getIndex())) {
-                    if (!isMatch(entry)) {
+                    if (!filter.isIndexMatch(entry)) {
                         throw new VerificationException("the entry at index " + entry.getIndex() + " does not match");
                     }
                     entries.add(entry);
@@ -129,18 +162,10 @@ public final class KeyLookup {
         return new Step(entries, nextIndex);
     }
 
-    private Step filterPage(QuerySession session, NodeConnection connection, long firstIndex)
+    private Step filterPage(QuerySession session, NodeConnection connection, long firstIndex, LookupFilter filter)
             throws IOException, VerificationException, InterruptedException {
         List<LogEntry> page = readPage(session, connection, firstIndex, LogReader.MAX_PAGE_BYTES);
-        return new Step(page.stream().filter(this::isMatch).toList(), firstIndex + page.size());
-    }
-
-    private Response.KeyMatches findMatches(
-            QuerySession session, NodeConnection connection, long firstIndex, List<Bytes> searchedKeys)
-            throws IOException, VerificationException, InterruptedException {
-        return session.await(connection.call(
-                new Request.FindKey(getTreeSize(), firstIndex, searchedKeys, query.sinceMillis(), query.untilMillis()),
-                Response.KeyMatches.class));
+        return new Step(page.stream().filter(filter::isIndexMatch).toList(), firstIndex + page.size());
     }
 
     /** Returns at least the entry at {@code index}, which is below the tree size. */
@@ -150,12 +175,6 @@ public final class KeyLookup {
                 new Request.Read(new Freshness(getTreeSize(), false), index, maxBytes, false), Response.Page.class));
         return PageVerifier.verify(
                 shard, shard.getVerified().verifyHead(page.head(), shard.getShard(), head), index, page.excerpt());
-    }
-
-    private boolean isMatch(LogEntry entry) {
-        return entry.getIndex() < getTreeSize()
-                && keys.contains(entry.getLeaf().key())
-                && query.containsTime(entry.getTimeMillis());
     }
 
     private long getTreeSize() {

@@ -5,7 +5,10 @@ import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.FormatException;
 import org.balvane.auditlog.format.Limits;
 
-/** The entries with routing key {@code key} whose log time is from {@code sinceMillis} to {@code untilMillis}, exclusive. */
+/**
+ * The entries with routing key {@code key} that may have been saved from {@code sinceMillis} to {@code untilMillis},
+ * exclusive. Log time is a lower bound, so a match can have a log time before {@code sinceMillis}.
+ */
 public record KeyQuery(Bytes key, long sinceMillis, long untilMillis) {
     public static final long END_OF_TIME_MILLIS = (1L << 62) - 1;
 
@@ -15,9 +18,5 @@ public record KeyQuery(Bytes key, long sinceMillis, long untilMillis) {
             throw new FormatException("the time range is " + Instant.ofEpochMilli(sinceMillis) + " to "
                     + Instant.ofEpochMilli(untilMillis) + "; expected a start from 1970 on and a later end");
         }
-    }
-
-    boolean containsTime(long timeMillis) {
-        return timeMillis >= sinceMillis && timeMillis < untilMillis;
     }
 }

@@ -66,9 +66,7 @@ final class PageVerifier {
     /** An entry's block is the first whose tree holds it, so the chain must start before {@code firstIndex} was added. */
     private static List<BlockHeader> verifyHeaders(
             ShardContext shard, CertifiedRange range, long firstIndex, long endIndex) throws VerificationException {
-        range.verifyLinks();
-        shard.getVerified().verify(range.last().toCertifiedCheckpoint(), shard.getShard());
-        List<BlockHeader> headers = range.getHeaders();
+        List<BlockHeader> headers = shard.getVerified().verifyHeaders(range, shard.getShard());
         if (headers.getFirst().treeSize() > firstIndex || headers.getLast().treeSize() < endIndex) {
             throw new VerificationException(
                     "the headers span tree sizes " + headers.getFirst().treeSize() + " to "

@@ -5,7 +5,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
+import org.balvane.auditlog.format.BlockHeader;
 import org.balvane.auditlog.format.CertifiedCheckpoint;
+import org.balvane.auditlog.format.CertifiedRange;
 import org.balvane.auditlog.format.Checkpoint;
 import org.balvane.auditlog.format.ConfigurationChain;
 import org.balvane.auditlog.format.SignedConfiguration;
@@ -53,6 +55,13 @@ final class VerifiedState {
                         chain.getOrigin(shard), certified.checkpoint().epoch()));
         newestCheckpoints.merge(shard, verified, (known, other) -> isAfter(other, known) ? other : known);
         return verified;
+    }
+
+    /** Verifies consecutive headers of any age, and returns them. */
+    List<BlockHeader> verifyHeaders(CertifiedRange range, int shard) throws VerificationException {
+        range.verifyLinks();
+        verify(range.last().toCertifiedCheckpoint(), shard);
+        return range.getHeaders();
     }
 
     /**

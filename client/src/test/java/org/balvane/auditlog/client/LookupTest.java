@@ -2,29 +2,42 @@ package org.balvane.auditlog.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
+import org.balvane.auditlog.client.lookup.LookupVerdict;
+import org.balvane.auditlog.client.seal.Sealer;
+import org.balvane.auditlog.client.seal.SealingDirectory;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.Entry;
+import org.balvane.auditlog.format.ProducerId;
 import org.balvane.auditlog.transport.api.Response;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 final class LookupTest extends ClientTestBase {
-    /** Covers the second of three blocks with entries. */
-    private static final KeyQuery QUERY =
-            new KeyQuery(Bytes.fromUtf8("key"), 3 * MockShard.MILLIS_PER_BLOCK, 4 * MockShard.MILLIS_PER_BLOCK);
+    /** Lies inside an outage from log time 3000 to 90000, after which the entries at indexes 2 to 4 were saved. */
+    private static final KeyQuery QUERY = new KeyQuery(Bytes.fromUtf8("key"), 80_000, 90_000);
 
     private final List<Long> found = new ArrayList<>();
 
     @BeforeEach
     void fillLog() {
         shard.addEntries(OTHER_PRODUCER, createEntries("a", "b"));
+        shard.closeWindow(3000);
         shard.addEntries(
                 OTHER_PRODUCER,
                 List.of(createEntry("c"), new Entry(Bytes.fromUtf8("other"), Bytes.fromUtf8("d")), createEntry("e")));
+        // The clocks of this window were signed before the outage.
+        shard.closeWindow(5000);
+        shard.closeWindow(90_000);
         shard.addEntries(OTHER_PRODUCER, createEntries("f"));
     }
 
@@ -51,16 +64,78 @@ final class LookupTest extends ClientTestBase {
     }
 
     @ParameterizedTest
-    @ValueSource(longs = {0, 3, 6, 99})
-    void aScanIsCompleteWhereverANodeClaimsThatTheRangeStarts(long falseStart) throws Exception {
-        setLie(
-                0,
-                Response.KeyMatches.class,
-                honest -> new Response.KeyMatches(falseStart, List.of(), honest.nextIndex()));
+    @ValueSource(longs = {0, 2000, 4000, 90_000, 99_000})
+    void aScanIsCompleteWhereverANodeClaimsThatTheRangeStarts(long falseTimeMillis) throws Exception {
+        setLie(0, Response.TimeBoundary.class, _ -> shard.findTimeBoundary(falseTimeMillis));
 
-        client.openLookup(QUERY).scanRange(this::collectIndexes);
+        LookupVerdict verdict = client.openLookup(QUERY).scanRange(this::collectIndexes);
 
         assertThat(found).containsExactly(2L, 4L);
+        assertThat(verdict.formatLine(String::valueOf))
+                .contains("2 with a log time before the range")
+                .endsWith("provably complete");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, 0", "1000, 0", "5000, 0", "5001, 2", "90000, 2", "90001, 5", "999000, 5"})
+    void anEntryMatchesUntilTheSecondWindowAfterItsOwn(long sinceMillis, long firstIndex) throws Exception {
+        KeyLookup lookup = client.openLookup(new KeyQuery(QUERY.key(), sinceMillis, KeyQuery.END_OF_TIME_MILLIS));
+        List<Long> expected = Stream.of(0L, 1L, 2L, 4L, 5L)
+                .filter(index -> index >= firstIndex)
+                .toList();
+
+        lookup.scanRange(this::collectIndexes);
+        assertThat(found).isEqualTo(expected);
+        found.clear();
+        assertThat(lookup.searchIndex(this::collectIndexes).isComplete()).isFalse();
+        assertThat(found).isEqualTo(expected);
+    }
+
+    @Test
+    void aScanIsCompleteOnlyIfItOpensEverySealedEntry(@TempDir Path directory) throws Exception {
+        for (int member = 2; member <= 3; member++) {
+            SealingDirectory keys = new SealingDirectory(directory.resolve("member" + member));
+            keys.createKeys("member" + member);
+            keys.createTagSecret();
+            Sealer sealer = keys.createSealer(1);
+            shard.addEntries(
+                    new ProducerId(member, 0, 0),
+                    List.of(
+                            sealer.seal(createEntry("g")),
+                            sealer.seal(new Entry(Bytes.fromUtf8("other"), Bytes.fromUtf8("h")))));
+        }
+        KeyQuery query = new KeyQuery(QUERY.key(), 99_000, KeyQuery.END_OF_TIME_MILLIS);
+
+        assertThat(scanRange(query))
+                .startsWith("1 entries")
+                .contains("4 sealed entries; entries of members 2, 3 may be missing")
+                .doesNotContain("complete");
+        copyKey(directory.resolve("member2/tag.secret"));
+        assertThat(scanRange(query))
+                .startsWith("2 entries")
+                .contains("those of member 2 were searched by tag; entries of member 3 may be missing")
+                .doesNotContain("complete");
+        assertThat(client.openLookup(query).searchIndex(_ -> {}).formatLine(String::valueOf))
+                .startsWith("2 entries")
+                .contains("only under 1 member's tag secret (found for member 2)");
+        copyKey(directory.resolve("member2/member2.identity"));
+        assertThat(scanRange(query))
+                .startsWith("2 entries")
+                .contains("2 sealed entries; entries of member 3 may be missing")
+                .doesNotContain("complete");
+        copyKey(directory.resolve("member3/member3.identity"));
+        assertThat(scanRange(query)).startsWith("3 entries").endsWith(": provably complete");
+    }
+
+    private String scanRange(KeyQuery query) throws Exception {
+        return client.openLookup(query).scanRange(_ -> {}).formatLine(String::valueOf);
+    }
+
+    private void copyKey(Path file) throws IOException {
+        Files.copy(
+                file,
+                Files.createDirectories(client.getConfig().getSealingDirectory().path())
+                        .resolve(file.getFileName()));
     }
 
     private void collectIndexes(List<LogEntry> entries) {

@@ -57,7 +57,6 @@ import org.balvane.auditlog.transport.tls.Identity;
 /** Nodes on real TLS sockets over one in-memory log. Tests make single nodes lie by rewriting their responses. */
 final class MockShard implements AutoCloseable {
     static final int MEMBER_COUNT = 4;
-    static final long MILLIS_PER_BLOCK = 1000;
 
     /** Returns what a node sends in place of the honest {@code response}, or null to send nothing. */
     interface Lie extends UnaryOperator<Response> {}
@@ -85,6 +84,8 @@ final class MockShard implements AutoCloseable {
     private final List<AuditLogClient> clients = new ArrayList<>();
     private final List<Endpoint> endpoints = new ArrayList<>();
     private final List<ServerSocket> unresponsiveSockets = new ArrayList<>();
+    private long timeMillis = 1000;
+    private long window = 1;
     private MemoryTree tree = new MemoryTree(List.of());
 
     MockShard(Path directory, int memberCount) throws IOException {
@@ -152,6 +153,23 @@ final class MockShard implements AutoCloseable {
         addHeader();
     }
 
+    /** Adds an empty block that closes the scoring window with the median clock {@code clockMillis}. */
+    synchronized void closeWindow(long clockMillis) {
+        timeMillis = clockMillis;
+        window++;
+        addHeader();
+    }
+
+    synchronized Response.TimeBoundary findTimeBoundary(long boundaryMillis) {
+        int earlierCount = (int) headers.stream()
+                .filter(header -> header.summary().timeMillis() < boundaryMillis)
+                .count();
+        int lastIndex = Math.min(earlierCount, headers.size() - 1);
+        return new Response.TimeBoundary(new CertifiedRange(
+                List.copyOf(headers.subList(Math.max(0, earlierCount - 1), lastIndex)),
+                network.keys.certify(headers.get(lastIndex))));
+    }
+
     synchronized Receipt createReceipt(int index) {
         return new Receipt(
                 index,
@@ -183,8 +201,8 @@ final class MockShard implements AutoCloseable {
                         leaves.size(),
                         tree.computeRoot(),
                         Hash.ZERO,
-                        height * MILLIS_PER_BLOCK,
-                        0,
+                        timeMillis,
+                        window,
                         MemberSet.ofAll(memberCount),
                         MemberSet.EMPTY),
                 Handover.NONE));
@@ -211,6 +229,7 @@ final class MockShard implements AutoCloseable {
                 List.of(new Response.Page(createHead(read.freshness()), createExcerpt((int) read.firstIndex())));
             case Request.GetCheckpoint(Freshness freshness) -> List.of(createHead(freshness));
             case Request.FindKey find -> List.of(findMatches(find));
+            case Request.FindTime find -> List.of(findTimeBoundary(find.timeMillis()));
             case Request.GetStatus _ ->
                 List.of(new NodeStatus(
                         true,
@@ -226,7 +245,7 @@ final class MockShard implements AutoCloseable {
     }
 
     private Response.KeyMatches findMatches(Request.FindKey find) {
-        long startIndex = countEntriesBefore(find.sinceMillis());
+        long startIndex = Math.max(find.firstIndex(), countEntriesBefore(find.sinceMillis()));
         return new Response.KeyMatches(
                 startIndex,
                 LongStream.range(startIndex, countEntriesBefore(find.untilMillis()))

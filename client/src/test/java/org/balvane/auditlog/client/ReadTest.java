@@ -20,6 +20,7 @@ import org.balvane.auditlog.transport.api.RefusalReason;
 import org.balvane.auditlog.transport.api.Response;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 
 final class ReadTest extends ClientTestBase {
     private static final ReadOptions HOME_ONLY = ReadOptions.from(0).withMember(0);
@@ -27,7 +28,7 @@ final class ReadTest extends ClientTestBase {
     @BeforeEach
     void fillLog() {
         shard.addEntries(OTHER_PRODUCER, createEntries("a", "b", "c"));
-        shard.addEntries(OTHER_PRODUCER, List.of());
+        shard.closeWindow(3000);
         shard.addEntries(FIRST_STREAM, createEntries("d", "e"));
     }
 
@@ -67,9 +68,7 @@ final class ReadTest extends ClientTestBase {
     void entriesHaveTheirIndexTimeAndReceipt() throws Exception {
         List<LogEntry> entries = readAll(ReadOptions.from(2));
         assertThat(entries).extracting(LogEntry::getIndex).containsExactly(2L, 3L, 4L);
-        assertThat(entries)
-                .extracting(entry -> entry.getTimeMillis() / MockShard.MILLIS_PER_BLOCK)
-                .containsExactly(2L, 4L, 4L);
+        assertThat(entries).extracting(LogEntry::getTimeMillis).containsExactly(1000L, 3000L, 3000L);
         assertThat(entries)
                 .extracting(LogEntry::getReceipt)
                 .containsExactly(shard.createReceipt(2), shard.createReceipt(3), shard.createReceipt(4));
@@ -132,6 +131,30 @@ final class ReadTest extends ClientTestBase {
         assertThatThrownBy(() -> readAll(ReadOptions.from(5).withMember(0)))
                 .isInstanceOf(VerificationException.class)
                 .hasMessageContaining("the old tree size is 6");
+    }
+
+    @Test
+    void aReaderCoversAReceiptFromAfterItWasOpened() throws Exception {
+        Response.Head staleHead = new Response.Head(client.fetchCheckpoint(0), List.of());
+        try (LogReader reader = client.read(0, ReadOptions.from(5))) {
+            client.append(createEntry("f")).get();
+            setLie(0, Response.Page.class, _ -> new Response.Page(staleHead, null));
+
+            assertThat(reader.readNext()).extracting(LogEntry::getIndex).containsExactly(5L);
+        }
+    }
+
+    @Test
+    @Timeout(30)
+    void aFollowingReaderLeavesANodeThatStaysBelowAReceipt() throws Exception {
+        try (LogReader reader = client.read(0, ReadOptions.from(4).withFollow())) {
+            assertThat(reader.readNext()).hasSize(1);
+            Response.Head staleHead = new Response.Head(reader.getCheckpoint(), List.of());
+            client.append(createEntry("f")).get();
+            setLie(0, Response.Page.class, _ -> new Response.Page(staleHead, null));
+
+            assertThat(reader.readNext()).extracting(LogEntry::getIndex).containsExactly(5L);
+        }
     }
 
     @Test

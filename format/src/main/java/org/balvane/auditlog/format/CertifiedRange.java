@@ -17,6 +17,12 @@ public record CertifiedRange(List<BlockHeader> ancestors, CertifiedHeader last) 
         return Stream.concat(ancestors.stream(), Stream.of(last.header())).toList();
     }
 
+    /** Returns this range extended by {@code parent}, the parent of its first header. */
+    public CertifiedRange withParent(BlockHeader parent) {
+        return new CertifiedRange(
+                Stream.concat(Stream.of(parent), ancestors.stream()).toList(), last);
+    }
+
     public void verify(Committee committee) throws VerificationException {
         verifyLinks();
         last.verify(committee);

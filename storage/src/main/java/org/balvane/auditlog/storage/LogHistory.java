@@ -9,6 +9,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.IntFunction;
 import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 import org.balvane.auditlog.format.Block;
 import org.balvane.auditlog.format.BlockHeader;
 import org.balvane.auditlog.format.Bytes;
@@ -196,8 +197,18 @@ public final class LogHistory implements SubtreeSource {
         if (checkpoint == null || checkpoint.header().summary().timeMillis() < timeMillis) {
             return checkpoint == null ? 0 : checkpoint.header().treeSize();
         }
+        return queryTime(timeMillis, index -> index.findFirstIndexAt(timeMillis));
+    }
+
+    /** Returns the height of the first block whose log time is at least {@code timeMillis}, which must exist. */
+    public long findFirstHeightAt(long timeMillis) {
+        return queryTime(timeMillis, index -> index.findFirstHeightAt(timeMillis));
+    }
+
+    /** Applies {@code query} to the segment in which the log time reaches {@code timeMillis}. */
+    private long queryTime(long timeMillis, ToLongFunction<SegmentIndex> query) {
         long height = findFirstSegment(
-                checkpoint.header().height(),
+                getHeight(),
                 range -> segments.queryCeiling(
                         range.lastHeight(),
                         (segment, index) -> index.end().header().summary().timeMillis() >= timeMillis));
@@ -205,7 +216,7 @@ public final class LogHistory implements SubtreeSource {
             if (index.start() != null && index.start().header().summary().timeMillis() >= timeMillis) {
                 throw new HistoryUnavailableException(Reason.GAP, "this node does not hold log time " + timeMillis);
             }
-            return index.findFirstIndexAt(timeMillis);
+            return query.applyAsLong(index);
         });
     }
 

@@ -68,6 +68,11 @@ record SegmentIndex(
         return row == 0 ? startFrontier.size() : getTable(IndexTable.BLOCKS).get(4 * (row - 1) + 2);
     }
 
+    /** Returns the height of the first block whose log time is at least {@code timeMillis}. */
+    long findFirstHeightAt(long timeMillis) {
+        return getRange().firstHeight() + findFirstBlockRow(3, timeMillis);
+    }
+
     /** Returns the offset of the first CHECKPOINT record at or above {@code height}, or empty if that is {@link #end}. */
     OptionalLong findCheckpointOffset(long height) {
         LongList table = getTable(IndexTable.CHECKPOINTS);

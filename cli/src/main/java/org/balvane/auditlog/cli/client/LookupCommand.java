@@ -2,13 +2,14 @@ package org.balvane.auditlog.cli.client;
 
 import java.io.IOException;
 import java.time.Instant;
+import java.util.Objects;
 import java.util.concurrent.Callable;
 import org.balvane.auditlog.cli.ExitCode;
 import org.balvane.auditlog.client.AuditLogClient;
 import org.balvane.auditlog.client.KeyLookup;
 import org.balvane.auditlog.client.KeyQuery;
+import org.balvane.auditlog.client.lookup.LookupVerdict;
 import org.balvane.auditlog.format.Bytes;
-import org.balvane.auditlog.format.Checkpoint;
 import org.balvane.auditlog.format.VerificationException;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -28,19 +29,20 @@ public final class LookupCommand implements Callable<Integer> {
     @Option(names = "--key", required = true, paramLabel = "K", description = "The routing key.")
     String key;
 
-    @Option(names = "--since", paramLabel = "TIME", description = "The first log time, in ISO 8601.")
+    @Option(
+            names = "--since",
+            paramLabel = "TIME",
+            description = "The start of the range in which the entries were saved, in ISO 8601.")
     Instant since = Instant.EPOCH;
 
-    @Option(names = "--until", paramLabel = "TIME", description = "The log time after the range, in ISO 8601.")
+    @Option(names = "--until", paramLabel = "TIME", description = "The exclusive end of that range, in ISO 8601.")
     @Nullable
     Instant until;
 
-    @Option(
-            names = "--complete",
-            description = "Prove that no entry is missing, by reading the whole time range instead of asking an index.")
+    @Option(names = "--complete", description = "Examine every entry of the time range instead of asking an index.")
     boolean complete;
 
-    private long matchCount;
+    private @Nullable LookupVerdict verdict;
 
     @Override
     public Integer call() throws IOException, VerificationException, InterruptedException {
@@ -53,30 +55,14 @@ public final class LookupCommand implements Callable<Integer> {
                     printer -> printMatches(lookup, printer))) {
                 return ExitCode.SUCCESS;
             }
-            Checkpoint checkpoint = lookup.getCheckpoint();
-            spec.commandLine()
-                    .getErr()
-                    .println(
-                            matchCount + " entries in shard "
-                                    + checkpoint.origin().shard() + " up to size " + checkpoint.treeSize() + ": "
-                                    + (complete
-                                            ? "provably complete"
-                                            : "each is verified, but completeness rests on one node's index; --complete proves it"));
+            spec.commandLine().getErr().println(Objects.requireNonNull(verdict).formatLine(String::valueOf));
         }
         return ExitCode.SUCCESS;
     }
 
     private void printMatches(KeyLookup lookup, BackgroundPrinter printer)
             throws IOException, VerificationException, InterruptedException {
-        KeyLookup.Sink sink = entries -> {
-            printer.print(entries);
-            matchCount += entries.size();
-        };
-        if (complete) {
-            lookup.scanRange(sink);
-        } else {
-            lookup.searchIndex(sink);
-        }
+        verdict = complete ? lookup.scanRange(printer::print) : lookup.searchIndex(printer::print);
     }
 
     private static long toMillis(Instant time) {

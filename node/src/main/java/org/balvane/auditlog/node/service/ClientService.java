@@ -199,6 +199,12 @@ public final class ClientService implements Acceptor, AutoCloseable {
                         requestId,
                         new Freshness(find.treeSize(), false),
                         _ -> KeySearch.findMatches(context.history(), find));
+            case Request.FindTime(long treeSize, long timeMillis) ->
+                serveProof(
+                        session,
+                        requestId,
+                        new Freshness(treeSize, false),
+                        checkpoint -> KeySearch.findTimeBoundary(context.history(), checkpoint, timeMillis));
             case Request.GetStatus _ -> session.respond(requestId, replica.getStatus());
             case Request.GetEvidence _ -> session.respond(requestId, new Response.EvidenceList(replica.getEvidence()));
             case Request.HandOver _ -> handOver(session, requestId);

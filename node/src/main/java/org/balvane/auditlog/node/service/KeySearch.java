@@ -1,6 +1,8 @@
 package org.balvane.auditlog.node.service;
 
 import java.util.List;
+import org.balvane.auditlog.format.CertifiedHeader;
+import org.balvane.auditlog.format.CertifiedRange;
 import org.balvane.auditlog.storage.LogHistory;
 import org.balvane.auditlog.transport.api.Request;
 import org.balvane.auditlog.transport.api.Response;
@@ -24,5 +26,14 @@ final class KeySearch {
                 .toList();
         long nextIndex = indexes.size() == Response.KeyMatches.MAX_INDEX_COUNT ? indexes.getLast() + 1 : searchedEnd;
         return new Response.KeyMatches(startIndex, indexes, nextIndex >= endIndex ? request.treeSize() : nextIndex);
+    }
+
+    static Response.TimeBoundary findTimeBoundary(LogHistory history, CertifiedHeader checkpoint, long timeMillis) {
+        if (checkpoint.header().summary().timeMillis() < timeMillis) {
+            return new Response.TimeBoundary(new CertifiedRange(List.of(), checkpoint));
+        }
+        long height = history.findFirstHeightAt(timeMillis);
+        CertifiedRange range = history.readHeaders(height, 1);
+        return new Response.TimeBoundary(height == 1 ? range : range.withParent(history.readParentHeader(height)));
     }
 }

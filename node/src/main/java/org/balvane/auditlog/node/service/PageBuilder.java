@@ -70,12 +70,10 @@ final class PageBuilder {
                 collector.addBlock(history.readBlock(header.height(), collector::allocate));
             }
         }
-        List<BlockHeader> ancestors = new ArrayList<>(headers.ancestors());
-        ancestors.addFirst(history.readParentHeader(firstHeight));
         return new LogExcerpt(
                 collector.runs,
                 RangeProof.build(history, firstIndex, collector.nextIndex, treeSize),
-                new CertifiedRange(ancestors, headers.last()));
+                headers.withParent(history.readParentHeader(firstHeight)));
     }
 
     /** Takes consecutive entries until they exceed a size; always at least one. */

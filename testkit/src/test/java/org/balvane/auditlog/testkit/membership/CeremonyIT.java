@@ -100,20 +100,23 @@ final class CeremonyIT {
                 .contains("differs from");
     }
 
+    /** Returns the first observed log time after {@code time}. */
+    private static Instant waitForLogTimeAfter(Path client, Instant time) throws Exception {
+        waitUntil("log time passes " + time, () -> fetchLogTime(client).isAfter(time));
+        return fetchLogTime(client);
+    }
+
+    private static Instant fetchLogTime(Path client) throws Exception {
+        JsonNode report = JsonMapper.shared()
+                .readTree(Auditlog.run("status", "--json", "--client", client).output());
+        return Instant.ofEpochMilli(
+                report.get("shards").get(0).get("time_millis").asLong());
+    }
+
     private void checkLookups(Path client) throws Exception {
+        // The second window after the earlier entries proves that they precede the range.
+        Instant end = waitForLogTimeAfter(client, waitForLogTimeAfter(client, fetchLogTime(client)));
         Instant start = Instant.now();
-        waitUntil("log time passes " + start, () -> {
-            JsonNode report = JsonMapper.shared()
-                    .readTree(Auditlog.run(
-                                    "verify",
-                                    "log",
-                                    "--json",
-                                    "--genesis",
-                                    directory.resolve("genesis.json"),
-                                    getHome(2))
-                            .output());
-            return report.get("shards").get(0).get("time_millis").asLong() > start.toEpochMilli();
-        });
         appendLines(client, "alice", 4, directory.resolve("later.jsonl"));
         try (AuditLogClient producer = AuditLogClient.open(client)) {
             SealingDirectory sealing = producer.getConfig().getSealingDirectory();
@@ -129,7 +132,7 @@ final class CeremonyIT {
                     .isEqualTo(Stream.concat(early.stream(), late.stream()).toList());
             assertThat(findIndexes(client, mode, "--key=alice", "--since=" + start))
                     .isEqualTo(late);
-            assertThat(findIndexes(client, mode, "--key=alice", "--until=" + start))
+            assertThat(findIndexes(client, mode, "--key=alice", "--until=" + end))
                     .isEqualTo(early);
             assertThat(findIndexes(client, mode, "--key=carol")).isEmpty();
         }
@@ -167,7 +170,10 @@ final class CeremonyIT {
                         Stream.concat(Stream.of("lookup", "--client", client, mode), Stream.of(options))
                                 .toArray())
                 .expectExitCode(0);
-        assertThat(result.errors().contains("provably complete")).isEqualTo(mode.equals("--complete"));
+        // The client holds its member's tag secret, but no identity.
+        assertThat(result.errors().contains("every plaintext entry")
+                        || result.errors().contains("provably complete"))
+                .isEqualTo(mode.equals("--complete"));
         return result.output()
                 .lines()
                 .map(line -> JsonMapper.shared().readTree(line).get("index").asLong())

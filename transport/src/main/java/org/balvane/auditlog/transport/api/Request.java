@@ -38,7 +38,8 @@ public sealed interface Request extends Encodable {
                     SubmitConfiguration.class,
                     decoder -> new SubmitConfiguration(SignedConfiguration.readFrom(decoder)))
             .register(9, GetEvidence.class, decoder -> new GetEvidence())
-            .register(10, FindKey.class, FindKey::readFrom);
+            .register(10, FindKey.class, FindKey::readFrom)
+            .register(11, FindTime.class, decoder -> new FindTime(decoder.readU64(), decoder.readU64()));
 
     /**
      * The first request of a connection. The node sends each epoch after {@code knownEpoch} as a {@link
@@ -120,6 +121,14 @@ public sealed interface Request extends Encodable {
                     .writeList(keys)
                     .writeI64(sinceMillis)
                     .writeI64(untilMillis);
+        }
+    }
+
+    /** Asks a node that covers {@code treeSize} for the {@link Response.TimeBoundary} of {@code timeMillis}. */
+    record FindTime(long treeSize, long timeMillis) implements Request {
+        @Override
+        public void writeTo(Encoder encoder) {
+            encoder.writeI64(treeSize).writeI64(timeMillis);
         }
     }
 

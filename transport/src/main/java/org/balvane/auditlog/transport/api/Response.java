@@ -2,6 +2,7 @@ package org.balvane.auditlog.transport.api;
 
 import java.util.List;
 import org.balvane.auditlog.format.CertifiedCheckpoint;
+import org.balvane.auditlog.format.CertifiedRange;
 import org.balvane.auditlog.format.Decoder;
 import org.balvane.auditlog.format.Encodable;
 import org.balvane.auditlog.format.Encoder;
@@ -27,6 +28,7 @@ public sealed interface Response extends Encodable
                 Response.Inclusion,
                 Response.EvidenceList,
                 Response.KeyMatches,
+                Response.TimeBoundary,
                 NodeStatus {
     int MAX_TEXT_BYTES = 4096;
 
@@ -57,7 +59,8 @@ public sealed interface Response extends Encodable
                     EvidenceList.class,
                     decoder -> new EvidenceList(decoder.readList("evidence", Integer.MAX_VALUE, Evidence::readFrom)))
             .register(10, NodeStatus.class, NodeStatus::readFrom)
-            .register(11, KeyMatches.class, KeyMatches::readFrom);
+            .register(11, KeyMatches.class, KeyMatches::readFrom)
+            .register(12, TimeBoundary.class, decoder -> new TimeBoundary(CertifiedRange.readFrom(decoder)));
 
     /** Reads a node's free text, and replaces the control characters with which it could forge terminal or log output. */
     static String readText(Decoder decoder) {
@@ -173,6 +176,14 @@ public sealed interface Response extends Encodable
             encoder.writeI64(startIndex).writeU32(indexes.size());
             indexes.forEach(encoder::writeI64);
             encoder.writeI64(nextIndex);
+        }
+    }
+
+    /** Holds the first header that reaches a log time, and its parent; or the newest header if none reaches it. */
+    record TimeBoundary(CertifiedRange headers) implements Response {
+        @Override
+        public void writeTo(Encoder encoder) {
+            encoder.write(headers);
         }
     }
 }

@@ -1,0 +1,54 @@
+package org.balvane.auditlog.client.lookup;
+
+import java.util.List;
+import java.util.stream.Stream;
+import org.balvane.auditlog.client.seal.EntryView;
+import org.balvane.auditlog.client.seal.KeyTagger;
+import org.balvane.auditlog.client.seal.Opener;
+import org.balvane.auditlog.format.Bytes;
+
+/**
+ * Decides whether an entry has a routing key. A sealed entry carries only its member's tag of the key, so the reader
+ * needs that member's tag secret to find it in an index, and an identity that opens it to rule it out. Thread-safe.
+ */
+public final class KeyMatcher {
+    public enum Result {
+        MATCH,
+        MISMATCH,
+        /** The entry is sealed, has none of the reader's tags, and no identity of the reader opens it. */
+        UNKNOWN
+    }
+
+    private final Bytes key;
+    private final List<Bytes> storedKeys;
+    private final Opener opener;
+
+    /** Takes one element of {@code taggers} for each tag secret that the reader holds. */
+    public KeyMatcher(Bytes key, List<KeyTagger> taggers, Opener opener) {
+        this.key = key;
+        this.storedKeys = Stream.concat(Stream.of(key), taggers.stream().map(tagger -> tagger.computeTag(key)))
+                .distinct()
+                .toList();
+        this.opener = opener;
+    }
+
+    /** Returns the keys to search in an index: the routing key and its tags. */
+    public List<Bytes> getStoredKeys() {
+        return storedKeys;
+    }
+
+    public int getTagCount() {
+        return storedKeys.size() - 1;
+    }
+
+    public Result classifyEntry(Bytes storedKey, Bytes data) {
+        if (storedKeys.contains(storedKey)) {
+            return Result.MATCH;
+        }
+        EntryView view = opener.open(storedKey, data);
+        return switch (view.seal()) {
+            case NONE, OPENED -> view.key().equals(key) ? Result.MATCH : Result.MISMATCH;
+            case CLOSED, INVALID -> Result.UNKNOWN;
+        };
+    }
+}

@@ -1,0 +1,87 @@
+package org.balvane.auditlog.client.lookup;
+
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import org.balvane.auditlog.client.KeyQuery;
+import org.balvane.auditlog.client.LogEntry;
+import org.balvane.auditlog.format.Checkpoint;
+import org.balvane.auditlog.format.MemberSet;
+
+/** Selects the matches among the verified entries of one lookup, and counts them for its verdict. Not thread-safe. */
+public final class LookupFilter {
+    private final KeyQuery query;
+    private final KeyMatcher matcher;
+    private final RangeStart start;
+    private final Checkpoint checkpoint;
+    private final LookupVerdict.Method method;
+    private long matchCount;
+    private long earlyMatchCount;
+    private long unopenedCount;
+    private MemberSet tagMatchMembers = MemberSet.EMPTY;
+    private MemberSet unopenedMembers = MemberSet.EMPTY;
+
+    public LookupFilter(
+            KeyQuery query, KeyMatcher matcher, RangeStart start, Checkpoint checkpoint, LookupVerdict.Method method) {
+        this.query = query;
+        this.matcher = matcher;
+        this.start = start;
+        this.checkpoint = checkpoint;
+        this.method = method;
+    }
+
+    /** Returns whether an honest index names {@code entry}. */
+    public boolean isIndexMatch(LogEntry entry) {
+        return isInRange(entry)
+                && matcher.getStoredKeys().contains(entry.getLeaf().key());
+    }
+
+    /** Returns the matches in {@code entries}, in order. A scan must pass every entry of the range exactly once. */
+    public List<LogEntry> selectMatches(List<LogEntry> entries) {
+        List<LogEntry> candidates = entries.stream()
+                .filter(method == LookupVerdict.Method.SCAN ? this::isInRange : this::isIndexMatch)
+                .toList();
+        Iterator<KeyMatcher.Result> results = candidates.parallelStream()
+                .map(entry -> matcher.classifyEntry(entry.getLeaf().key(), entry.getData()))
+                .toList()
+                .iterator();
+        List<LogEntry> matches = new ArrayList<>();
+        for (LogEntry entry : candidates) {
+            int member = entry.getLeaf().producer().member();
+            switch (results.next()) {
+                case MATCH -> {
+                    matches.add(entry);
+                    earlyMatchCount += entry.getTimeMillis() < query.sinceMillis() ? 1 : 0;
+                    if (isIndexMatch(entry) && !entry.getLeaf().key().equals(query.key())) {
+                        tagMatchMembers = tagMatchMembers.with(member);
+                    }
+                }
+                case UNKNOWN -> {
+                    unopenedCount++;
+                    unopenedMembers = unopenedMembers.with(member);
+                }
+                case MISMATCH -> {}
+            }
+        }
+        matchCount += matches.size();
+        return matches;
+    }
+
+    public LookupVerdict getVerdict() {
+        return new LookupVerdict(
+                checkpoint,
+                method,
+                matchCount,
+                earlyMatchCount,
+                matcher.getTagCount(),
+                tagMatchMembers,
+                unopenedCount,
+                unopenedMembers);
+    }
+
+    private boolean isInRange(LogEntry entry) {
+        return entry.getIndex() >= start.index()
+                && entry.getIndex() < checkpoint.treeSize()
+                && entry.getTimeMillis() < query.untilMillis();
+    }
+}

@@ -1,0 +1,83 @@
+package org.balvane.auditlog.client.lookup;
+
+import java.util.Arrays;
+import java.util.function.IntFunction;
+import java.util.stream.Collectors;
+import org.balvane.auditlog.format.Checkpoint;
+import org.balvane.auditlog.format.MemberSet;
+
+/**
+ * What one lookup found, and what it could not search.
+ *
+ * @param earlyMatchCount the matches whose log time is before the start of the query; see {@link RangeStart}
+ * @param tagCount the number of tag secrets that the reader holds
+ * @param tagMatchMembers the members that appended a match under one of the reader's tags, and so use that tag secret
+ * @param unopenedCount the entries of a {@link Method#SCAN} that are {@link KeyMatcher.Result#UNKNOWN}
+ * @param unopenedMembers the members that appended those entries
+ */
+public record LookupVerdict(
+        Checkpoint checkpoint,
+        Method method,
+        long matchCount,
+        long earlyMatchCount,
+        int tagCount,
+        MemberSet tagMatchMembers,
+        long unopenedCount,
+        MemberSet unopenedMembers) {
+    public enum Method {
+        /** An unverified index named the candidates. */
+        INDEX,
+        /** Every entry of the time range was verified and examined. */
+        SCAN
+    }
+
+    /** Returns whether no member has another entry with the key in the time range, up to {@link #checkpoint}. */
+    public boolean isComplete() {
+        return method == Method.SCAN && unopenedCount == 0;
+    }
+
+    /** Returns the verdict as one line, with each member as {@code formatMember} names it. */
+    public String formatLine(IntFunction<String> formatMember) {
+        return matchCount + " entries in shard " + checkpoint.origin().shard() + " up to size " + checkpoint.treeSize()
+                + (earlyMatchCount == 0
+                        ? ""
+                        : " (" + earlyMatchCount
+                                + " with a log time before the range, which may have been saved in it)")
+                + ": " + (method == Method.SCAN ? formatScanScope(formatMember) : formatIndexScope(formatMember));
+    }
+
+    private String formatScanScope(IntFunction<String> formatMember) {
+        if (isComplete()) {
+            return "provably complete";
+        }
+        MemberSet taggedMembers = unopenedMembers.intersect(tagMatchMembers);
+        MemberSet unsearchedMembers = unopenedMembers.subtract(tagMatchMembers);
+        return "searched every plaintext entry and every sealed entry that opens; no identity opens " + unopenedCount
+                + " sealed entries"
+                + (taggedMembers.isEmpty()
+                        ? ""
+                        : "; those of " + formatMembers(taggedMembers, formatMember) + " were searched by tag")
+                + (unsearchedMembers.isEmpty()
+                        ? ""
+                        : "; entries of " + formatMembers(unsearchedMembers, formatMember) + " may be missing"
+                                + (tagCount > tagMatchMembers.size()
+                                        ? ", unless this reader holds that member's tag secret"
+                                        : ""));
+    }
+
+    private String formatIndexScope(IntFunction<String> formatMember) {
+        return "each is verified, but an unverified index can omit entries, and sealed entries were "
+                + (tagCount == 0
+                        ? "not searched without a tag secret"
+                        : "searched only under " + tagCount
+                                + (tagCount == 1 ? " member's tag secret" : " members' tag secrets"))
+                + (tagMatchMembers.isEmpty() ? "" : " (found for " + formatMembers(tagMatchMembers, formatMember) + ")")
+                + "; --complete examines every entry";
+    }
+
+    private static String formatMembers(MemberSet members, IntFunction<String> formatMember) {
+        return Arrays.stream(members.toArray())
+                .mapToObj(formatMember)
+                .collect(Collectors.joining(", ", members.size() == 1 ? "member " : "members ", ""));
+    }
+}
