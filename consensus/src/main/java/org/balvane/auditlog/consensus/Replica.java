@@ -192,17 +192,10 @@ public final class Replica {
         lag = new LagMonitor(tree, head);
         prepareTally = new PrepareTally(context, peers, tree, votes, head, headers, status::probe);
         prepareVoter = new PrepareVoter(
-                context,
-                peers,
-                block -> chunkStates.get(block).chunks != null,
-                tree,
-                votes,
-                head,
-                convictions,
-                prepareTally);
+                context, block -> chunkStates.get(block).chunks != null, tree, votes, head, convictions, prepareTally);
         commitVoter = new CommitVoter(context, peers, tree, votes, convictions);
         checkpointTally = new CheckpointTally(context, peers, tree, votes, head, headers, status::probe);
-        checkpointVoter = new CheckpointVoter(context, peers, tree, votes, head, commitVoter, checkpointTally);
+        checkpointVoter = new CheckpointVoter(context, tree, votes, head, commitVoter, checkpointTally);
         terms = new TermKeeper(context, peers, tree, votes, head, health::getMillis, status::probe, this::onTermChange);
         recovery = new Recovery(context, peers, tree, votes, head, health, terms, prepareVoter, status);
         elector = new Elector(
@@ -320,7 +313,7 @@ public final class Replica {
     /** Repeats what {@code member} may have missed while it was disconnected. */
     public void onPeerConnected(int member) {
         recovery.onPeerConnected(member);
-        peers.get(member).readsFastVotes = false;
+
         retransmitter.resend(MemberSet.of(member));
     }
 
@@ -360,14 +353,6 @@ public final class Replica {
         boolean accepted = proposer.requestHandover(cause);
         context.finishEvent();
         return accepted;
-    }
-
-    /**
-     * Casts no more early votes, before a shutdown. Returns true once the vote state on disk is at version 1, which
-     * release 0.1.0 can read; that takes about one block.
-     */
-    public boolean stopEarlyVotes() {
-        return prepareVoter.stopEarlyVotes();
     }
 
     /** Yields true once {@link #getCheckpointedState} covers every receipt issued before this call, or false after 2 s. */

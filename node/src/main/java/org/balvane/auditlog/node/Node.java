@@ -81,7 +81,6 @@ final class Node implements AutoCloseable {
                 heapShrinker.sampleAllocation();
             }
             supervisor.handOverLeadership();
-            supervisor.stopEarlyVotes();
         }
     }
 

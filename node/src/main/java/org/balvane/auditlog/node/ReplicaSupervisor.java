@@ -24,7 +24,6 @@ final class ReplicaSupervisor implements AutoCloseable {
 
     private static final Duration RESTART_INTERVAL = Duration.ofSeconds(3);
     private static final Duration HANDOVER_TIMEOUT = Duration.ofSeconds(2);
-    private static final Duration EARLY_VOTE_TIMEOUT = Duration.ofSeconds(1);
     private static final Duration POLL_INTERVAL = Duration.ofMillis(10);
 
     private final NodeContext context;
@@ -86,20 +85,6 @@ final class ReplicaSupervisor implements AutoCloseable {
                     () -> LOG.warn("No successor took over within {} s", HANDOVER_TIMEOUT.toSeconds()));
         } catch (ExecutionException | TimeoutException e) {
             LOG.warn("The handover failed", e);
-        }
-    }
-
-    /** Waits briefly for the blocks of this node's early votes, so that release 0.1.0 can open the data directory. */
-    void stopEarlyVotes() throws InterruptedException {
-        ReplicaSession current = dispatcher.findRunningSession();
-        try {
-            if (current != null
-                    && pollUntil(EARLY_VOTE_TIMEOUT, current.getReplica()::stopEarlyVotes, isStopped -> isStopped)
-                            .isEmpty()) {
-                LOG.info("The vote state stays at version 2, because an early vote's block has not arrived");
-            }
-        } catch (ExecutionException | TimeoutException e) {
-            LOG.warn("Cannot stop early votes", e);
         }
     }
 

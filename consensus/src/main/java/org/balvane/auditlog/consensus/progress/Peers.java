@@ -36,9 +36,6 @@ public final class Peers implements PeerClaims {
         /** The highest block that it claims to hold, by a commit vote or a prepare vote that is not early. */
         private @Nullable BlockId newestHeld;
 
-        /** Whether it has sent a tentative vote since it connected. Release 0.1.0 drops tentative and early votes. */
-        public boolean readsFastVotes;
-
         /** The highest block for which it has sent a vote of its own. */
         public long votedHeight;
 
@@ -140,12 +137,6 @@ public final class Peers implements PeerClaims {
         return select(peer -> peer.newestHeld != null && !block.isAfter(peer.newestHeld));
     }
 
-    /** Returns the peers that may not count an early or a tentative vote. */
-    @Override
-    public MemberSet selectLegacy() {
-        return select(peer -> !peer.readsFastVotes);
-    }
-
     public MemberSet select(Predicate<Peer> predicate) {
         MemberSet selected = MemberSet.EMPTY;
         for (int member = 0; member < peers.size(); member++) {
@@ -188,11 +179,6 @@ public final class Peers implements PeerClaims {
         Peer peer = peers.get(voter);
         peer.votedHeight = Math.max(peer.votedHeight, checkpoint.height());
         peer.committedHeight = Math.max(peer.committedHeight, committedHeight);
-    }
-
-    @Override
-    public void recordFastVote(int voter) {
-        peers.get(voter).readsFastVotes = true;
     }
 
     @Override

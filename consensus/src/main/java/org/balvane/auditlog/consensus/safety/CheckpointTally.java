@@ -86,7 +86,7 @@ public final class CheckpointTally {
     /** Counts a vote from {@code voter}, which may be this node. */
     public void onTentativeVote(int voter, TentativeCheckpointVote vote) {
         Checkpoint checkpoint = vote.checkpoint();
-        peers.recordFastVote(voter);
+
         if (admit(voter, checkpoint, vote.committedHeight())
                 && votes.isCurrent(checkpoint.epoch(), vote.term())
                 && tentativeTally.add(voter, checkpoint.height(), checkpoint, vote.signature()) != null) {

@@ -21,7 +21,6 @@ public final class CheckpointVoter {
     private static final int MAX_SIGNED_AT_ONCE = 3;
 
     private final Context context;
-    private final PeerClaims peers;
     private final BlockTree tree;
     private final VoteJournal votes;
     private final CertifiedHead head;
@@ -32,14 +31,12 @@ public final class CheckpointVoter {
 
     public CheckpointVoter(
             Context context,
-            PeerClaims peers,
             BlockTree tree,
             VoteJournal votes,
             CertifiedHead head,
             CommitVoter commitVoter,
             CheckpointTally tally) {
         this.context = context;
-        this.peers = peers;
         this.tree = tree;
         this.votes = votes;
         this.head = head;
@@ -99,7 +96,9 @@ public final class CheckpointVoter {
             Signature signature = block.tentativeSignature;
             boolean isTentativeVoteCurrent = signature != null && block.isInTerm(context.getEpoch(), votes.getTerm());
             newestFinalVote = new CheckpointVote(checkpoint, signature != null ? signature : sign(checkpoint));
-            context.send(isTentativeVoteCurrent ? peers.selectLegacy() : context.others, newestFinalVote);
+            if (!isTentativeVoteCurrent) {
+                context.broadcast(newestFinalVote);
+            }
             tally.onFinalVote(context.self, newestFinalVote);
         }
     }

@@ -15,10 +15,6 @@ public interface PeerClaims {
 
     void recordCheckpointVote(int voter, Checkpoint checkpoint, long committedHeight);
 
-    void recordFastVote(int voter);
-
-    MemberSet selectLegacy();
-
     /** Returns the peers that claim to hold {@code block} or a later one. */
     MemberSet selectHolders(BlockId block);
 

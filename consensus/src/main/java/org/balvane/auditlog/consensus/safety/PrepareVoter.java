@@ -25,7 +25,6 @@ public final class PrepareVoter {
     public static final int MAX_EARLY_DEPTH_BLOCKS = 4;
 
     private final Context context;
-    private final PeerClaims peers;
     private final Predicate<PendingBlock> isReceiving;
     private final BlockTree tree;
     private final VoteJournal votes;
@@ -38,11 +37,9 @@ public final class PrepareVoter {
 
     private @Nullable Prepare newestVote;
     private @Nullable EarlyPrepare newestEarlyVote;
-    private boolean areEarlyVotesStopped;
 
     public PrepareVoter(
             Context context,
-            PeerClaims peers,
             Predicate<PendingBlock> isReceiving,
             BlockTree tree,
             VoteJournal votes,
@@ -50,7 +47,6 @@ public final class PrepareVoter {
             Convictions convictions,
             PrepareTally tally) {
         this.context = context;
-        this.peers = peers;
         this.isReceiving = isReceiving;
         this.tree = tree;
         this.votes = votes;
@@ -82,12 +78,6 @@ public final class PrepareVoter {
         if (preparedTip == null || id.isAfter(preparedTip)) {
             preparedTip = id;
         }
-    }
-
-    /** Returns whether the synced vote state is free of early votes. */
-    public boolean stopEarlyVotes() {
-        areEarlyVotesStopped = true;
-        return votes.get().earlyTip() == null && votes.getDurable().earlyTip() == null;
     }
 
     /** Votes reveal conflicting blocks. A block that {@code endedTerm} left without a vote is shown by its header instead. */
@@ -141,7 +131,7 @@ public final class PrepareVoter {
      * in its payload, is always validated first, together with everything that it inherits.
      */
     private boolean isEarlyCandidate(PendingBlock block) {
-        if (!isReceiving.test(block) || areEarlyVotesStopped) {
+        if (!isReceiving.test(block)) {
             return false;
         }
         PendingBlock current = block;
@@ -168,7 +158,9 @@ public final class PrepareVoter {
         if (earlyTip != null && !earlyTip.isAfter(block.getId())) {
             votes.update(votes.get().withEarlyTip(null));
         }
-        context.send(earlySignature != null ? peers.selectLegacy() : context.others, newestVote);
+        if (earlySignature == null) {
+            context.broadcast(newestVote);
+        }
         tally.onOwnVote(newestVote);
     }
 

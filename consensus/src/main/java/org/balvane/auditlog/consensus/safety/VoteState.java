@@ -35,8 +35,8 @@ public record VoteState(
         implements Encodable {
     static final VoteState INITIAL = new VoteState(0, 0, null, null, null, List.of(), List.of());
 
-    /** Version 1 lacks {@code earlyTip}. It is written whenever that is null, so that release 0.1.0 can read it. */
-    private static final int VERSION = 2;
+    /** Version 1 has no {@code earlyTip}, and version 2 always has one. */
+    private static final int VERSION = 3;
 
     private static final int MAX_EPOCH_END_COUNT = 2;
 
@@ -51,7 +51,11 @@ public record VoteState(
                 decoder.readU64(),
                 decoder.readNullable(TermProof.CODEC::readFrom),
                 decoder.readNullable(PrepareCertificate::readFrom),
-                version == 1 ? null : BlockId.readFrom(decoder),
+                switch (version) {
+                    case 1 -> null;
+                    case 2 -> BlockId.readFrom(decoder);
+                    default -> decoder.readNullable(BlockId::readFrom);
+                },
                 decoder.readList("evidence", Limits.MAX_MEMBER_COUNT, Evidence::readFrom),
                 decoder.readList("epoch end", MAX_EPOCH_END_COUNT, CertifiedHeader::readFrom));
     }
@@ -92,14 +96,13 @@ public record VoteState(
 
     @Override
     public void writeTo(Encoder encoder) {
-        encoder.writeU8(earlyTip == null ? 1 : VERSION)
+        encoder.writeU8(VERSION)
                 .writeU32(epoch)
                 .writeI64(term)
                 .writeNullable(proof == null ? null : TermProof.CODEC.tag(proof))
-                .writeNullable(lock);
-        if (earlyTip != null) {
-            encoder.write(earlyTip);
-        }
-        encoder.writeList(evidence).writeList(epochEnds);
+                .writeNullable(lock)
+                .writeNullable(earlyTip)
+                .writeList(evidence)
+                .writeList(epochEnds);
     }
 }

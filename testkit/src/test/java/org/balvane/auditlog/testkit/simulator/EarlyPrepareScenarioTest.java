@@ -191,7 +191,7 @@ class EarlyPrepareScenarioTest {
         assertThat(earlyVotes).isEmpty();
     }
 
-    /** A node of release 0.1.0 takes f + 1 prepare votes for proof that a block is valid. */
+    /** An ordinary vote claims that its sender holds the block. */
     @Test
     void earlyVoteIsNeverSentAsAnOrdinaryOne() {
         Scenario scenario = start(7, 2);
@@ -210,20 +210,6 @@ class EarlyPrepareScenarioTest {
         assertThat(prepared)
                 .isNotEmpty()
                 .doesNotContain(findUnusableHeader(sent).computeId());
-    }
-
-    @Test
-    void voteStateReturnsToVersion1BeforeAShutdown() {
-        Scenario scenario = start(7, 1);
-        scenario.shard.getWorkload().addProducer(scenario.shard.getLeader(), 2);
-        SimulatedNode node = scenario.shard.getNode(scenario.getFollower());
-        scenario.runFor(500);
-        assertThat(node.getDisk().copy().open(0).voteState().toByteArray()[0]).isEqualTo((byte) 2);
-
-        assertThat(scenario.waitUntil(node.getReplica()::stopEarlyVotes)).isLessThan(200);
-
-        scenario.runFor(500);
-        assertThat(node.getDisk().copy().open(0).voteState().toByteArray()[0]).isEqualTo((byte) 1);
     }
 
     /** The checker of honest bans fails the run on a rollback warning. */

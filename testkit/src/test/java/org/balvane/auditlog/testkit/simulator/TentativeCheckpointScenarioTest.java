@@ -63,19 +63,19 @@ class TentativeCheckpointScenarioTest {
         assertThat(signed).noneMatch(checkpoint -> logged.contains(checkpoint.headerHash()));
     }
 
-    /** A node of release 0.1.0 neither sends nor reads tentative and early votes. Exactly a quorum is up, so every vote counts. */
+    /** Some nodes lose every tentative and early vote. Exactly a quorum is up, so every vote counts. */
     @ParameterizedTest
     @ValueSource(ints = {1, 3, 4})
-    void nodesWithoutTentativeVotesCertifyTogetherWithTheOthers(int legacyCount) {
+    void nodesWithoutTentativeVotesCertifyTogetherWithTheOthers(int lossyCount) {
         Settings settings = Scenario.createSettings(7);
         settings.tuning = Scenario.CODING_EVERY_BLOCK;
         Scenario scenario = new Scenario(settings);
         MemberSet down = scenario.getFollowers(2);
-        MemberSet legacy = scenario.getFollowers(2 + legacyCount).subtract(down);
+        MemberSet lossy = scenario.getFollowers(2 + lossyCount).subtract(down);
         scenario.network.setFilter((sender, recipient, message) ->
                 !((message instanceof TentativeCheckpointVote || message instanceof EarlyPrepare)
-                        && (legacy.contains(sender) || legacy.contains(recipient))));
-        for (int member : legacy) {
+                        && (lossy.contains(sender) || lossy.contains(recipient))));
+        for (int member : lossy) {
             scenario.shard.crash(member);
             scenario.shard.start(member);
             scenario.waitUntil(() -> scenario.getStatus(member).recovered());
@@ -86,6 +86,6 @@ class TentativeCheckpointScenarioTest {
         scenario.assertStableFor(5000);
         assertThat(scenario.shard.getWorkload().getProducers())
                 .allMatch(producer -> producer.hasReceiptSince(scenario.getTimeMillis() - 2000));
-        assertThat(legacy).allMatch(scenario::read);
+        assertThat(lossy).allMatch(scenario::read);
     }
 }
