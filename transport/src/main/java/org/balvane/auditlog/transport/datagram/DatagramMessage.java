@@ -6,7 +6,7 @@ import org.balvane.auditlog.format.Bytes;
 public record DatagramMessage(int channel, Bytes body, Protection protection) {
     static final int HEADER_LENGTH = 4;
 
-    int getEncodedLength() {
+    public int getEncodedLength() {
         return HEADER_LENGTH + body.length();
     }
 }

@@ -18,13 +18,16 @@ public final class DatagramSession {
     /** A message on this channel is padding, and asks for feedback at once. */
     private static final int PROBE_CHANNEL = 255;
 
-    private static final int BATCH_OVERHEAD = Feedback.LENGTH + BatchCipher.TAG_LENGTH;
-    private static final int MAX_CONTENT_LENGTH = FragmentHeader.MAX_BATCH_LENGTH - BATCH_OVERHEAD;
+    public static final int BATCH_OVERHEAD = Feedback.LENGTH + BatchCipher.TAG_LENGTH;
+    public static final int MAX_CONTENT_LENGTH = FragmentHeader.MAX_BATCH_LENGTH - BATCH_OVERHEAD;
     private static final int MAX_MESSAGE_COUNT = 128;
 
     // Feedback travels with other traffic, and alone once this much is unacknowledged.
-    private static final int FEEDBACK_BATCH_COUNT = 16;
-    private static final int FEEDBACK_BYTES = 128 * 1024;
+    public static final int FEEDBACK_BATCH_COUNT = 16;
+    public static final int FEEDBACK_BYTES = 128 * 1024;
+
+    /** Feedback waits this many full ticks for other traffic to carry it, which is the block interval of an idle shard. */
+    public static final int FEEDBACK_TICKS = 2;
 
     // Within the limit of RFC 8446, section 5.5, on the use of one AES-GCM key.
     private static final long MAX_KEY_BYTES = 1L << 38;
@@ -92,10 +95,8 @@ public final class DatagramSession {
     /** Queues {@code message}, or returns false if it is too long, the path is closed, or too much is in flight. */
     public boolean trySend(DatagramMessage message) {
         int length = message.getEncodedLength();
-        long windowBytes =
-                message.protection() == Protection.RELIABLE ? limits.reliableWindowBytes() : limits.windowBytes();
         if (length > MAX_CONTENT_LENGTH
-                || !path.hasCapacity((long) pendingLength + length, windowBytes)
+                || !path.hasCapacity((long) pendingLength + length, limits.getWindowBytes(message.protection()))
                 || !transport.isWritable()) {
             counters.add(Counter.FALLBACK_MESSAGES, 1);
             return false;
@@ -147,8 +148,7 @@ public final class DatagramSession {
         if (path.advanceTick()) {
             (path.isOpen() ? probeLengths.subList(0, 1) : probeLengths).forEach(this::sendProbe);
         }
-        // Feedback waits two full ticks for other traffic to carry it, which is the block interval of an idle shard.
-        if (unreportedBatchCount > 0 && ++unreportedTicks > 2) {
+        if (unreportedBatchCount > 0 && ++unreportedTicks > FEEDBACK_TICKS) {
             scheduleFeedback();
         }
     }

@@ -9,9 +9,9 @@ import java.nio.ByteBuffer;
  * @param bitmap bit {@code i} is set if batch {@code newestBatch - i} was received
  * @param fragmentCount the received fragments, modulo 2^32
  */
-record Feedback(int newestBatch, long bitmap, int fragmentCount) {
+public record Feedback(int newestBatch, long bitmap, int fragmentCount) {
     static final int LENGTH = 16;
-    static final Feedback NONE = new Feedback(0, 0, 0);
+    public static final Feedback NONE = new Feedback(0, 0, 0);
 
     static Feedback readFrom(ByteBuffer input) {
         return new Feedback(input.getInt(), input.getLong(), input.getInt());
@@ -28,12 +28,12 @@ record Feedback(int newestBatch, long bitmap, int fragmentCount) {
     }
 
     /** Returns false for a batch that was received, or is too old to tell. */
-    boolean isFresh(int batchNumber) {
+    public boolean isFresh(int batchNumber) {
         return newestBatch - batchNumber < Long.SIZE && !contains(batchNumber);
     }
 
     /** Adds a batch for which {@link #isFresh} holds. */
-    Feedback withBatch(int batchNumber, int newFragmentCount) {
+    public Feedback withBatch(int batchNumber, int newFragmentCount) {
         int advance = batchNumber - newestBatch;
         return advance > 0
                 ? new Feedback(batchNumber, (advance < Long.SIZE ? bitmap << advance : 0) | 1, newFragmentCount)

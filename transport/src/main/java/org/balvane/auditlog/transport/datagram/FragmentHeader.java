@@ -11,9 +11,9 @@ import org.balvane.auditlog.format.coding.ReedSolomon;
  * @param sender a member number
  * @param batchLength the length of the encrypted batch
  */
-record FragmentHeader(int sender, long token, int batchNumber, int batchLength, int dataCount, int index) {
+public record FragmentHeader(int sender, long token, int batchNumber, int batchLength, int dataCount, int index) {
     static final int VERSION = 1;
-    static final int LENGTH = 19;
+    public static final int LENGTH = 19;
     static final int MAX_BATCH_LENGTH = 256 * 1024;
 
     /** Bounds the receiver's decoding work. With the 217 data fragments of the smallest MTU it fits the code's 256. */

@@ -12,7 +12,7 @@ import org.balvane.auditlog.transport.Endpoint;
  * circuit breaker in the sense of RFC 8084: a path that is silent or congested closes, its traffic moves to TCP, and
  * only an acknowledged probe reopens it.
  */
-final class PathMonitor {
+public final class PathMonitor {
     private static final int SILENT_TICKS = 1000 / Endpoint.TICK_MILLIS;
     private static final int PROBE_TICKS = 500 / Endpoint.TICK_MILLIS;
     private static final int MAX_PROBE_TICKS = 4000 / Endpoint.TICK_MILLIS;
@@ -28,7 +28,7 @@ final class PathMonitor {
      *     counts as far on a lossless path
      * @param probeLength the datagram length that this batch tests, or 0
      */
-    record SentBatch(
+    public record SentBatch(
             int number, int length, int fragmentCount, int probeLength, List<DatagramMessage> reliableMessages) {}
 
     private final Queue<SentBatch> unacknowledged = new ArrayDeque<>();
@@ -45,16 +45,16 @@ final class PathMonitor {
     private int nextProbeTick;
     private int holdTicks = MIN_HOLD_TICKS;
 
-    PathMonitor(Consumer<DatagramMessage> retransmitter, Counters counters) {
+    public PathMonitor(Consumer<DatagramMessage> retransmitter, Counters counters) {
         this.retransmitter = retransmitter;
         this.counters = counters;
     }
 
-    boolean isOpen() {
+    public boolean isOpen() {
         return datagramLength > 0;
     }
 
-    boolean hasCapacity(long byteCount, long windowBytes) {
+    public boolean hasCapacity(long byteCount, long windowBytes) {
         return isOpen()
                 && unacknowledgedBytes + byteCount <= windowBytes
                 && unacknowledged.size() < MAX_UNACKNOWLEDGED_COUNT;
@@ -64,16 +64,16 @@ final class PathMonitor {
         return datagramLength;
     }
 
-    double getLossRate() {
+    public double getLossRate() {
         return lossEstimator.getLossRate();
     }
 
-    void recordBatch(SentBatch batch) {
+    public void recordBatch(SentBatch batch) {
         unacknowledged.add(batch);
         unacknowledgedBytes += batch.length();
     }
 
-    void readFeedback(Feedback feedback) {
+    public void readFeedback(Feedback feedback) {
         SentBatch newest = null;
         while (!unacknowledged.isEmpty() && unacknowledged.element().number() <= feedback.newestBatch()) {
             newest = unacknowledged.remove();
@@ -102,7 +102,7 @@ final class PathMonitor {
     }
 
     /** Advances by one tick, and returns whether to send a probe now. */
-    boolean advanceTick() {
+    public boolean advanceTick() {
         ticksInState++;
         if (!isOpen()) {
             if (ticksInState < nextProbeTick) {

@@ -10,13 +10,17 @@ import org.balvane.auditlog.transport.Endpoint;
  * @param tickMessageCount the messages accepted from the peer per tick
  * @param tickBytes the bytes accepted from the peer per tick
  */
-record PeerLimits(long windowBytes, long reliableWindowBytes, int tickMessageCount, long tickBytes) {
-    static PeerLimits compute(int peerCount, int messagesPerSecond) {
+public record PeerLimits(long windowBytes, long reliableWindowBytes, int tickMessageCount, long tickBytes) {
+    public static PeerLimits compute(int peerCount, int messagesPerSecond) {
         long windowBytes = Math.clamp((24L << 20) / peerCount, 384 << 10, 1 << 20);
         return new PeerLimits(
                 windowBytes,
                 windowBytes + (1 << 20),
                 messagesPerSecond * Endpoint.TICK_MILLIS / 1000,
                 (384L << 20) / peerCount);
+    }
+
+    public long getWindowBytes(Protection protection) {
+        return protection == Protection.RELIABLE ? reliableWindowBytes : windowBytes;
     }
 }

@@ -35,7 +35,7 @@ public enum Protection {
     }
 
     /** Returns the fewest parity fragments that meet this protection if packets are lost independently. */
-    int computeParityCount(int dataCount, double lossRate) {
+    public int computeParityCount(int dataCount, double lossRate) {
         if (this == NONE) {
             return 0;
         }

@@ -37,12 +37,6 @@ public final class Mesh {
     private static final Logger LOGGER = LoggerFactory.getLogger(Mesh.class);
     private static final long SIBLING_QUEUE_BYTES = 256 * 1024;
 
-    /** With fewer live nodes than this above the quorum, a few lost votes delay a block. */
-    private static final int MIN_SPARE_NODE_COUNT = 6;
-
-    /** With fewer live peers than this, a block has too few spare chunks to cover lost ones. */
-    private static final int MIN_RELAY_COUNT = 16;
-
     private final Endpoint endpoint;
     private final Identity.Node self;
     private final MeshSettings settings;
@@ -110,7 +104,7 @@ public final class Mesh {
     /** Sends {@code message}, which must not change afterwards, to each of {@code recipients} but this node. */
     public void send(MemberSet recipients, TrafficClass trafficClass, int channel, Bytes message) {
         Objects.checkIndex(channel, CHANNEL_COUNT);
-        Protection protection = selectProtection(trafficClass);
+        Protection protection = TrafficPolicy.selectProtection(trafficClass, livePeerCount, quorum, isLosingVotes);
         DatagramMessage datagramMessage = protection == null ? null : new DatagramMessage(channel, message, protection);
         for (int member : recipients.without(self.member()).toArray()) {
             if (datagramMessage == null) {
@@ -155,19 +149,6 @@ public final class Mesh {
 
     static void logClosure(Connection connection, String reason) {
         LOGGER.debug("The {} connection with {} closed: {}", connection.getPurpose(), connection.getPeer(), reason);
-    }
-
-    /** Returns null for the classes that always use TCP. */
-    private @Nullable Protection selectProtection(TrafficClass trafficClass) {
-        return switch (trafficClass) {
-            case CONTROL, BULK -> null;
-            case VOTE ->
-                isLosingVotes || livePeerCount + 1 - quorum < MIN_SPARE_NODE_COUNT
-                        ? Protection.STRONG
-                        : Protection.NONE;
-            case CHUNK -> livePeerCount < MIN_RELAY_COUNT ? Protection.STRONG : Protection.LIGHT;
-            case FORWARD -> Protection.RELIABLE;
-        };
     }
 
     private void maintainLinks() {

@@ -9,10 +9,8 @@ import org.balvane.auditlog.transport.ConnectionHandler;
 import org.balvane.auditlog.transport.Endpoint;
 import org.balvane.auditlog.transport.Purpose;
 import org.balvane.auditlog.transport.RejectedConnectionException;
-import org.balvane.auditlog.transport.Scheduling;
 import org.balvane.auditlog.transport.datagram.DatagramMessage;
 import org.balvane.auditlog.transport.datagram.DatagramTransport;
-import org.balvane.auditlog.transport.datagram.Protection;
 import org.balvane.auditlog.transport.datagram.SessionKey;
 import org.balvane.auditlog.transport.datagram.SessionListener;
 import org.balvane.auditlog.transport.tls.Identity;
@@ -20,21 +18,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Another member's node in this shard: its control and bulk connections and datagram session, which lead to one process. */
 final class Peer implements ConnectionHandler, SessionListener {
-    /** Shared by the queues of all peers. One peer's share must still hold the chunks of a few blocks. */
-    private static final long TOTAL_CHUNK_QUEUE_BYTES = 96L << 20;
-
-    private static final long CONTROL_QUEUE_BYTES = 2 << 20;
-    private static final long VOTE_QUEUE_BYTES = 1 << 20;
-    private static final long FORWARD_QUEUE_BYTES = 16 << 20;
-
-    // On a slow link a queue that is bounded only in bytes holds many seconds of messages that were long since
-    // requested again.
-    private static final Scheduling URGENT = new Scheduling(false, 1000);
-    private static final Scheduling BACKGROUND = new Scheduling(true, 2000);
-
-    /** Later bundles are useless without earlier ones, so they are kept longer. */
-    private static final Scheduling ORDERED = new Scheduling(false, 10_000);
-
     /** Shared by all peers; bounds the event loop's time that one peer can take. */
     private static final int TOTAL_FRAMES_PER_SECOND = 200_000;
 
@@ -87,14 +70,12 @@ final class Peer implements ConnectionHandler, SessionListener {
     }
 
     void send(TrafficClass trafficClass, int channel, Bytes message) {
-        long chunkQueueBytes = TOTAL_CHUNK_QUEUE_BYTES / peerCount;
-        switch (trafficClass) {
-            case CONTROL -> control.send(channel, message, CONTROL_QUEUE_BYTES, Scheduling.RELIABLE);
-            case VOTE -> control.send(channel, message, VOTE_QUEUE_BYTES, URGENT);
-            case CHUNK -> bulk.send(channel, message, chunkQueueBytes, URGENT);
-            case BULK -> bulk.send(channel, message, 2 * chunkQueueBytes, BACKGROUND);
-            case FORWARD -> bulk.send(channel, message, Math.max(FORWARD_QUEUE_BYTES, chunkQueueBytes), ORDERED);
-        }
+        getLink(TrafficPolicy.getPurpose(trafficClass))
+                .send(
+                        channel,
+                        message,
+                        TrafficPolicy.getMaxQueuedBytes(trafficClass, peerCount),
+                        TrafficPolicy.getScheduling(trafficClass));
     }
 
     /** Runs once per tick on the side that dials. */
@@ -126,10 +107,7 @@ final class Peer implements ConnectionHandler, SessionListener {
 
     @Override
     public void retransmitMessage(DatagramMessage message) {
-        send(
-                message.protection() == Protection.RELIABLE ? TrafficClass.FORWARD : TrafficClass.CHUNK,
-                message.channel(),
-                message.body());
+        send(TrafficPolicy.getFallbackClass(message.protection()), message.channel(), message.body());
     }
 
     @Override
