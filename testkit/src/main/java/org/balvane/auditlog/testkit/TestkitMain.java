@@ -6,6 +6,7 @@ import org.balvane.auditlog.testkit.faults.network.NetworkCommand;
 import org.balvane.auditlog.testkit.gateway.GatewayLoadCommand;
 import org.balvane.auditlog.testkit.history.CheckCommand;
 import org.balvane.auditlog.testkit.simulator.SimulateCommand;
+import org.balvane.auditlog.testkit.simulator.sweep.SweepCommand;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ScopeType;
 
@@ -23,6 +24,7 @@ import picocli.CommandLine.ScopeType;
             NetworkCommand.class,
             GatewayLoadCommand.class,
             SimulateCommand.class,
+            SweepCommand.class,
         })
 public final class TestkitMain {
     private TestkitMain() {}

@@ -27,6 +27,7 @@ public final class Consortium {
     private final List<List<Signer>> signingKeys = new ArrayList<>();
     private final ConfigurationChain genesis;
     private ConfigurationChain newest;
+    private long verifiedSignatureCount;
 
     Consortium(int memberCount, int shardCount, RandomGenerator random) {
         List<Member> members = new ArrayList<>();
@@ -38,7 +39,11 @@ public final class Consortium {
             members.add(createMember(member, 0, shardCount));
         }
         genesis = ConfigurationChain.fromGenesis(
-                new Configuration(0, Hash.ZERO, shardCount, members, List.of(), List.of()), SimulatedKey.VERIFIER);
+                new Configuration(0, Hash.ZERO, shardCount, members, List.of(), List.of()),
+                (key, message, signature) -> {
+                    verifiedSignatureCount++;
+                    return SimulatedKey.VERIFIER.verify(key, message, signature);
+                });
         newest = genesis;
     }
 
@@ -51,6 +56,10 @@ public final class Consortium {
         return newest;
     }
 
+    long getVerifiedSignatureCount() {
+        return verifiedSignatureCount;
+    }
+
     Signer getAdminKey(int member) {
         return adminKeys.get(member);
     }
@@ -59,7 +68,7 @@ public final class Consortium {
         return signingKeys.get(member);
     }
 
-    ClientCertificate issueCertificate(ClientId client, Signer key) {
+    public ClientCertificate issueCertificate(ClientId client, Signer key) {
         return ClientCertificate.issue(
                 genesis.getGenesisHash(), client, key.getPublicKey(), adminKeys.get(client.member()));
     }

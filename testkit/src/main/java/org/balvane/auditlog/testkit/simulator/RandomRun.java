@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 import org.balvane.auditlog.consensus.Tuning;
+import org.balvane.auditlog.format.FormatException;
 import org.balvane.auditlog.format.Limits;
 import org.balvane.auditlog.format.MemberSet;
 import org.balvane.auditlog.testkit.liar.RandomChoices;
@@ -18,6 +19,8 @@ public final class RandomRun {
 
     /** Draws the settings of {@code seed}. A {@code memberCount} or {@code shardCount} of 0 is drawn too. */
     public static Settings drawSettings(long seed, int memberCount, int shardCount) {
+        // A second process of member m has endpoint n + m, and a MemberSet holds 128 endpoints.
+        FormatException.checkRange("memberCount", memberCount, 0, 64);
         RandomGenerator random = new SplittableRandom(seed).split();
         int drawnMemberCount = drawMemberCount(random);
         Settings settings = new Settings(seed, memberCount == 0 ? drawnMemberCount : memberCount);

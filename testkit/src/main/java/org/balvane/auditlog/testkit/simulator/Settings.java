@@ -7,6 +7,7 @@ import org.balvane.auditlog.consensus.Tuning;
 import org.balvane.auditlog.format.FormatException;
 import org.balvane.auditlog.format.Limits;
 import org.balvane.auditlog.format.MemberSet;
+import org.balvane.auditlog.testkit.simulator.resources.ResourceProfile;
 import org.jspecify.annotations.Nullable;
 
 /** The fixed parameters of one simulation. Set the fields before creating the {@link Simulation}. */
@@ -16,6 +17,9 @@ public final class Settings {
     public int shardCount = 1;
     public Tuning tuning = Tuning.DEFAULT;
     public NetworkProfile network = NetworkProfile.LAN;
+
+    /** Finite links and processors. If set, it replaces {@link #network} and {@link #maxComputeMillis}. */
+    public @Nullable ResourceProfile resources;
 
     /** Whether every message passes through {@link Message#CODEC}; otherwise nodes share the immutable objects. */
     public boolean encodesMessages;
@@ -55,8 +59,8 @@ public final class Settings {
 
     public Settings(long seed, int memberCount) {
         this.seed = seed;
-        // A second process of member m has endpoint n + m, and a MemberSet holds 128 endpoints.
-        this.memberCount = FormatException.checkRange("memberCount", memberCount, Limits.MIN_MEMBER_COUNT, 64);
+        this.memberCount = FormatException.checkRange(
+                "memberCount", memberCount, Limits.MIN_MEMBER_COUNT, Limits.MAX_MEMBER_COUNT);
     }
 
     /** Returns q, computed independently of the code under test. */

@@ -14,7 +14,7 @@ import org.balvane.auditlog.format.Signer;
  * A signer whose signature is a 64-bit checksum of the public key and the message. Anyone could forge it; simulated
  * liars are given only their own keys.
  */
-final class SimulatedKey implements Signer {
+public final class SimulatedKey implements Signer {
     static final SignatureVerifier VERIFIER =
             (key, message, signature) -> signature.equals(computeSignature(key, message));
 
@@ -22,7 +22,7 @@ final class SimulatedKey implements Signer {
 
     private final PublicKey publicKey;
 
-    SimulatedKey(RandomGenerator random) {
+    public SimulatedKey(RandomGenerator random) {
         byte[] bytes = new byte[PublicKey.LENGTH];
         random.nextBytes(bytes);
         publicKey = new PublicKey(Bytes.wrap(bytes));

@@ -5,6 +5,7 @@ import org.balvane.auditlog.consensus.message.Delivery;
 import org.balvane.auditlog.consensus.message.Message;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.MemberSet;
+import org.balvane.auditlog.testkit.simulator.resources.EncodedMessage;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -111,6 +112,10 @@ public final class SimulatedNetwork {
         shard.recordChange("heal the network");
     }
 
+    int getExtraDelayMillis(int endpoint) {
+        return extraDelayMillis[endpoint];
+    }
+
     void connectToAll(int endpoint) {
         for (int peer = 0; peer < endpointCount; peer++) {
             connect(endpoint, peer);
@@ -120,7 +125,9 @@ public final class SimulatedNetwork {
     void send(SimulatedNode sender, MemberSet recipients, Message message) {
         Delivery delivery = message.getDelivery();
         boolean queued = profile.bytesPerMillisecond() > 0 && delivery != Delivery.CONTROL && delivery != Delivery.VOTE;
-        Bytes encoded = queued || settings.encodesMessages ? Message.CODEC.encode(message) : Bytes.EMPTY;
+        Bytes encoded = queued || settings.encodesMessages || settings.resources != null
+                ? Message.CODEC.encode(message)
+                : Bytes.EMPTY;
         Message received = settings.encodesMessages ? Message.CODEC.decode(encoded) : message;
         if (settings.tracesMessages) {
             shard.trace(sender + " -> " + recipients + " " + MessageText.format(message));
@@ -131,22 +138,28 @@ public final class SimulatedNetwork {
             }
             for (int endpoint = member; endpoint < endpointCount; endpoint += settings.memberCount) {
                 SimulatedNode recipient = shard.findNode(endpoint);
-                if (recipient != null) {
+                if (recipient == null || !canSend(sender.getEndpoint(), endpoint, received)) {
+                    continue;
+                }
+                if (settings.resources == null) {
                     transmit(sender, recipient, received, queued ? encoded.length() : 0);
+                } else {
+                    sender.getMesh().send(recipient.getMesh(), new EncodedMessage(received, encoded));
                 }
             }
         }
+    }
+
+    private boolean canSend(int from, int to, Message message) {
+        return !cutLinks[from][to]
+                && connectMillis[from][to] <= loop.getTimeMillis()
+                && (filter == null || filter.accepts(from, to, message));
     }
 
     private void transmit(SimulatedNode sender, SimulatedNode recipient, Message message, int queuedByteCount) {
         int from = sender.getEndpoint();
         int to = recipient.getEndpoint();
         long nowMillis = loop.getTimeMillis();
-        if (cutLinks[from][to]
-                || connectMillis[from][to] > nowMillis
-                || (filter != null && !filter.accepts(from, to, message))) {
-            return;
-        }
         int linkMillis = profile.getDelayMillis(sender.getMember(), recipient.getMember());
         long delayMillis = (long) linkMillis + extraDelayMillis[from] + random.nextInt(profile.jitterMillis() + 1);
         if (queuedByteCount > 0) {

@@ -26,10 +26,13 @@ import org.balvane.auditlog.ledger.LedgerState;
 import org.balvane.auditlog.testkit.liar.Conspiracy;
 import org.balvane.auditlog.testkit.liar.Lie;
 import org.balvane.auditlog.testkit.liar.LyingHost;
+import org.balvane.auditlog.testkit.simulator.resources.MeshModel;
+import org.balvane.auditlog.testkit.simulator.resources.Processor;
+import org.balvane.auditlog.testkit.simulator.resources.ResourceModel;
 import org.jspecify.annotations.Nullable;
 
 /** One process: a production {@link Replica} with a simulated clock, processor, network and disk. */
-public final class SimulatedNode implements ReplicaHost {
+public final class SimulatedNode implements ReplicaHost, MeshModel.Host {
     private static final long WALL_CLOCK_START_MILLIS = 1_800_000_000_000L;
 
     private final SimulatedShard shard;
@@ -42,6 +45,7 @@ public final class SimulatedNode implements ReplicaHost {
     private final DiskImage disk;
     private final SimulatedStore store;
     private final @Nullable LyingHost lyingHost;
+    private final @Nullable MeshModel mesh;
     private final Replica replica;
     private final SimulatedRelay relay;
     private final long monotonicOffsetMillis;
@@ -61,6 +65,13 @@ public final class SimulatedNode implements ReplicaHost {
         random = simulation.getRandom();
         member = endpoint % settings.memberCount;
         monotonicOffsetMillis = random.nextLong(-1L << 40, 1L << 40);
+        if (settings.resources == null) {
+            mesh = null;
+        } else {
+            ResourceModel resources = simulation.getResources();
+            Processor processor = new Processor(resources, simulation.getConsortium()::getVerifiedSignatureCount);
+            mesh = new MeshModel(resources, this, processor, settings.getQuorum());
+        }
         store = new SimulatedStore(this, disk, settings, random);
         relay = new SimulatedRelay(this);
         bootId = random.nextLong();
@@ -82,10 +93,12 @@ public final class SimulatedNode implements ReplicaHost {
         return shard;
     }
 
+    @Override
     public int getEndpoint() {
         return endpoint;
     }
 
+    @Override
     public int getMember() {
         return member;
     }
@@ -102,6 +115,11 @@ public final class SimulatedNode implements ReplicaHost {
         return replica;
     }
 
+    /** Requires {@link Settings#resources}. */
+    public Processor getProcessor() {
+        return getMesh().getProcessor();
+    }
+
     public BlockHeader getCheckpointedHeader() {
         return replica.getCheckpointedState().getHeader();
     }
@@ -110,6 +128,7 @@ public final class SimulatedNode implements ReplicaHost {
         return !settings.liars.contains(member);
     }
 
+    @Override
     public boolean isRunning() {
         return running;
     }
@@ -141,7 +160,12 @@ public final class SimulatedNode implements ReplicaHost {
         paused = false;
         shard.recordChange("resume " + this);
         while (running && !deferredActions.isEmpty()) {
-            deferredActions.remove().run();
+            Runnable action = deferredActions.remove();
+            if (mesh == null) {
+                action.run();
+            } else {
+                execute(action);
+            }
         }
     }
 
@@ -155,13 +179,31 @@ public final class SimulatedNode implements ReplicaHost {
         shard.trace("the wall clock of " + this + " is off by " + offsetMillis + " ms");
     }
 
-    /** Runs {@code action} on this node's thread: now, after a pause, or never if the process has ended. */
+    /** Runs {@code action} on this node's thread: once that is idle, after a pause, or never if the process has ended. */
+    @Override
     public void execute(Runnable action) {
-        if (running && paused) {
-            deferredActions.add(action);
-        } else if (running) {
-            action.run();
+        if (mesh == null) {
+            runOrDefer(action);
+        } else {
+            getProcessor().execute(() -> runOrDefer(action));
         }
+    }
+
+    @Override
+    public void deliver(int sender, Message message) {
+        if (lyingHost == null || lyingHost.shouldDeliver(sender, message)) {
+            replica.onMessage(sender, message);
+        }
+    }
+
+    @Override
+    public boolean canReach(MeshModel.Host recipient) {
+        return !shard.getNetwork().isCut(endpoint, recipient.getEndpoint());
+    }
+
+    @Override
+    public int getExtraDelayMillis() {
+        return shard.getNetwork().getExtraDelayMillis(endpoint);
     }
 
     @Override
@@ -191,7 +233,11 @@ public final class SimulatedNode implements ReplicaHost {
 
     @Override
     public <T> void compute(Supplier<T> task, Consumer<T> callback) {
-        schedule(random.nextInt(settings.maxComputeMillis + 1), () -> callback.accept(task.get()));
+        if (mesh == null) {
+            schedule(random.nextInt(settings.maxComputeMillis + 1), () -> callback.accept(task.get()));
+        } else {
+            getProcessor().compute(task, result -> execute(() -> callback.accept(result)));
+        }
     }
 
     @Override
@@ -212,11 +258,11 @@ public final class SimulatedNode implements ReplicaHost {
     }
 
     void receive(int sender, Message message) {
-        execute(() -> {
-            if (lyingHost == null || lyingHost.shouldDeliver(sender, message)) {
-                replica.onMessage(sender, message);
-            }
-        });
+        execute(() -> deliver(sender, message));
+    }
+
+    MeshModel getMesh() {
+        return Objects.requireNonNull(mesh, "Settings.resources is null");
     }
 
     void losePower() {
@@ -224,9 +270,20 @@ public final class SimulatedNode implements ReplicaHost {
         store.losePower();
     }
 
+    private void runOrDefer(Runnable action) {
+        if (running && paused) {
+            deferredActions.add(action);
+        } else if (running) {
+            action.run();
+        }
+    }
+
     private final class Listener implements ReplicaListener {
         @Override
         public void onCheckpoint(List<Block> blocks, CertifiedHeader certified, LedgerState state) {
+            if (mesh != null) {
+                mesh.setVotingState(replica.getVotingPeers(), replica.isLosingVotes());
+            }
             relay.onCheckpoint(blocks, certified, state);
             shard.onCheckpoint(SimulatedNode.this, blocks, certified, state);
         }
@@ -244,7 +301,7 @@ public final class SimulatedNode implements ReplicaHost {
 
         @Override
         public void onTermChange(TermChange change) {
-            shard.trace(SimulatedNode.this + " " + change);
+            shard.onTermChange(SimulatedNode.this, change);
         }
 
         @Override

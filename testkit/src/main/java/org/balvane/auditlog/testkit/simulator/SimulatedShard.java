@@ -10,6 +10,7 @@ import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import org.balvane.auditlog.consensus.TermChange;
 import org.balvane.auditlog.format.Block;
 import org.balvane.auditlog.format.BlockHeader;
 import org.balvane.auditlog.format.CertifiedHeader;
@@ -34,6 +35,7 @@ public final class SimulatedShard {
     private final DiskImage[] disks;
     private final Workload workload;
     private final List<Checker> checkers = new ArrayList<>();
+    private final List<ShardObserver> observers = new ArrayList<>();
     private final LinkedHashMap<Signature, Block> internedBlocks = new LinkedHashMap<>();
     private Set<Lie> lies = Set.of();
     private MemberSet membersWithReplacedDisk = MemberSet.EMPTY;
@@ -232,6 +234,10 @@ public final class SimulatedShard {
         }
     }
 
+    public void addObserver(ShardObserver observer) {
+        observers.add(observer);
+    }
+
     public void trace(String line) {
         if (settings.trace != null) {
             settings.trace.accept("%7d shard %d: %s".formatted(getTimeMillis(), index, line));
@@ -277,5 +283,11 @@ public final class SimulatedShard {
         }
         notifyCheckers(checker -> checker.onCheckpoint(node, blocks, certified, state));
         workload.onCheckpoint(node, certified, state);
+        observers.forEach(observer -> observer.onCheckpoint(node, state));
+    }
+
+    void onTermChange(SimulatedNode node, TermChange change) {
+        trace(node + " " + change);
+        observers.forEach(observer -> observer.onTermChange(node, change));
     }
 }

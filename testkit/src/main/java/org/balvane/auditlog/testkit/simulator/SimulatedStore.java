@@ -29,6 +29,7 @@ final class SimulatedStore implements ReplicaStore {
     private final Deque<LogWrite> unsyncedLogWrites = new ArrayDeque<>();
     private @Nullable Bytes unsyncedVoteState;
     private long logIdleMillis;
+    private int unchargedBytes;
     private int extraSyncMillis;
 
     SimulatedStore(SimulatedNode node, DiskImage image, Settings settings, RandomGenerator random) {
@@ -116,14 +117,23 @@ final class SimulatedStore implements ReplicaStore {
 
     private void writeLog(int byteCount, Runnable write, Runnable onDurable) {
         long nowMillis = node.getShard().getTimeMillis();
-        logIdleMillis =
-                Math.max(logIdleMillis, nowMillis + drawSyncMillis()) + byteCount / settings.diskBytesPerMillisecond;
+        logIdleMillis = Math.max(logIdleMillis, nowMillis + drawSyncMillis()) + chargeTransfer(byteCount);
         unsyncedLogWrites.add(new LogWrite(write, onDurable));
         scheduleCompletion(logIdleMillis - nowMillis, () -> {
             LogWrite oldest = unsyncedLogWrites.remove();
             oldest.apply().run();
             oldest.onDurable().run();
         });
+    }
+
+    /** Returns whole milliseconds. Under {@link Settings#resources}, the remainder is charged to the next write. */
+    private int chargeTransfer(int byteCount) {
+        int totalBytes = unchargedBytes + byteCount;
+        if (settings.resources != null) {
+            unchargedBytes = totalBytes % settings.diskBytesPerMillisecond;
+            node.getProcessor().chargePayload(byteCount);
+        }
+        return totalBytes / settings.diskBytesPerMillisecond;
     }
 
     private void scheduleCompletion(long delayMillis, Runnable completion) {

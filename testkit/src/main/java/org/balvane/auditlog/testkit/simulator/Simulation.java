@@ -11,6 +11,7 @@ import java.util.stream.IntStream;
 import org.balvane.auditlog.format.MemberSet;
 import org.balvane.auditlog.format.SignedConfiguration;
 import org.balvane.auditlog.testkit.simulator.checkers.Checker;
+import org.balvane.auditlog.testkit.simulator.resources.ResourceModel;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,6 +27,7 @@ public final class Simulation {
     private final EventLoop loop = new EventLoop();
     private final RandomGenerator random;
     private final Consortium consortium;
+    private final @Nullable ResourceModel resources;
     private final List<SimulatedShard> shards = new ArrayList<>();
 
     /** Starts every node from genesis. */
@@ -33,6 +35,9 @@ public final class Simulation {
         this.settings = settings;
         random = new SplittableRandom(settings.seed);
         consortium = new Consortium(settings.memberCount, settings.shardCount, random);
+        resources = settings.resources == null
+                ? null
+                : new ResourceModel(settings.resources, settings.memberCount, loop, random);
         for (int index = 0; index < settings.shardCount; index++) {
             shards.add(new SimulatedShard(this, index));
         }
@@ -54,6 +59,10 @@ public final class Simulation {
 
     public Consortium getConsortium() {
         return consortium;
+    }
+
+    public ResourceModel getResources() {
+        return Objects.requireNonNull(resources, "Settings.resources is null");
     }
 
     public List<SimulatedShard> getShards() {

@@ -1,0 +1,45 @@
+package org.balvane.auditlog.testkit.simulator.sweep;
+
+import org.balvane.auditlog.format.FormatException;
+import picocli.CommandLine.Option;
+
+/** The parameters that all cases of a sweep share. */
+final class RunOptions {
+    @Option(names = "--seconds", description = "The measured time under load, after the settling time.")
+    int measuredSeconds = 12;
+
+    @Option(names = "--rate", description = "Offer this many entries a second instead of --load; 0 uses --load.")
+    int entriesPerSecond;
+
+    @Option(names = "--speed", description = "Variant processor: the speed relative to the reference machine.")
+    double processorSpeed = 0.25;
+
+    @Option(names = "--disk", description = "Variant disk: the write rate in MB/s.")
+    int diskMegabytes = 5;
+
+    @Option(names = "--shards", description = "Variant shared: the shards that share each link.")
+    int sharedShardCount = 3;
+
+    @Option(names = "--flows", description = "Variant tcp: the followers that have a competing flow.")
+    int flowCount = 1;
+
+    @Option(names = "--no-recovery", description = "Do not wait for the backlog, and do not judge the recovery.")
+    boolean skipsRecovery;
+
+    @Option(names = "--timeline", description = "Print a row for each simulated second.")
+    boolean printsTimeline;
+
+    @Option(
+            names = {"-t", "--trace"},
+            description = "Print terms, warnings and checkpoints; given twice, messages too.")
+    boolean[] traceLevel = new boolean[0];
+
+    void checkRanges() {
+        FormatException.checkRange("--seconds", measuredSeconds, 1, 86_400);
+        FormatException.checkRange("--rate", entriesPerSecond, 0, 1_000_000);
+        SweepCase.checkRange("--speed", processorSpeed, 0.01, 100);
+        FormatException.checkRange("--disk", diskMegabytes, 1, 100_000);
+        FormatException.checkRange("--shards", sharedShardCount, 1, 12);
+        FormatException.checkRange("--flows", flowCount, 1, 100);
+    }
+}
