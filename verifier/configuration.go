@@ -100,3 +100,12 @@ func (chain configurationChain) addSuccessor(next signedConfiguration) configura
 	newest.adminKeys.verifyQuorum(next.message, next.signatures)
 	return append(chain[:len(chain):len(chain)], next.configuration)
 }
+
+// mergeSuccessor is like addSuccessor, but also accepts a configuration that chain holds already.
+func (chain configurationChain) mergeSuccessor(next signedConfiguration) configurationChain {
+	if next.epoch >= len(chain) {
+		return chain.addSuccessor(next)
+	}
+	require(next.hash == chain[next.epoch].hash, "two different configurations have epoch %d", next.epoch)
+	return chain
+}

@@ -63,11 +63,7 @@ func (chain configurationChain) addSuccessorsFromJSON(object jsonObject) configu
 		for _, signature := range getList[jsonObject](element, "signatures") {
 			next.signatures.addSignature(int(signature.getUnsigned("member")), signature.getRaw("signature", 64))
 		}
-		if next.epoch < len(chain) {
-			require(next.hash == chain[next.epoch].hash, "two different configurations have epoch %d", next.epoch)
-		} else {
-			chain = chain.addSuccessor(next)
-		}
+		chain = chain.mergeSuccessor(next)
 	}
 	return chain
 }

@@ -2,6 +2,7 @@ package main
 
 import (
 	"bytes"
+	"math"
 	"regexp"
 	"strings"
 )
@@ -20,6 +21,7 @@ func verifyReceipts(chain configurationChain, data []byte) (receiptCount int) {
 	if bytes.HasPrefix(data, []byte("c2sp.org/")) {
 		fields := tlogProofPattern.FindStringSubmatch(string(data))
 		require(fields != nil, "the file is not a tlog-proof@v1 with an extra line")
+		verifier.chain = chain.addSuccessorsFromNote(fields[4])
 		verifier.verifyReceipt(decodeBase64(fields[1]), parseDecimal(fields[2]), strings.Fields(fields[3]), fields[4])
 		return 1
 	}
@@ -55,6 +57,21 @@ func (v receiptVerifier) verifyReceipt(leaf []byte, index uint64, proofInBase64 
 	}
 	verifyInclusion(decodeAll(leaf, (*decoder).readLeafAndHash), index, certified.treeSize, proof, certified.treeRoot)
 	return certified
+}
+
+// addSuccessorsFromNote extends chain by the configurations line of note, if it has one.
+func (chain configurationChain) addSuccessorsFromNote(note string) configurationChain {
+	_, rest, isPresent := strings.Cut(note, "\n\u2014 auditlog/configurations ")
+	if !isPresent {
+		return chain
+	}
+	value, _, _ := strings.Cut(rest, "\n")
+	for _, next := range decodeAll(decodeBase64(value), func(d *decoder) []signedConfiguration {
+		return readList(d, math.MaxInt32, (*decoder).readSignedConfiguration)
+	}) {
+		chain = chain.mergeSuccessor(next)
+	}
+	return chain
 }
 
 func verifyEpochOrder(older, newer checkpoint) {

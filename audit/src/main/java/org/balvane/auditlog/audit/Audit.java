@@ -18,6 +18,7 @@ import org.balvane.auditlog.format.ConfigurationChain;
 import org.balvane.auditlog.format.Decoder;
 import org.balvane.auditlog.format.Encoder;
 import org.balvane.auditlog.format.Evidence;
+import org.balvane.auditlog.format.UnknownEpochException;
 import org.balvane.auditlog.format.VerificationException;
 import org.balvane.auditlog.storage.SegmentFile;
 import org.balvane.auditlog.storage.SegmentRange;
@@ -35,6 +36,7 @@ public final class Audit implements Closeable {
     private ConfigurationChain chain;
     private long anchorCount;
     private long receiptCount;
+    private boolean receiptsInLog = true;
 
     private Audit(ConfigurationChain genesis, AuditOptions options) throws IOException {
         this.chain = genesis;
@@ -51,22 +53,28 @@ public final class Audit implements Closeable {
             ConfigurationChain genesis, SegmentInventory inventory, AuditOptions options, LongConsumer onProgress)
             throws IOException, VerificationException {
         try (Audit audit = new Audit(genesis, options)) {
-            audit.addSegments(genesis, inventory.getFiles(), onProgress);
+            audit.addSegments(genesis, inventory, onProgress);
             audit.checkAnchors();
             for (Path file : options.receiptFiles()) {
                 try {
                     audit.checkReceipts(file);
                 } catch (VerificationException e) {
-                    audit.findings.add(
-                            new Finding(Finding.Kind.INVALID_RECEIPT, null, 0, 0, String.valueOf(e.getMessage())));
+                    audit.findings.add(new Finding(
+                            e instanceof UnknownEpochException
+                                    ? Finding.Kind.UNKNOWN_EPOCH
+                                    : Finding.Kind.INVALID_RECEIPT,
+                            null,
+                            0,
+                            0,
+                            String.valueOf(e.getMessage())));
                 }
             }
-            return audit.createReport(inventory.getPrunedHeight());
+            return audit.createReport();
         }
     }
 
     /** Verifies one sealed segment of {@code shard} by itself, and that it holds what its file name says. */
-    public static void verifySegment(ConfigurationChain genesis, int shard, SegmentFile file)
+    public static VerifiedSegment verifySegment(ConfigurationChain genesis, int shard, SegmentFile file)
             throws VerificationException {
         SegmentResult result = SegmentVerifier.verify(genesis, file, false);
         if (result instanceof SegmentResult.Invalid invalid) {
@@ -82,6 +90,7 @@ public final class Audit implements Closeable {
                         .equals(file.range())) {
             throw new VerificationException(file.path() + " does not hold " + file.range() + " of shard " + shard);
         }
+        return new VerifiedSegment(valid.end().getHeader(), valid.checkpointDigests());
     }
 
     @Override
@@ -93,8 +102,9 @@ public final class Audit implements Closeable {
         }
     }
 
-    private void addSegments(ConfigurationChain genesis, List<SegmentFile> files, LongConsumer onProgress)
+    private void addSegments(ConfigurationChain genesis, SegmentInventory inventory, LongConsumer onProgress)
             throws IOException {
+        List<SegmentFile> files = inventory.getFiles();
         try (Stream<SegmentResult> results = Parallel.mapInOrder(files.stream(), file -> {
             SegmentResult result = SegmentVerifier.verify(genesis, file, options.allSignatures());
             onProgress.accept(file.syncedLength());
@@ -103,7 +113,10 @@ public final class Audit implements Closeable {
             Iterator<SegmentResult> iterator = results.iterator();
             for (SegmentFile file : files) {
                 switch (iterator.next()) {
-                    case SegmentResult.Valid valid -> addValid(file, valid);
+                    case SegmentResult.Valid valid -> {
+                        getShard(valid.start().origin().shard()).addPrunedHeight(inventory.getPrunedHeight(file));
+                        addValid(file, valid);
+                    }
                     case SegmentResult.Vanished _ -> {}
                     case SegmentResult.Invalid(Finding finding) -> {
                         if (finding.shard() == null) {
@@ -167,31 +180,36 @@ public final class Audit implements Closeable {
 
     private void checkReceipts(Path file) throws IOException, VerificationException {
         Set<Integer> absentShards = new TreeSet<>();
-        receiptCount += new ReceiptVerifier(chain).verifyFile(file, (certified, lineNumber) -> {
-            int shard = certified.checkpoint().origin().shard();
-            ShardAudit target = shards.get(shard);
-            if (target == null) {
-                absentShards.add(shard);
-            } else {
-                target.checkClaim(new Claim.OfReceipt(certified, file, lineNumber), true);
-            }
-        });
+        ReceiptVerifier verifier = new ReceiptVerifier(chain);
+        try {
+            receiptCount += verifier.verifyFile(file, (certified, lineNumber) -> {
+                int shard = certified.checkpoint().origin().shard();
+                ShardAudit target = shards.get(shard);
+                if (target == null) {
+                    absentShards.add(shard);
+                }
+                receiptsInLog &=
+                        target != null && target.checkReceipt(new Claim.OfReceipt(certified, file, lineNumber));
+            });
+        } finally {
+            chain = verifier.getChain();
+        }
         if (!absentShards.isEmpty() && !options.wholeCluster()) {
             warnings.add("the receipts of shards " + absentShards + " in " + file + " were not compared with a log");
         }
     }
 
-    private AuditReport createReport(long prunedHeight) throws IOException, VerificationException {
+    private AuditReport createReport() throws IOException, VerificationException {
         List<ShardReport> reports = new ArrayList<>();
         List<Evidence> evidence = new ArrayList<>();
         for (int shard = 0; shard < chain.getNewest().shardCount(); shard++) {
             ShardAudit audit = shards.get(shard);
             if (audit != null) {
-                List<Finding> shardFindings = audit.collectFindings(chain, prunedHeight);
+                List<Finding> shardFindings = audit.collectFindings(chain);
                 shardFindings.forEach(this::addFinding);
                 reports.add(audit.createReport(shardFindings.isEmpty()));
                 evidence.addAll(audit.getEvidence());
-                addWarnings(reports.getLast(), audit.getUncheckedCount());
+                addWarnings(reports.getLast(), audit);
             } else if (options.wholeCluster()) {
                 findings.add(
                         new Finding(Finding.Kind.MISSING_SHARD, shard, 1, 0, "no segment of this shard was found"));
@@ -203,6 +221,7 @@ public final class Audit implements Closeable {
                 warnings,
                 reports,
                 receiptCount,
+                receiptsInLog,
                 chain,
                 evidence.stream().distinct().toList());
     }
@@ -215,7 +234,12 @@ public final class Audit implements Closeable {
         }
     }
 
-    private void addWarnings(ShardReport report, long uncheckedCount) {
+    private void addWarnings(ShardReport report, ShardAudit audit) {
+        if (audit.getClaimedSize() > report.size() && !options.until().equals(Instant.MAX)) {
+            warnings.add("shard " + report.shard() + " ends at size " + report.size() + ", but an anchor gives it size "
+                    + audit.getClaimedSize() + ": the later entries were not audited");
+        }
+        long uncheckedCount = audit.getUncheckedCount();
         if (uncheckedCount > 0) {
             warnings.add("shard " + report.shard() + ": " + uncheckedCount
                     + " checkpoints of receipts or anchors lie in missing segments");

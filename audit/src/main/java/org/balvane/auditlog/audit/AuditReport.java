@@ -9,6 +9,7 @@ import org.balvane.auditlog.format.Evidence;
  *
  * @param findings by shard, then by position
  * @param warnings the limits of what was proved
+ * @param receiptsInLog false if a receipt is of a shard or of a part of the log that was not read
  * @param chain genesis and every configuration found
  * @param evidence the proofs of equivocation in the log
  */
@@ -17,5 +18,6 @@ public record AuditReport(
         List<String> warnings,
         List<ShardReport> shards,
         long receiptCount,
+        boolean receiptsInLog,
         ConfigurationChain chain,
         List<Evidence> evidence) {}

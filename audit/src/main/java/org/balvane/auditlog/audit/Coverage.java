@@ -46,4 +46,10 @@ final class Coverage {
         }
         return gaps;
     }
+
+    long getFirstIndex() {
+        return spansByStart.isEmpty()
+                ? 0
+                : spansByStart.firstEntry().getValue().start().size();
+    }
 }

@@ -34,7 +34,9 @@ public record Finding(
         /** Two different configurations of one epoch each have a quorum. */
         CONFLICTING_CONFIGURATIONS,
         /** A receipt does not verify by itself; the finding has no position. */
-        INVALID_RECEIPT
+        INVALID_RECEIPT,
+        /** A receipt names an epoch that no segment reaches, so the log is cut or the receipt is forged. It has no position. */
+        UNKNOWN_EPOCH
     }
 
     Finding(Kind kind, @Nullable Integer shard, long height, long index, String message) {
@@ -45,6 +47,10 @@ public record Finding(
     public String toString() {
         if (kind == Kind.INVALID_RECEIPT) {
             return "invalid receipt: " + message;
+        }
+        if (kind == Kind.UNKNOWN_EPOCH) {
+            return "the log ends before the epoch of a receipt, so its tail is cut or the receipt is forged: "
+                    + message;
         }
         return (shard == null ? "" : "shard " + shard + ", ") + "index " + index + ", height " + height + ": "
                 + kind.name().toLowerCase(Locale.ROOT).replace('_', ' ') + ": " + message

@@ -1,5 +1,6 @@
 package org.balvane.auditlog.audit;
 
+import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
@@ -16,21 +17,24 @@ import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.CertifiedCheckpoint;
 import org.balvane.auditlog.format.ConfigurationChain;
 import org.balvane.auditlog.format.FormatException;
+import org.balvane.auditlog.format.UnknownEpochException;
 import org.balvane.auditlog.format.VerificationException;
 import org.balvane.auditlog.format.receipt.Receipt;
 import org.balvane.auditlog.format.receipt.ReceiptJson;
+import org.balvane.auditlog.format.receipt.SignedNote;
 import org.balvane.auditlog.format.receipt.TlogProof;
 import org.jspecify.annotations.Nullable;
 
 /** Verifies receipt files in parallel in bounded memory. Recently verified checkpoints are not verified again. */
 public final class ReceiptVerifier {
     private static final int MAX_CACHED_CHECKPOINT_COUNT = 4096;
+    private static final int MAX_TLOG_PROOF_BYTES = 128 << 20;
     /** One thread reads the file and feeds no more tasks than this; further chunks would only fill the young generation. */
     private static final int MAX_TASK_COUNT = 12;
 
-    private final ConfigurationChain chain;
+    private ConfigurationChain chain;
     /** The error of each checkpoint, or empty if it is valid. */
-    private final Map<CertifiedCheckpoint, Optional<String>> verdicts = new ConcurrentHashMap<>();
+    private final Map<CertifiedCheckpoint, Optional<Exception>> verdicts = new ConcurrentHashMap<>();
 
     private final EpochRanges epochRanges = new EpochRanges();
 
@@ -44,7 +48,7 @@ public final class ReceiptVerifier {
             int lineCount,
             int receiptCount,
             Map<CertifiedCheckpoint, Integer> firstLines,
-            @Nullable String error) {}
+            @Nullable Exception error) {}
 
     public ReceiptVerifier(ConfigurationChain chain) {
         this.chain = chain;
@@ -59,19 +63,21 @@ public final class ReceiptVerifier {
         if (Files.isDirectory(file)) {
             throw new FileSystemException(file.toString(), null, "is a directory; expected a file of receipts");
         }
-        boolean isTlogProof = file.toString().endsWith(TlogProof.FILE_EXTENSION);
+
         long lineCount = 0;
         long receiptCount = 0;
-        try (InputStream input = Files.newInputStream(file);
-                Stream<ChunkResult> results = Parallel.mapInOrder(
-                        LineChunks.stream(input),
-                        MAX_TASK_COUNT,
-                        isTlogProof ? this::verifyTlogProof : this::verifyLines)) {
+        try (InputStream input = new BufferedInputStream(Files.newInputStream(file));
+                Stream<ChunkResult> results = TlogProof.detectFormat(input)
+                        ? Stream.of(verifyTlogProof(Bytes.wrap(input.readNBytes(MAX_TLOG_PROOF_BYTES))))
+                        : Parallel.mapInOrder(LineChunks.stream(input), MAX_TASK_COUNT, this::verifyLines)) {
             for (Iterator<ChunkResult> iterator = results.iterator(); iterator.hasNext(); ) {
                 ChunkResult result = iterator.next();
                 if (result.error() != null) {
-                    throw new VerificationException(
-                            file + ":" + (lineCount + result.lineCount()) + ": " + result.error());
+                    String message = file + ":" + (lineCount + result.lineCount()) + ": "
+                            + result.error().getMessage();
+                    throw result.error() instanceof UnknownEpochException
+                            ? new UnknownEpochException(message)
+                            : new VerificationException(message);
                 }
                 for (Map.Entry<CertifiedCheckpoint, Integer> entry :
                         result.firstLines().entrySet()) {
@@ -85,13 +91,20 @@ public final class ReceiptVerifier {
         return receiptCount;
     }
 
+    /** Returns the configurations, with those that the verified files carried. */
+    ConfigurationChain getChain() {
+        return chain;
+    }
+
     private ChunkResult verifyTlogProof(Bytes content) {
         try {
-            Receipt receipt = TlogProof.parse(content.toUtf8(), chain);
+            String text = content.toUtf8();
+            chain = SignedNote.extendChain(text, chain);
+            Receipt receipt = TlogProof.parse(text, chain);
             receipt.verify(chain);
             return new ChunkResult(1, 1, Map.of(receipt.certified(), 1), null);
         } catch (VerificationException | FormatException e) {
-            return new ChunkResult(1, 0, Map.of(), e.getMessage());
+            return new ChunkResult(1, 0, Map.of(), e);
         }
     }
 
@@ -116,8 +129,7 @@ public final class ReceiptVerifier {
                 start = end + 1;
             }
         } catch (VerificationException | FormatException e) {
-            return verifyCheckpoints(
-                    new ChunkResult(lineCount, receiptCount, firstLines, String.valueOf(e.getMessage())));
+            return verifyCheckpoints(new ChunkResult(lineCount, receiptCount, firstLines, e));
         }
         return verifyCheckpoints(new ChunkResult(lineCount, receiptCount, firstLines, null));
     }
@@ -128,7 +140,7 @@ public final class ReceiptVerifier {
             verdicts.clear();
         }
         for (Map.Entry<CertifiedCheckpoint, Integer> entry : result.firstLines().entrySet()) {
-            Optional<String> error = verdicts.computeIfAbsent(entry.getKey(), this::findError);
+            Optional<Exception> error = verdicts.computeIfAbsent(entry.getKey(), this::findError);
             if (error.isPresent()) {
                 return new ChunkResult(entry.getValue(), 0, Map.of(), error.get());
             }
@@ -136,12 +148,12 @@ public final class ReceiptVerifier {
         return result;
     }
 
-    private Optional<String> findError(CertifiedCheckpoint certified) {
+    private Optional<Exception> findError(CertifiedCheckpoint certified) {
         try {
             certified.verify(chain, certified.checkpoint().origin().shard());
             return Optional.empty();
         } catch (VerificationException e) {
-            return Optional.of(String.valueOf(e.getMessage()));
+            return Optional.of(e);
         }
     }
 }

@@ -9,7 +9,9 @@ import java.nio.file.Path;
 import java.nio.file.SimpleFileVisitor;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.balvane.auditlog.storage.SegmentFile;
 import org.balvane.auditlog.storage.SegmentFiles;
@@ -17,7 +19,7 @@ import org.balvane.auditlog.storage.SegmentFiles;
 /** The segment files and prune markers below some paths: any mix of data directories, archives and single segments. */
 public final class SegmentInventory {
     private final List<SegmentFile> files = new ArrayList<>();
-    private long prunedHeight;
+    private final Map<Path, Long> prunedHeightsByDirectory = new HashMap<>();
     private long byteCount;
 
     private SegmentInventory() {}
@@ -44,9 +46,13 @@ public final class SegmentInventory {
         return byteCount;
     }
 
-    /** Returns the greatest height that a prune marker names. Markers are not signed. */
-    long getPrunedHeight() {
-        return prunedHeight;
+    /** Returns the greatest height that a prune marker names in the data directory of {@code file}. Markers are not signed. */
+    long getPrunedHeight(SegmentFile file) {
+        return prunedHeightsByDirectory.entrySet().stream()
+                .filter(entry -> file.path().startsWith(entry.getKey()))
+                .mapToLong(Map.Entry::getValue)
+                .max()
+                .orElse(0);
     }
 
     private void addTree(Path root) throws IOException {
@@ -59,7 +65,7 @@ public final class SegmentInventory {
                 }
                 addFiles(directory);
                 SegmentFiles.listPruned(directory)
-                        .forEach(range -> prunedHeight = Math.max(prunedHeight, range.lastHeight()));
+                        .forEach(range -> prunedHeightsByDirectory.merge(directory, range.lastHeight(), Math::max));
                 return FileVisitResult.SKIP_SUBTREE;
             }
 

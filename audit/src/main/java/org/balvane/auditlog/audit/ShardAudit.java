@@ -33,12 +33,14 @@ final class ShardAudit implements Closeable {
     private final Set<Checkpoint> uncommitted = new HashSet<>();
     private LedgerState newest;
     private long segmentCount;
+    private long prunedHeight;
     private @Nullable Fork firstFork;
     private @Nullable Claim firstConflict;
     private @Nullable Claim longestExtension;
     private long matchedCount;
     private long matchedSize;
     private long anchoredSize;
+    private long claimedSize;
     private long uncheckedCount;
 
     /** A segment that is valid by itself and differs from {@code existing}. */
@@ -47,6 +49,11 @@ final class ShardAudit implements Closeable {
     ShardAudit(ConfigurationChain genesis, int shard) throws IOException {
         this.shard = shard;
         newest = LedgerState.createGenesis(genesis, shard);
+    }
+
+    /** Has a missing start up to {@code height} reported as pruned. */
+    void addPrunedHeight(long height) {
+        prunedHeight = Math.max(prunedHeight, height);
     }
 
     void addInvalid(Finding finding) {
@@ -76,13 +83,19 @@ final class ShardAudit implements Closeable {
 
     /** Compares an anchor; if it is not {@code required}, the log may end before it. */
     void checkAnchor(Claim claim, boolean required) throws IOException {
+        claimedSize = Math.max(claimedSize, claim.getCheckpoint().treeSize());
         if (checkClaim(claim, required)) {
             anchoredSize = Math.max(anchoredSize, claim.getCheckpoint().treeSize());
         }
     }
 
+    /** Returns whether the stored blocks contain the receipt's tree. */
+    boolean checkReceipt(Claim claim) throws IOException {
+        return checkClaim(claim, true) || uncommitted.contains(claim.getCheckpoint());
+    }
+
     /** Returns whether the log contains the claim's tree. Call it after the last segment was added. */
-    boolean checkClaim(Claim claim, boolean required) throws IOException {
+    private boolean checkClaim(Claim claim, boolean required) throws IOException {
         Checkpoint checkpoint = claim.getCheckpoint();
         BlockHeader tail = newest.getHeader();
         boolean matches;
@@ -131,6 +144,11 @@ final class ShardAudit implements Closeable {
         throw new VerificationException("shard " + shard + " has two different blocks at height " + row.sourceHeight());
     }
 
+    /** Returns the greatest size that an anchor gives this shard. */
+    long getClaimedSize() {
+        return claimedSize;
+    }
+
     long getUncheckedCount() {
         return uncheckedCount;
     }
@@ -139,9 +157,7 @@ final class ShardAudit implements Closeable {
         return history.getEvidence();
     }
 
-    /** Returns the findings; a missing start up to {@code prunedHeight} is reported as pruned. */
-    List<Finding> collectFindings(ConfigurationChain chain, long prunedHeight)
-            throws IOException, VerificationException {
+    List<Finding> collectFindings(ConfigurationChain chain) throws IOException, VerificationException {
         List<Finding> findings = new ArrayList<>(invalidSegments);
         for (Coverage.Span gap : coverage.findGaps()) {
             if (!hasInvalidSegmentAt(gap.start().height() + 1, gap.end().height())) {
@@ -182,6 +198,7 @@ final class ShardAudit implements Closeable {
         List<Member> members = newest.getConfigurations().getNewest().members();
         return new ShardReport(
                 shard,
+                coverage.getFirstIndex(),
                 header.treeSize(),
                 header.summary().treeRoot().toBytes().toBase64(),
                 header.height(),

@@ -5,6 +5,7 @@ import java.util.List;
 /**
  * One shard as of its newest verified checkpoint.
  *
+ * @param firstIndex the first entry that a verified segment holds
  * @param root the tree root in base64, as in a checkpoint
  * @param complete whether every block from genesis verified and nothing contradicts them; then each producer's
  *     sequence numbers from 0 to its {@code entryCount} are present once and in order
@@ -14,6 +15,7 @@ import java.util.List;
  */
 public record ShardReport(
         int shard,
+        long firstIndex,
         long size,
         String root,
         long height,

@@ -37,15 +37,15 @@ import org.balvane.auditlog.storage.LogStore;
 import org.balvane.auditlog.storage.StoreListener;
 
 /** Stores test chains with the production writer, and issues their receipts. */
-final class TestLogs {
+public final class TestLogs {
     private TestLogs() {}
 
-    static LogStore openStore(Path directory, Origin origin, long segmentBytes) throws IOException {
+    public static LogStore openStore(Path directory, Origin origin, long segmentBytes) throws IOException {
         LogStore.initialize(directory, origin, 0);
         return reopenStore(directory, origin, segmentBytes);
     }
 
-    static LogStore reopenStore(Path directory, Origin origin, long segmentBytes) throws IOException {
+    public static LogStore reopenStore(Path directory, Origin origin, long segmentBytes) throws IOException {
         return LogStore.open(directory, origin, 0, segmentBytes, new StoreListener() {
             @Override
             public void onFailure(IOException failure) {
@@ -60,7 +60,7 @@ final class TestLogs {
     }
 
     /** Writes and commits one block, and waits until the block is on disk. */
-    static void storeBlock(LogStore store, Block block, Snapshot snapshot) {
+    public static void storeBlock(LogStore store, Block block, Snapshot snapshot) {
         CompletableFuture<Boolean> durable = new CompletableFuture<>();
         store.writeBlock(block, () -> durable.complete(true));
         durable.orTimeout(60, TimeUnit.SECONDS).join();
@@ -68,7 +68,7 @@ final class TestLogs {
     }
 
     /** Writes the blocks up to {@code lastHeight} into a new data directory with the smallest segments. */
-    static Path writeLog(Path directory, TestChain chain, long lastHeight) throws IOException {
+    public static Path writeLog(Path directory, TestChain chain, long lastHeight) throws IOException {
         try (LogStore store = openStore(directory, chain.getOrigin(), LogStore.MIN_SEGMENT_BYTES)) {
             for (long height = 1; height <= lastHeight; height++) {
                 storeBlock(store, chain.getBlock(height), chain.createSnapshot(height));
@@ -77,12 +77,12 @@ final class TestLogs {
         return directory;
     }
 
-    static Path writeLog(Path directory, TestChain chain) throws IOException {
+    public static Path writeLog(Path directory, TestChain chain) throws IOException {
         return writeLog(directory, chain, chain.getHeight());
     }
 
     /** Writes {@code chain} and one more certified block, whose bundle producer 0.0.0 did not sign. */
-    static Path writeLogWithForgedBundle(Path directory, TestCluster cluster, TestChain chain)
+    public static Path writeLogWithForgedBundle(Path directory, TestCluster cluster, TestChain chain)
             throws IOException, InvalidBlockException {
         ProducerId producer = new ProducerId(0, 0, 0);
         LedgerState parent = chain.getState();
@@ -107,7 +107,7 @@ final class TestLogs {
     }
 
     /** Returns a receipt for each entry, under the checkpoint of the entry's block. */
-    static List<Receipt> createReceipts(TestChain chain) {
+    public static List<Receipt> createReceipts(TestChain chain) {
         List<Leaf> leaves = chain.getBlocks().stream()
                 .flatMap(block -> block.payload().bundles().stream())
                 .flatMap(
@@ -127,7 +127,7 @@ final class TestLogs {
         return receipts;
     }
 
-    static Path writeReceipts(Path file, List<Receipt> receipts, ConfigurationChain chain) throws IOException {
+    public static Path writeReceipts(Path file, List<Receipt> receipts, ConfigurationChain chain) throws IOException {
         ReceiptJson json = new ReceiptJson();
         try (OutputStream output = new BufferedOutputStream(Files.newOutputStream(file))) {
             for (Receipt receipt : receipts) {
@@ -138,7 +138,7 @@ final class TestLogs {
     }
 
     /** Rotates every signing key in {@code chains}, which are the shards of {@code cluster}. */
-    static void rotateSigningKeys(TestCluster cluster, List<TestChain> chains) {
+    public static void rotateSigningKeys(TestCluster cluster, List<TestChain> chains) {
         List<Ed25519> keys = Stream.generate(Ed25519::generate)
                 .limit(cluster.signingKeys.size())
                 .toList();

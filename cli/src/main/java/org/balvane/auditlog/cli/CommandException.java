@@ -1,5 +1,9 @@
 package org.balvane.auditlog.cli;
 
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+
 /** An expected failure of a command: its message is printed without a stack trace. */
 public final class CommandException extends RuntimeException {
     private static final long serialVersionUID = 1;
@@ -13,5 +17,12 @@ public final class CommandException extends RuntimeException {
 
     public int getExitCode() {
         return exitCode;
+    }
+
+    /** Throws the first of the {@code failures} with the lowest exit code, if there are any. */
+    public static void throwMostSevere(List<CommandException> failures) {
+        if (!failures.isEmpty()) {
+            throw Collections.min(failures, Comparator.comparingInt(CommandException::getExitCode));
+        }
     }
 }

@@ -13,6 +13,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeoutException;
 import org.balvane.auditlog.format.FormatException;
+import org.balvane.auditlog.format.UnknownEpochException;
 import org.balvane.auditlog.format.VerificationException;
 import picocli.CommandLine;
 import picocli.CommandLine.ParameterException;
@@ -57,6 +58,7 @@ public final class ErrorHandler
     private static int getExitCode(Throwable error) {
         return switch (error) {
             case CommandException failure -> failure.getExitCode();
+            case UnknownEpochException _ -> ExitCode.BAD_INPUT;
             case VerificationException _ -> ExitCode.VERIFICATION_FAILED;
             case FormatException _, FileSystemException _ -> ExitCode.BAD_INPUT;
             case IOException _, TimeoutException _ -> ExitCode.UNAVAILABLE;
@@ -67,6 +69,9 @@ public final class ErrorHandler
     public static String describe(Throwable error) {
         return switch (error) {
             case FileSystemException e when e.getReason() != null -> e.getFile() + ": " + e.getReason();
+            case UnknownEpochException e ->
+                "cannot check: " + e.getMessage()
+                        + ". Copy it from a client or node, or have 'audit --export' write it";
             case NoSuchFileException e -> e.getFile() + ": no such file or directory";
             case AccessDeniedException e -> e.getFile() + ": permission denied";
             case FileAlreadyExistsException e -> e.getFile() + ": already exists";

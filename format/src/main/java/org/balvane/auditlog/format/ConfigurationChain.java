@@ -116,7 +116,7 @@ public final class ConfigurationChain {
             throw new VerificationException("origin " + origin + " is not a shard of this cluster");
         }
         if (epoch > getEpoch()) {
-            throw new VerificationException("epoch " + epoch + " is unknown; the newest known epoch is " + getEpoch()
+            throw new UnknownEpochException("epoch " + epoch + " is unknown; the newest known epoch is " + getEpoch()
                     + ". Later epochs are read from configurations.json beside the genesis file");
         }
         return new Committee(origin, getConfiguration(epoch), verifier);

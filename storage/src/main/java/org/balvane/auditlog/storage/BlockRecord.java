@@ -1,7 +1,6 @@
 package org.balvane.auditlog.storage;
 
 import java.io.IOException;
-import java.nio.channels.FileChannel;
 import java.util.List;
 import java.util.OptionalInt;
 import org.balvane.auditlog.format.Block;
@@ -55,8 +54,8 @@ final class BlockRecord {
     }
 
     /** Reads the header of a record without checking the record's checksum. */
-    static BlockHeader readHeader(FileChannel channel, DiskRecord.Frame frame) throws IOException {
-        return BlockHeader.readFrom(new Decoder(frame.readBodyPrefix(channel, MAX_HEADER_BYTES)));
+    static BlockHeader readHeader(ReadableFile input, DiskRecord.Frame frame) throws IOException {
+        return BlockHeader.readFrom(new Decoder(frame.readBodyPrefix(input, MAX_HEADER_BYTES)));
     }
 
     /**

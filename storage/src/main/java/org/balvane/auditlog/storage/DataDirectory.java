@@ -8,9 +8,9 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import org.balvane.auditlog.format.BlockHeader;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.CertifiedHeader;
 import org.balvane.auditlog.format.FormatException;
@@ -53,14 +53,24 @@ public final class DataDirectory {
         return Files.isDirectory(directory) ? SegmentFiles.list(directory) : List.of();
     }
 
-    /** Returns the log time of a sealed segment's last block. */
-    public Instant readEndTime(SegmentRange range) throws IOException {
+    /** Returns the log before the open segment, whether or not this directory holds all of it. */
+    public SegmentRange readSealedRange() throws IOException {
+        for (Path openSegment : layout.listOpenSegments().values()) {
+            try {
+                SegmentStart start = SegmentStart.read(openSegment);
+                return new SegmentRange(
+                        1, start.getHeight(), 0, start.getFrontier().size());
+            } catch (NoSuchFileException _) {
+                // The node has sealed it, so a later listing of the sealed segments has it.
+            }
+        }
+        return SegmentRange.EMPTY;
+    }
+
+    /** Returns the header of a sealed segment's last block, from its index. */
+    public BlockHeader readLastHeader(SegmentRange range) throws IOException {
         try {
-            return Instant.ofEpochMilli(IndexFile.open(layout.getIndex(range), origin, range)
-                    .end()
-                    .header()
-                    .summary()
-                    .timeMillis());
+            return IndexFile.open(layout.getIndex(range), origin, range).end().header();
         } catch (IndexFile.DamagedIndexException e) {
             throw createIndexException(range);
         }
@@ -115,8 +125,8 @@ public final class DataDirectory {
     }
 
     private static boolean holdsEntries(Path openSegment) throws IOException {
-        try (FileChannel channel = FileChannel.open(openSegment)) {
-            SegmentScan scan = new SegmentScan(channel, Long.MAX_VALUE);
+        try (ReadableFile input = ReadableFile.open(openSegment)) {
+            SegmentScan scan = new SegmentScan(input, Long.MAX_VALUE);
             CertifiedHeader end = scan.readCheckpoint(scan.getCommittedHeight());
             return end != null
                     && end.header().treeSize() > scan.getStart().getFrontier().size();

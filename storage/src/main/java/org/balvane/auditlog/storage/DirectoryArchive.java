@@ -4,8 +4,11 @@ import java.io.IOException;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.UUID;
 
 /** An archive in a local or mounted directory. */
@@ -24,19 +27,29 @@ public final class DirectoryArchive implements Archive {
     }
 
     @Override
-    public List<SegmentRange> list(int shard) throws IOException {
-        Path directory = root.resolve(Archive.getPrefix(shard));
-        return !Files.isDirectory(directory)
-                ? List.of()
-                : SegmentFiles.list(directory).stream()
-                        .map(SegmentFile::range)
-                        .filter(Objects::nonNull)
-                        .toList();
+    public List<StoredFile> listFiles(String prefix) throws IOException {
+        List<StoredFile> files = new ArrayList<>();
+        for (Path path : Disk.list(root.resolve(prefix))) {
+            String key = prefix + path.getFileName();
+            if (Files.isDirectory(path)) {
+                files.addAll(listFiles(key + "/"));
+            } else if (!key.endsWith(".tmp")) {
+                files.add(describeFile(key));
+            }
+        }
+        return files;
     }
 
     @Override
-    public void upload(int shard, SegmentRange range, Path source) throws IOException {
-        Path target = root.resolve(Archive.getKey(shard, range));
+    public StoredFile describeFile(String key) throws IOException {
+        // Unlike the modification time, no program can set the change time back.
+        Map<String, Object> attributes = new TreeMap<>(Files.readAttributes(root.resolve(key), "unix:size,ctime"));
+        return new StoredFile(key, (Long) Objects.requireNonNull(attributes.get("size")), attributes.toString());
+    }
+
+    @Override
+    public void upload(String key, Path source) throws IOException {
+        Path target = root.resolve(key);
         disk.createDirectories(Disk.getParent(target));
         Path temporary = target.resolveSibling(UUID.randomUUID() + ".tmp");
         try {
@@ -47,11 +60,26 @@ public final class DirectoryArchive implements Archive {
     }
 
     @Override
-    public void download(int shard, SegmentRange range, Path target) throws IOException {
-        Path source = root.resolve(Archive.getKey(shard, range));
+    public void download(String key, Path target) throws IOException {
+        Path source = root.resolve(key);
         // A symbolic link could lead to the very file that is about to be pruned.
         refuseDataDirectory(source);
         Files.copy(source, target);
+    }
+
+    @Override
+    public Path fetchFile(String key, Path target) {
+        return root.resolve(key);
+    }
+
+    @Override
+    public ReadableFile openFile(StoredFile file) throws IOException {
+        return ReadableFile.open(root.resolve(file.key()));
+    }
+
+    @Override
+    public void deleteFile(String key) throws IOException {
+        disk.delete(root.resolve(key));
     }
 
     @Override

@@ -2,7 +2,6 @@ package org.balvane.auditlog.storage;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
 import java.nio.file.FileSystemException;
 import java.util.List;
 import java.util.function.Function;
@@ -32,8 +31,8 @@ record DiskRecord(Type type, List<Bytes> bodyParts) {
     /** A frame whose own checksum is valid. */
     record Frame(Type type, long offset, int bodyLength, int bodyChecksum) {
         /** Throws {@link FormatException} if the frame is damaged or its record extends past the end of the file. */
-        static Frame read(FileChannel channel, long offset) throws IOException {
-            Bytes bytes = Disk.read(channel, offset, FRAME_BYTES);
+        static Frame read(ReadableFile input, long offset) throws IOException {
+            Bytes bytes = input.read(offset, FRAME_BYTES);
             ByteBuffer fields = bytes.asByteBuffer();
             if (fields.getInt(10) != computeChecksum(List.of(bytes.slice(0, 10)))) {
                 throw new FormatException("the record at offset " + offset + " has a wrong frame checksum");
@@ -45,7 +44,7 @@ record DiskRecord(Type type, List<Bytes> bodyParts) {
                     offset,
                     FormatException.checkRange("record length", decoder.readU32(), 0, MAX_BODY_BYTES),
                     fields.getInt(6));
-            if (frame.getEndOffset() > channel.size()) {
+            if (frame.getEndOffset() > input.getSize()) {
                 throw new FormatException("the record at offset " + offset + " extends past the end of the file");
             }
             return frame;
@@ -56,12 +55,12 @@ record DiskRecord(Type type, List<Bytes> bodyParts) {
         }
 
         /** Reads at most {@code maxLength} bytes of the body, without checking them. */
-        Bytes readBodyPrefix(FileChannel channel, int maxLength) throws IOException {
-            return Disk.read(channel, offset + FRAME_BYTES, Math.min(maxLength, bodyLength));
+        Bytes readBodyPrefix(ReadableFile input, int maxLength) throws IOException {
+            return input.read(offset + FRAME_BYTES, Math.min(maxLength, bodyLength));
         }
 
-        Bytes readBody(FileChannel channel) throws IOException {
-            return checkBody(readBodyPrefix(channel, bodyLength));
+        Bytes readBody(ReadableFile input) throws IOException {
+            return checkBody(readBodyPrefix(input, bodyLength));
         }
 
         Bytes checkBody(Bytes body) {
@@ -70,11 +69,11 @@ record DiskRecord(Type type, List<Bytes> bodyParts) {
         }
 
         /** Checks the body by reading it in parts into {@code buffer}, which may be shorter. */
-        void scanBody(FileChannel channel, byte[] buffer) throws IOException {
+        void scanBody(ReadableFile input, byte[] buffer) throws IOException {
             CRC32C checksum = new CRC32C();
             for (int start = 0; start < bodyLength; start += buffer.length) {
                 int length = Math.min(buffer.length, bodyLength - start);
-                Disk.read(channel, offset + FRAME_BYTES + start, length, buffer);
+                input.read(offset + FRAME_BYTES + start, length, buffer);
                 checksum.update(buffer, 0, length);
             }
             compareChecksum((int) checksum.getValue());
@@ -86,20 +85,19 @@ record DiskRecord(Type type, List<Bytes> bodyParts) {
             }
         }
 
-        <T> T decodeBody(FileChannel channel, Type expectedType, Function<Decoder, T> reader) throws IOException {
-            return decodeBody(channel, expectedType, byte[]::new, reader);
+        <T> T decodeBody(ReadableFile input, Type expectedType, Function<Decoder, T> reader) throws IOException {
+            return decodeBody(input, expectedType, byte[]::new, reader);
         }
 
         <T> T decodeBody(
-                FileChannel channel, Type expectedType, IntFunction<byte[]> allocate, Function<Decoder, T> reader)
+                ReadableFile input, Type expectedType, IntFunction<byte[]> allocate, Function<Decoder, T> reader)
                 throws IOException {
             if (type != expectedType) {
                 throw new FormatException(
                         "the record at offset " + offset + " has type " + type + "; expected " + expectedType);
             }
             return Decoder.decode(
-                    checkBody(Disk.read(channel, offset + FRAME_BYTES, bodyLength, allocate.apply(bodyLength))),
-                    reader);
+                    checkBody(input.read(offset + FRAME_BYTES, bodyLength, allocate.apply(bodyLength))), reader);
         }
     }
 

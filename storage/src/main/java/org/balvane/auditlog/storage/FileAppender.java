@@ -13,7 +13,7 @@ import org.balvane.auditlog.format.Bytes;
  * Appends to a file with direct writes. The last, partial page is padded with zeros and written again by the next
  * flush, so padding takes no space inside the file. Not thread-safe.
  */
-final class FileAppender implements Closeable {
+final class FileAppender implements RecordOutput, Closeable {
     private static final byte[] PADDING = new byte[Disk.PAGE_BYTES];
 
     private static final int BUFFER_BYTES = 1024 * 1024;
@@ -49,7 +49,8 @@ final class FileAppender implements Closeable {
         return bufferOffset + buffer.position();
     }
 
-    void append(Bytes bytes) throws IOException {
+    @Override
+    public void append(Bytes bytes) throws IOException {
         for (int copied = 0; copied < bytes.length(); ) {
             int count = Math.min(buffer.remaining(), bytes.length() - copied);
             buffer.put(bytes.array(), bytes.offset() + copied, count);
@@ -57,13 +58,6 @@ final class FileAppender implements Closeable {
             if (!buffer.hasRemaining()) {
                 flush();
             }
-        }
-    }
-
-    void append(DiskRecord record) throws IOException {
-        append(record.encodeFrame());
-        for (Bytes part : record.bodyParts()) {
-            append(part);
         }
     }
 

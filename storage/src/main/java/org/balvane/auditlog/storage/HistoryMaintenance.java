@@ -1,7 +1,6 @@
 package org.balvane.auditlog.storage;
 
 import java.io.IOException;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -198,16 +197,16 @@ public final class HistoryMaintenance {
 
     private void checkRecords(SegmentRange range, Throttle throttle) throws IOException, InterruptedException {
         Path path = catalog.getLayout().getSegment(range);
-        try (FileChannel channel = FileChannel.open(path)) {
-            SegmentStart.read(channel).checkOrigin(path, catalog.getOrigin());
+        try (ReadableFile input = ReadableFile.open(path)) {
+            SegmentStart.read(input).checkOrigin(path, catalog.getOrigin());
             byte[] buffer = new byte[SCRUB_BUFFER_BYTES];
-            DiskRecord.Frame frame = DiskRecord.Frame.read(channel, 0);
-            while (frame.getEndOffset() < channel.size()) {
-                frame = DiskRecord.Frame.read(channel, frame.getEndOffset());
-                frame.scanBody(channel, buffer);
+            DiskRecord.Frame frame = DiskRecord.Frame.read(input, 0);
+            while (frame.getEndOffset() < input.getSize()) {
+                frame = DiskRecord.Frame.read(input, frame.getEndOffset());
+                frame.scanBody(input, buffer);
                 throttle.acquire(frame.bodyLength());
             }
-            long height = frame.decodeBody(channel, DiskRecord.Type.CHECKPOINT, CertifiedHeader::readFrom)
+            long height = frame.decodeBody(input, DiskRecord.Type.CHECKPOINT, CertifiedHeader::readFrom)
                     .header()
                     .height();
             if (height != range.lastHeight()) {

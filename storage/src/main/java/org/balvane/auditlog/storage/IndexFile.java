@@ -2,7 +2,6 @@ package org.balvane.auditlog.storage;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
@@ -41,7 +40,7 @@ final class IndexFile {
         this.pagesOffset = pagesOffset;
     }
 
-    static void write(FileAppender output, SegmentStart start, SegmentIndex index) throws IOException {
+    static void write(RecordOutput output, SegmentStart start, SegmentIndex index) throws IOException {
         output.append(start.toRecord());
         output.append(DiskRecord.of(DiskRecord.Type.INDEX, encoder -> {
             encoder.write(index.end()).writeI64(index.blocksEndOffset());
@@ -68,14 +67,14 @@ final class IndexFile {
 
     /** This method and the tables of its result throw {@link DamagedIndexException}. */
     static SegmentIndex open(Path path, Origin origin, SegmentRange range) {
-        try (FileChannel channel = FileChannel.open(path)) {
-            SegmentStart start = SegmentStart.read(channel);
+        try (ReadableFile input = ReadableFile.open(path)) {
+            SegmentStart start = SegmentStart.read(input);
             start.checkOrigin(path, origin);
-            DiskRecord.Frame frame = DiskRecord.Frame.read(
-                    channel, DiskRecord.Frame.read(channel, 0).getEndOffset());
+            DiskRecord.Frame frame =
+                    DiskRecord.Frame.read(input, DiskRecord.Frame.read(input, 0).getEndOffset());
             IndexFile file = new IndexFile(path, frame.getEndOffset());
             SegmentIndex index = frame.decodeBody(
-                    channel,
+                    input,
                     DiskRecord.Type.INDEX,
                     decoder -> new SegmentIndex(
                             start.getCheckpoint(),
@@ -138,8 +137,8 @@ final class IndexFile {
     }
 
     private ByteBuffer readPage(int pageNumber) throws IOException {
-        try (FileChannel channel = FileChannel.open(path)) {
-            ByteBuffer page = Disk.read(channel, pagesOffset + (long) pageNumber * Disk.PAGE_BYTES, Disk.PAGE_BYTES)
+        try (ReadableFile input = ReadableFile.open(path)) {
+            ByteBuffer page = input.read(pagesOffset + (long) pageNumber * Disk.PAGE_BYTES, Disk.PAGE_BYTES)
                     .asByteBuffer();
             if (page.getInt(Disk.PAGE_BYTES - 8) != pageNumber
                     || page.getInt(Disk.PAGE_BYTES - 4) != computeChecksum(page)) {

@@ -134,7 +134,7 @@ final class Recovery {
     private void finishSealing(long startHeight, SegmentStart successor) throws IOException {
         Path path = layout.getOpenSegment(startHeight);
         try (FileChannel channel = FileChannel.open(path)) {
-            SegmentScan scan = new SegmentScan(channel, 0);
+            SegmentScan scan = new SegmentScan(ReadableFile.wrap(channel), 0);
             CertifiedHeader end = Objects.requireNonNull(successor.getCheckpoint());
             scan.markCommitted(end.header());
             long keptLength = 0;
@@ -156,7 +156,7 @@ final class Recovery {
     private Result recoverTail(long startHeight, VoteFile.Content votes, VoteSlot slot) throws IOException {
         Path path = layout.getOpenSegment(startHeight);
         try (FileChannel channel = disk.open(path, StandardOpenOption.READ, StandardOpenOption.WRITE)) {
-            SegmentScan scan = new SegmentScan(channel, 0);
+            SegmentScan scan = new SegmentScan(ReadableFile.wrap(channel), 0);
             String damage = scan.findDamage(votes.getSyncedLength(startHeight, path));
             if (damage != null) {
                 reportLoss(path + " is damaged: " + damage);

@@ -1,7 +1,6 @@
 package org.balvane.auditlog.storage;
 
 import java.io.IOException;
-import java.nio.channels.FileChannel;
 import org.balvane.auditlog.format.FormatException;
 import org.balvane.auditlog.storage.HistoryUnavailableException.Reason;
 import org.jspecify.annotations.Nullable;
@@ -17,7 +16,7 @@ final class SegmentAccess {
     }
 
     interface FileQuery<T> {
-        T run(FileChannel channel) throws IOException;
+        T run(ReadableFile input) throws IOException;
     }
 
     SegmentAccess(SegmentCatalog catalog, LogWriter writer, HistoryMaintenance maintenance) {
@@ -76,8 +75,8 @@ final class SegmentAccess {
         if (segment.openIndex() != null) {
             writer.awaitWritten(new LogPosition(segment.range().firstHeight() - 1, lastOffset));
         }
-        try (FileChannel channel = FileChannel.open(catalog.getPath(segment))) {
-            return query.run(channel);
+        try (ReadableFile input = ReadableFile.open(catalog.getPath(segment))) {
+            return query.run(input);
         }
     }
 

@@ -1,7 +1,6 @@
 package org.balvane.auditlog.storage;
 
 import java.io.IOException;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -15,7 +14,6 @@ import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.StampedLock;
 import java.util.regex.Pattern;
-import org.balvane.auditlog.format.CertifiedHeader;
 import org.balvane.auditlog.format.FormatException;
 import org.balvane.auditlog.format.Origin;
 import org.jspecify.annotations.Nullable;
@@ -228,18 +226,10 @@ final class SegmentCatalog {
     /** Derives the index of a sealed segment again; throws {@link FormatException} if the segment is damaged. */
     void rebuildIndex(SegmentRange range) throws IOException {
         Path path = layout.getSegment(range);
-        try (FileChannel channel = FileChannel.open(path)) {
-            SegmentScan scan = new SegmentScan(channel, Long.MAX_VALUE);
+        try (ReadableFile input = ReadableFile.open(path)) {
+            SegmentScan scan = new SegmentScan(input, Long.MAX_VALUE);
             scan.getStart().checkOrigin(path, origin);
-            CertifiedHeader end = scan.readCheckpoint(range.lastHeight());
-            if (end == null) {
-                throw new FormatException("the checkpoint at height " + range.lastHeight() + " is missing");
-            }
-            SegmentIndex index = scan.buildIndex(range.lastHeight()).build(end);
-            if (!index.getRange().equals(range)) {
-                throw new FormatException("the segment holds " + index.getRange() + "; expected " + range);
-            }
-            Path temporary = writeIndex(scan.getStart(), index);
+            Path temporary = writeIndex(scan.getStart(), scan.buildSealedIndex(range));
             change(() -> disk.rename(temporary, layout.getIndex(range)));
         }
     }

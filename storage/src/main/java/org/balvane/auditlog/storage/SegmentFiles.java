@@ -1,6 +1,8 @@
 package org.balvane.auditlog.storage;
 
+import java.io.BufferedOutputStream;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.FileVisitOption;
 import java.nio.file.Files;
@@ -12,6 +14,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.stream.Stream;
+import org.balvane.auditlog.format.FormatException;
 
 /** Finds segment files without locking or modifying anything. */
 public final class SegmentFiles {
@@ -42,6 +45,18 @@ public final class SegmentFiles {
         }
         files.sort(Comparator.comparingLong(SegmentFile::firstHeight));
         return files;
+    }
+
+    /** Derives the index of the sealed {@code segment}; throws {@link FormatException} if that is damaged. */
+    public static void writeIndex(Path segment, SegmentRange range, Path target) throws IOException {
+        try (ReadableFile input = ReadableFile.open(segment);
+                OutputStream output = new BufferedOutputStream(Files.newOutputStream(target))) {
+            SegmentScan scan = new SegmentScan(input, Long.MAX_VALUE);
+            IndexFile.write(
+                    bytes -> output.write(bytes.array(), bytes.offset(), bytes.length()),
+                    scan.getStart(),
+                    scan.buildSealedIndex(range));
+        }
     }
 
     public static boolean isDataDirectory(Path directory) throws IOException {

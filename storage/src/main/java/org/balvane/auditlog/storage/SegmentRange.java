@@ -1,7 +1,12 @@
 package org.balvane.auditlog.storage;
 
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
 import java.util.Locale;
+import java.util.function.BinaryOperator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -11,6 +16,9 @@ import org.jspecify.annotations.Nullable;
  * {@code lastHeight}, inclusive, and the leaves from {@code firstIndex} to {@code endIndex}, exclusive.
  */
 public record SegmentRange(long firstHeight, long lastHeight, long firstIndex, long endIndex) {
+    /** The empty range at genesis. */
+    public static final SegmentRange EMPTY = new SegmentRange(1, 0, 0, 0);
+
     private static final Pattern FILE_NAME =
             Pattern.compile("([0-9]{12,18})-([0-9]{12,18})-([0-9]{15,18})-([0-9]{15,18})\\.(segment|index|pruned)");
 
@@ -31,6 +39,38 @@ public record SegmentRange(long firstHeight, long lastHeight, long firstIndex, l
                         Long.parseLong(matcher.group(3)),
                         Long.parseLong(matcher.group(4)))
                 : null;
+    }
+
+    /** Returns the parts of this range that none of {@code ranges} holds. */
+    public List<SegmentRange> findGaps(Collection<SegmentRange> ranges) {
+        List<SegmentRange> gaps = new ArrayList<>();
+        long nextHeight = firstHeight;
+        long nextIndex = firstIndex;
+        for (SegmentRange range : ranges.stream()
+                .sorted(Comparator.comparingLong(SegmentRange::firstHeight))
+                .toList()) {
+            if (range.firstHeight > lastHeight) {
+                break;
+            }
+            if (range.firstHeight > nextHeight) {
+                gaps.add(new SegmentRange(nextHeight, range.firstHeight - 1, nextIndex, range.firstIndex));
+            }
+            if (range.lastHeight >= nextHeight) {
+                nextHeight = range.lastHeight + 1;
+                nextIndex = range.endIndex;
+            }
+        }
+        if (nextHeight <= lastHeight) {
+            gaps.add(new SegmentRange(nextHeight, lastHeight, nextIndex, endIndex));
+        }
+        return gaps;
+    }
+
+    /** Returns this range, extended to the end of the last of {@code ranges}. */
+    public SegmentRange extendTo(Collection<SegmentRange> ranges) {
+        SegmentRange last =
+                ranges.stream().reduce(this, BinaryOperator.maxBy(Comparator.comparingLong(SegmentRange::lastHeight)));
+        return new SegmentRange(firstHeight, last.lastHeight, firstIndex, last.endIndex);
     }
 
     static long getBucket(long height) {

@@ -2,7 +2,6 @@ package org.balvane.auditlog.storage;
 
 import java.io.Closeable;
 import java.io.IOException;
-import java.nio.channels.FileChannel;
 import java.util.function.Consumer;
 import org.balvane.auditlog.format.Block;
 import org.balvane.auditlog.format.Bytes;
@@ -21,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class SegmentReader implements Closeable {
     private final SegmentFile file;
-    private final FileChannel channel;
+    private final ReadableFile input;
     private final SegmentScan scan;
     private final @Nullable String damage;
     private final long lastHeight;
@@ -30,10 +29,10 @@ public final class SegmentReader implements Closeable {
     private long treeSize;
     private @Nullable Hash hash;
 
-    private SegmentReader(SegmentFile file, FileChannel channel) throws IOException {
+    private SegmentReader(SegmentFile file, ReadableFile input) throws IOException {
         this.file = file;
-        this.channel = channel;
-        scan = new SegmentScan(channel, file.syncedLength());
+        this.input = input;
+        scan = new SegmentScan(input, file.syncedLength());
         damage = scan.findDamage(file.syncedLength());
         height = scan.getStart().getHeight();
         treeSize = scan.getStart().getFrontier().size();
@@ -48,15 +47,15 @@ public final class SegmentReader implements Closeable {
     }
 
     public static SegmentReader open(SegmentFile file) throws IOException, DamagedSegmentException {
-        FileChannel channel = FileChannel.open(file.path());
+        ReadableFile input = ReadableFile.open(file.path());
         try {
-            return new SegmentReader(file, channel);
+            return new SegmentReader(file, input);
         } catch (FormatException e) {
-            channel.close();
+            input.close();
             long firstIndex = file.range() == null ? 0 : file.range().firstIndex();
             throw new DamagedSegmentException(file.path(), file.firstHeight(), firstIndex, e.getMessage());
         } catch (IOException e) {
-            channel.close();
+            input.close();
             throw e;
         }
     }
@@ -93,7 +92,7 @@ public final class SegmentReader implements Closeable {
         if (buffer.length < length) {
             buffer = new byte[length + length / 4];
         }
-        Bytes body = Disk.read(channel, location.frame().offset() + DiskRecord.FRAME_BYTES, length, buffer);
+        Bytes body = input.read(location.frame().offset() + DiskRecord.FRAME_BYTES, length, buffer);
         Block block;
         try {
             block = Decoder.decode(location.frame().checkBody(body), BlockRecord::decode);
@@ -125,7 +124,7 @@ public final class SegmentReader implements Closeable {
 
     @Override
     public void close() throws IOException {
-        channel.close();
+        input.close();
     }
 
     /** Where damage hides the path from a checkpoint, follows the links forwards in order to reach the damage. */
@@ -144,7 +143,7 @@ public final class SegmentReader implements Closeable {
         for (SegmentScan.BlockLocation block : scan.getBlocks()) {
             if (!block.equals(scan.findCommittedBlock(block.height()))) {
                 try {
-                    block.frame().readBody(channel);
+                    block.frame().readBody(input);
                 } catch (FormatException e) {
                     throw createException(0, e.getMessage() + "; that block is not committed");
                 }

@@ -1,7 +1,6 @@
 package org.balvane.auditlog.storage;
 
 import java.io.IOException;
-import java.nio.channels.FileChannel;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -23,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 final class SegmentScan {
     record BlockLocation(DiskRecord.Frame frame, long height, Hash hash, Hash parentHash) {}
 
-    private final FileChannel channel;
+    private final ReadableFile input;
     private final SegmentStart start;
     private final List<BlockLocation> blocks = new ArrayList<>();
     private final Map<Hash, BlockLocation> blocksByHash = new HashMap<>();
@@ -38,13 +37,13 @@ final class SegmentScan {
      *
      * @param checkedOffset the checksums of blocks before this offset are left to the caller
      */
-    SegmentScan(FileChannel channel, long checkedOffset) throws IOException {
-        this.channel = channel;
-        start = SegmentStart.read(channel);
-        validLength = DiskRecord.Frame.read(channel, 0).getEndOffset();
+    SegmentScan(ReadableFile input, long checkedOffset) throws IOException {
+        this.input = input;
+        start = SegmentStart.read(input);
+        validLength = DiskRecord.Frame.read(input, 0).getEndOffset();
         try {
-            for (long size = channel.size(); validLength < size; ) {
-                DiskRecord.Frame frame = DiskRecord.Frame.read(channel, validLength);
+            for (long size = input.getSize(); validLength < size; ) {
+                DiskRecord.Frame frame = DiskRecord.Frame.read(input, validLength);
                 addRecord(frame, validLength >= checkedOffset);
                 validLength = frame.getEndOffset();
             }
@@ -95,13 +94,13 @@ final class SegmentScan {
     }
 
     Block readBlock(BlockLocation location) throws IOException {
-        return location.frame().decodeBody(channel, DiskRecord.Type.BLOCK, BlockRecord::decode);
+        return location.frame().decodeBody(input, DiskRecord.Type.BLOCK, BlockRecord::decode);
     }
 
     @Nullable
     CertifiedHeader readCheckpoint(long height) throws IOException {
         DiskRecord.Frame frame = checkpoints.get(height);
-        return frame == null ? null : frame.decodeBody(channel, DiskRecord.Type.CHECKPOINT, CertifiedHeader::readFrom);
+        return frame == null ? null : frame.decodeBody(input, DiskRecord.Type.CHECKPOINT, CertifiedHeader::readFrom);
     }
 
     /** Returns the newest snapshot at or below {@code height}, or null for genesis. */
@@ -110,7 +109,7 @@ final class SegmentScan {
         Map.Entry<Long, DiskRecord.Frame> entry = snapshots.floorEntry(height);
         return entry == null
                 ? start.snapshot()
-                : entry.getValue().decodeBody(channel, DiskRecord.Type.SNAPSHOT, Snapshot::readFrom);
+                : entry.getValue().decodeBody(input, DiskRecord.Type.SNAPSHOT, Snapshot::readFrom);
     }
 
     /** Marks the block of {@code header} and its ancestors as committed, as far as they are present. */
@@ -144,27 +143,40 @@ final class SegmentScan {
         return builder;
     }
 
+    /** Indexes a sealed segment; throws {@link FormatException} unless it holds {@code range}. */
+    SegmentIndex buildSealedIndex(SegmentRange range) throws IOException {
+        CertifiedHeader end = readCheckpoint(range.lastHeight());
+        if (end == null) {
+            throw new FormatException("the checkpoint at height " + range.lastHeight() + " is missing");
+        }
+        SegmentIndex index = buildIndex(range.lastHeight()).build(end);
+        if (!index.getRange().equals(range)) {
+            throw new FormatException("the segment holds " + index.getRange() + "; expected " + range);
+        }
+        return index;
+    }
+
     private void addRecord(DiskRecord.Frame frame, boolean checkBlock) throws IOException {
         switch (frame.type()) {
             case BLOCK -> {
                 BlockHeader header = checkBlock
-                        ? frame.decodeBody(channel, frame.type(), BlockRecord::decode)
+                        ? frame.decodeBody(input, frame.type(), BlockRecord::decode)
                                 .header()
-                        : BlockRecord.readHeader(channel, frame);
+                        : BlockRecord.readHeader(input, frame);
                 BlockLocation block =
                         new BlockLocation(frame, header.height(), header.computeHash(), header.parentHash());
                 blocks.add(block);
                 blocksByHash.putIfAbsent(block.hash(), block);
             }
             case CHECKPOINT -> {
-                BlockHeader header = frame.decodeBody(channel, frame.type(), CertifiedHeader::readFrom)
+                BlockHeader header = frame.decodeBody(input, frame.type(), CertifiedHeader::readFrom)
                         .header();
                 checkpoints.put(header.height(), frame);
                 markCommitted(header);
             }
             case SNAPSHOT ->
                 snapshots.put(
-                        frame.decodeBody(channel, frame.type(), Snapshot::readFrom)
+                        frame.decodeBody(input, frame.type(), Snapshot::readFrom)
                                 .header()
                                 .height(),
                         frame);

@@ -1,7 +1,6 @@
 package org.balvane.auditlog.storage;
 
 import java.io.IOException;
-import java.nio.channels.FileChannel;
 import java.nio.file.FileSystemException;
 import java.nio.file.Path;
 import org.balvane.auditlog.format.CertifiedHeader;
@@ -14,18 +13,18 @@ import org.jspecify.annotations.Nullable;
 
 /** The first record of a segment and of its index: the state before the first block, or null for genesis. */
 record SegmentStart(Origin origin, @Nullable Snapshot snapshot) implements Encodable {
-    static SegmentStart read(FileChannel channel) throws IOException {
-        return DiskRecord.Frame.read(channel, 0)
+    static SegmentStart read(ReadableFile input) throws IOException {
+        return DiskRecord.Frame.read(input, 0)
                 .decodeBody(
-                        channel,
+                        input,
                         DiskRecord.Type.START,
                         decoder ->
                                 new SegmentStart(Origin.readFrom(decoder), decoder.readNullable(Snapshot::readFrom)));
     }
 
     static SegmentStart read(Path path) throws IOException {
-        try (FileChannel channel = FileChannel.open(path)) {
-            return read(channel);
+        try (ReadableFile input = ReadableFile.open(path)) {
+            return read(input);
         }
     }
 

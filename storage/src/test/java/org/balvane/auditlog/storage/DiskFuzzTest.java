@@ -3,7 +3,6 @@ package org.balvane.auditlog.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
-import java.nio.channels.FileChannel;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -122,9 +121,9 @@ class DiskFuzzTest {
 
     private static void mutateRecord(Path file, Random random) throws IOException {
         List<DiskRecord.Frame> frames = new ArrayList<>();
-        try (FileChannel channel = FileChannel.open(file)) {
+        try (ReadableFile input = ReadableFile.open(file)) {
             for (long offset = 0; ; offset = frames.getLast().getEndOffset()) {
-                frames.add(DiskRecord.Frame.read(channel, offset));
+                frames.add(DiskRecord.Frame.read(input, offset));
             }
         } catch (FormatException e) {
             assertThat(frames).isNotEmpty();

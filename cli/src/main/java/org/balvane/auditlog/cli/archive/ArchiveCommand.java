@@ -1,15 +1,15 @@
 package org.balvane.auditlog.cli.archive;
 
 import java.io.IOException;
-import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.Comparator;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
+import java.util.Objects;
 import java.util.concurrent.Callable;
+import org.balvane.auditlog.audit.Audit;
+import org.balvane.auditlog.cli.CommandException;
 import org.balvane.auditlog.cli.ExitCode;
-import org.balvane.auditlog.format.VerificationException;
 import org.balvane.auditlog.storage.DataDirectory;
 import org.balvane.auditlog.storage.SegmentFile;
 import org.balvane.auditlog.storage.SegmentRange;
@@ -36,50 +36,56 @@ public final class ArchiveCommand implements Callable<Integer> {
     @Parameters(arity = "1..*", paramLabel = "DATA_DIRECTORY")
     private List<Path> paths;
 
+    private final List<CommandException> failures = new ArrayList<>();
+
     @Override
-    public Integer call() throws IOException, InterruptedException, VerificationException {
-        try (VerifiedArchive archive = options.open()) {
+    public Integer call() throws IOException, InterruptedException {
+        // A scheduled run must not incur the cost of restoring years of segments.
+        try (VerifiedArchive archive = options.open(S3Archive.Settings::withoutRestores)) {
             for (DataDirectory directory : archive.openDataDirectories(paths)) {
                 archiveDirectory(directory, archive);
             }
         }
+        CommandException.throwMostSevere(failures);
         return ExitCode.SUCCESS;
     }
 
     private void archiveDirectory(DataDirectory directory, VerifiedArchive archive)
-            throws IOException, InterruptedException, VerificationException {
+            throws IOException, InterruptedException {
         int shard = directory.getOrigin().shard();
-        PrintWriter progress = spec.commandLine().getErr();
-        Set<SegmentRange> archived = archive.list(shard);
+        ShardTransfer transfer =
+                new ShardTransfer(archive, shard, spec.commandLine().getErr());
         if (!directory.sealEntries(SEAL_TIMEOUT)) {
-            progress.println("shard " + shard
-                    + ": the node is not running, so the entries in its open segment are not archived");
+            addFailure(
+                    shard,
+                    "the entries in the open segment are not archived, since the node did not seal it within "
+                            + SEAL_TIMEOUT.toSeconds() + " s; start the node and run the command again");
         }
-        int copiedCount = 0;
-        for (SegmentFile file : directory.listSealedSegments()) {
-            if (archived.add(file.range())) {
-                archive.upload(shard, file);
-                progress.println("shard " + shard + ": archived " + file.range());
-                copiedCount++;
-            }
+        SegmentRange expected = directory.readSealedRange();
+        List<SegmentFile> files = directory.listSealedSegments();
+        for (SegmentFile file : files) {
+            SegmentRange range = Objects.requireNonNull(file.range());
+            transfer.copySegment(
+                    range, user -> user.accept(file, Audit.verifySegment(archive.getGenesis(), shard, file)));
+            expected = expected.extendTo(List.of(range));
         }
-        spec.commandLine()
-                .getOut()
-                .println("shard " + shard + ": archived " + copiedCount + " segments; " + archive
-                        + " holds every entry before index " + countContiguousEntries(archived));
+        transfer.verifyExistingSegments();
+        if (!files.isEmpty()) {
+            transfer.checkHeader(directory.readLastHeader(
+                    Objects.requireNonNull(files.getLast().range())));
+        }
+        failures.addAll(transfer.listFailures());
+        List<SegmentRange> gaps =
+                transfer.printVerdict("archived", expected, spec.commandLine().getOut());
+        if (!gaps.isEmpty()) {
+            addFailure(
+                    shard,
+                    "neither the node nor the archive holds " + gaps.getFirst()
+                            + "; run the command again once the node has fetched them, or after copying their segments from another archive");
+        }
     }
 
-    private static long countContiguousEntries(Set<SegmentRange> ranges) {
-        long height = 0;
-        long entryCount = 0;
-        for (SegmentRange range : ranges.stream()
-                .sorted(Comparator.comparingLong(SegmentRange::firstHeight))
-                .toList()) {
-            if (range.firstHeight() <= height + 1 && range.lastHeight() > height) {
-                height = range.lastHeight();
-                entryCount = range.endIndex();
-            }
-        }
-        return entryCount;
+    private void addFailure(int shard, String message) {
+        failures.add(new CommandException(ExitCode.UNAVAILABLE, "shard " + shard + ": " + message));
     }
 }

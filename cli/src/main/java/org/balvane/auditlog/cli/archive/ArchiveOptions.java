@@ -2,6 +2,7 @@ package org.balvane.auditlog.cli.archive;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.function.UnaryOperator;
 import org.balvane.auditlog.cli.CommandException;
 import org.balvane.auditlog.cli.ExitCode;
 import org.balvane.auditlog.cli.verify.GenesisOption;
@@ -31,6 +32,10 @@ final class ArchiveOptions {
     private @Nullable Path s3ConfigFile;
 
     VerifiedArchive open() throws IOException {
+        return open(UnaryOperator.identity());
+    }
+
+    VerifiedArchive open(UnaryOperator<S3Archive.Settings> adjustSettings) throws IOException {
         ConfigurationChain chain = genesis.readChain();
         if (location.contains("://") != (s3ConfigFile != null)) {
             throw new CommandException(
@@ -41,6 +46,6 @@ final class ArchiveOptions {
                 chain,
                 s3ConfigFile == null
                         ? new DirectoryArchive(Path.of(location))
-                        : new S3Archive(location, S3Archive.Settings.read(s3ConfigFile)));
+                        : new S3Archive(location, adjustSettings.apply(S3Archive.Settings.read(s3ConfigFile))));
     }
 }

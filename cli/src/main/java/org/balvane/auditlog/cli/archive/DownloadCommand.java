@@ -2,12 +2,12 @@ package org.balvane.auditlog.cli.archive;
 
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.Set;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.Callable;
+import org.balvane.auditlog.cli.CommandException;
 import org.balvane.auditlog.cli.ExitCode;
 import org.balvane.auditlog.format.FormatException;
-import org.balvane.auditlog.format.VerificationException;
-import org.balvane.auditlog.storage.Archive;
 import org.balvane.auditlog.storage.DirectoryArchive;
 import org.balvane.auditlog.storage.SegmentRange;
 import org.jspecify.annotations.Nullable;
@@ -22,7 +22,7 @@ import picocli.CommandLine.Spec;
 @Command(
         name = "download",
         description =
-                "Copies an archive's segments to a directory for 'audit' or 'verify log'. Skips those already there.")
+                "Copies an archive's segments to a directory for 'audit' or 'verify log'. Keeps those already there.")
 public final class DownloadCommand implements Callable<Integer> {
     @Spec
     private CommandSpec spec;
@@ -37,34 +37,36 @@ public final class DownloadCommand implements Callable<Integer> {
     private Path outputDirectory;
 
     @Override
-    public Integer call() throws IOException, VerificationException {
-        try (VerifiedArchive archive = options.open();
-                Archive target = new DirectoryArchive(outputDirectory)) {
-            if (selectedShard != null) {
-                downloadShard(
-                        FormatException.checkRange("--shard", selectedShard, 0, archive.getShardCount() - 1),
-                        archive,
-                        target);
-            } else {
-                for (int shard = 0; shard < archive.getShardCount(); shard++) {
-                    downloadShard(shard, archive, target);
+    public Integer call() throws IOException {
+        List<CommandException> failures = new ArrayList<>();
+        try (VerifiedArchive source = options.open();
+                VerifiedArchive target =
+                        new VerifiedArchive(source.getGenesis(), new DirectoryArchive(outputDirectory))) {
+            boolean foundSegment = false;
+            for (int shard : source.selectShards(selectedShard)) {
+                List<SegmentRange> ranges = source.readListing(shard).listSegments();
+                if (ranges.isEmpty()) {
+                    spec.commandLine().getOut().println("shard " + shard + ": " + source + " holds no segment");
+                    continue;
                 }
+                foundSegment = true;
+                ShardTransfer transfer =
+                        new ShardTransfer(target, shard, spec.commandLine().getErr());
+                for (SegmentRange range : ranges) {
+                    transfer.copySegment(range, user -> source.useVerifiedCopy(shard, range, user));
+                }
+                transfer.verifyExistingSegments();
+                transfer.printVerdict(
+                        "downloaded",
+                        SegmentRange.EMPTY.extendTo(ranges),
+                        spec.commandLine().getOut());
+                failures.addAll(transfer.listFailures());
+            }
+            if (!foundSegment) {
+                throw new FormatException("--archive is '" + source + "', which holds no segment to download");
             }
         }
+        CommandException.throwMostSevere(failures);
         return ExitCode.SUCCESS;
-    }
-
-    private void downloadShard(int shard, VerifiedArchive archive, Archive target)
-            throws IOException, VerificationException {
-        Set<SegmentRange> ranges = archive.list(shard);
-        int archivedCount = ranges.size();
-        target.list(shard).forEach(ranges::remove);
-        for (SegmentRange range : ranges) {
-            archive.download(shard, range, target);
-            spec.commandLine().getErr().println("shard " + shard + ": downloaded " + range);
-        }
-        spec.commandLine()
-                .getOut()
-                .println("shard " + shard + ": downloaded " + ranges.size() + " of " + archivedCount + " segments");
     }
 }

@@ -5,10 +5,10 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
 import java.util.concurrent.Callable;
 import org.balvane.auditlog.cli.ExitCode;
 import org.balvane.auditlog.format.VerificationException;
+import org.balvane.auditlog.storage.ArchiveListing;
 import org.balvane.auditlog.storage.DataDirectory;
 import org.balvane.auditlog.storage.SegmentFile;
 import org.balvane.auditlog.storage.SegmentRange;
@@ -52,7 +52,9 @@ public final class PruneCommand implements Callable<Integer> {
         boolean allowsPruning(DataDirectory directory, SegmentRange range) throws IOException {
             return index != null
                     ? range.endIndex() <= index
-                    : directory.readEndTime(range).isBefore(Objects.requireNonNull(time));
+                    : Instant.ofEpochMilli(
+                                    directory.readLastHeader(range).summary().timeMillis())
+                            .isBefore(Objects.requireNonNull(time));
         }
     }
 
@@ -69,7 +71,7 @@ public final class PruneCommand implements Callable<Integer> {
     private void pruneDirectory(DataDirectory directory, VerifiedArchive archive)
             throws IOException, VerificationException {
         int shard = directory.getOrigin().shard();
-        Set<SegmentRange> archived = archive.list(shard);
+        ArchiveListing listing = archive.readListing(shard);
         int prunedCount = 0;
         long byteCount = 0;
         for (SegmentFile file : directory.listSealedSegments()) {
@@ -77,11 +79,17 @@ public final class PruneCommand implements Callable<Integer> {
             if (!cutoff.allowsPruning(directory, range)) {
                 break;
             }
-            if (!archived.contains(range)) {
+            if (listing.findSegment(range) == null) {
                 throw new VerificationException("shard " + shard + ": " + archive + " lacks " + range
                         + ", so that segment and later ones were kept; run 'auditlog archive' first");
             }
-            archive.verifyCopy(shard, range);
+            archive.useVerifiedCopy(shard, range, (_, content) -> {
+                if (!content.end().equals(directory.readLastHeader(range))) {
+                    throw new VerificationException(
+                            "shard " + shard + ": the copy of " + range + " in " + archive
+                                    + " certifies other blocks than the node's segment, so that segment and later ones were kept; run 'auditlog verify log' on both");
+                }
+            });
             directory.prune(range, archive.toString());
             spec.commandLine().getErr().println("shard " + shard + ": pruned " + range);
             prunedCount++;

@@ -5,18 +5,22 @@ import java.net.URI;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.balvane.auditlog.cli.CommandException;
 import org.balvane.auditlog.cli.ExitCode;
+import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.FormatException;
 import org.balvane.auditlog.format.json.Json;
 import org.balvane.auditlog.format.json.Toml;
 import org.balvane.auditlog.storage.Archive;
-import org.balvane.auditlog.storage.SegmentRange;
+import org.balvane.auditlog.storage.ChunkCache;
+import org.balvane.auditlog.storage.ColdStorageException;
+import org.balvane.auditlog.storage.ReadableFile;
+import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
+import software.amazon.awssdk.auth.credentials.AwsSessionCredentials;
 import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
 import software.amazon.awssdk.awscore.defaultsmode.DefaultsMode;
 import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
@@ -26,8 +30,10 @@ import software.amazon.awssdk.http.urlconnection.UrlConnectionHttpClient;
 import software.amazon.awssdk.profiles.ProfileFile;
 import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.model.HeadObjectResponse;
+import software.amazon.awssdk.services.s3.model.InvalidObjectStateException;
 import software.amazon.awssdk.services.s3.model.S3Exception;
-import software.amazon.awssdk.services.s3.model.S3Object;
+import software.amazon.awssdk.services.s3.model.StorageClass;
 import software.amazon.awssdk.utils.Md5Utils;
 
 /** An archive in an S3-compatible store. It uses only its settings: no profile, credential chain or metadata service. */
@@ -39,11 +45,20 @@ final class S3Archive implements Archive {
     private final String prefix;
     private final Settings settings;
     private final S3Client client;
+    private final ChunkCache chunks = new ChunkCache();
 
     /** The content of the file that {@code --s3-config} names. */
-    record Settings(int version, String endpoint, String region, String accessKeyId, String secretAccessKey) {
+    record Settings(
+            int version,
+            String endpoint,
+            String region,
+            String accessKeyId,
+            String secretAccessKey,
+            String sessionToken,
+            int restoreDays) {
         Settings {
             Json.checkVersion(version);
+            FormatException.checkRange("restore_days", restoreDays, 0, 3650);
             URI uri = URI.create(endpoint);
             if (uri.getHost() == null || !List.of("http", "https").contains(String.valueOf(uri.getScheme()))) {
                 throw new FormatException("endpoint is '" + endpoint + "'; expected an http or https URL");
@@ -54,15 +69,22 @@ final class S3Archive implements Archive {
         }
 
         static Settings read(Path file) throws IOException {
-            return Toml.read(file, Settings.class, Map.of("region", "us-east-1"));
+            return Toml.read(
+                    file, Settings.class, Map.of("region", "us-east-1", "session_token", "", "restore_days", 7));
+        }
+
+        Settings withoutRestores() {
+            return new Settings(version, endpoint, region, accessKeyId, secretAccessKey, sessionToken, 0);
         }
 
         S3Client createClient() {
             return S3Client.builder()
                     .endpointOverride(URI.create(endpoint))
                     .region(Region.of(region))
-                    .credentialsProvider(
-                            StaticCredentialsProvider.create(AwsBasicCredentials.create(accessKeyId, secretAccessKey)))
+                    .credentialsProvider(StaticCredentialsProvider.create(
+                            sessionToken.isEmpty()
+                                    ? AwsBasicCredentials.create(accessKeyId, secretAccessKey)
+                                    : AwsSessionCredentials.create(accessKeyId, secretAccessKey, sessionToken)))
                     .defaultsMode(DefaultsMode.STANDARD)
                     .overrideConfiguration(override ->
                             override.defaultProfileFile(ProfileFile.aggregator().build()))
@@ -93,33 +115,53 @@ final class S3Archive implements Archive {
     }
 
     @Override
-    public List<SegmentRange> list(int shard) throws IOException {
-        return call(() -> client
-                .listObjectsV2Paginator(request -> request.bucket(bucket).prefix(prefix + Archive.getPrefix(shard)))
-                .contents()
-                .stream()
-                .map(S3Object::key)
-                .filter(key -> key.endsWith(".segment"))
-                .map(key -> SegmentRange.parse(key.substring(key.lastIndexOf('/') + 1)))
-                .filter(Objects::nonNull)
-                .toList());
+    public List<StoredFile> listFiles(String keyPrefix) throws IOException {
+        return call(() ->
+                client
+                        .listObjectsV2Paginator(
+                                request -> request.bucket(bucket).prefix(prefix + keyPrefix))
+                        .contents()
+                        .stream()
+                        .map(object ->
+                                createStoredFile(object.key().substring(prefix.length()), object.size(), object.eTag()))
+                        .toList());
     }
 
     @Override
-    public void upload(int shard, SegmentRange range, Path source) throws IOException {
+    public StoredFile describeFile(String key) throws IOException {
+        HeadObjectResponse head =
+                call(() -> client.headObject(request -> request.bucket(bucket).key(prefix + key)));
+        return createStoredFile(key, head.contentLength(), head.eTag());
+    }
+
+    @Override
+    public void upload(String key, Path source) throws IOException {
         // A bucket with an Object Lock retention period refuses an upload without a checksum.
         String checksum = Md5Utils.md5AsBase64(source.toFile());
         call(() -> client.putObject(
-                request -> request.bucket(bucket)
-                        .key(prefix + Archive.getKey(shard, range))
-                        .contentMD5(checksum),
-                source));
+                request -> request.bucket(bucket).key(prefix + key).contentMD5(checksum), source));
     }
 
     @Override
-    public void download(int shard, SegmentRange range, Path target) throws IOException {
-        call(() ->
-                client.getObject(request -> request.bucket(bucket).key(prefix + Archive.getKey(shard, range)), target));
+    public void download(String key, Path target) throws IOException {
+        readObject(key, () -> client.getObject(request -> request.bucket(bucket).key(prefix + key), target));
+    }
+
+    @Override
+    public ReadableFile openFile(StoredFile file) {
+        return chunks.openFile(
+                file,
+                (offset, length) -> Bytes.wrap(readObject(
+                                file.key(),
+                                () -> client.getObjectAsBytes(request -> request.bucket(bucket)
+                                        .key(prefix + file.key())
+                                        .range("bytes=" + offset + "-" + (offset + length - 1))))
+                        .asByteArrayUnsafe()));
+    }
+
+    @Override
+    public void deleteFile(String key) throws IOException {
+        call(() -> client.deleteObject(request -> request.bucket(bucket).key(prefix + key)));
     }
 
     @Override
@@ -132,15 +174,56 @@ final class S3Archive implements Archive {
         return location;
     }
 
+    /** Stores differ in whether a listing quotes the ETag. */
+    private static StoredFile createStoredFile(String key, long size, String entityTag) {
+        return new StoredFile(key, size, size + " " + entityTag.replace("\"", ""));
+    }
+
+    private <T> T readObject(String key, Supplier<T> request) throws IOException {
+        try {
+            return request.get();
+        } catch (InvalidObjectStateException e) {
+            String message = key + " in " + location + " is in cold storage";
+            if (settings.restoreDays() == 0) {
+                throw new ColdStorageException(message + "; restore it and run the command again");
+            }
+            requestRestore(key, e.storageClass());
+            throw new ColdStorageException(message
+                    + "; a restore is requested, which takes minutes to 48 hours, so run the command again later");
+        } catch (SdkException e) {
+            throw translateFailure(e);
+        }
+    }
+
+    private void requestRestore(String key, @Nullable StorageClass storageClass) throws IOException {
+        // Intelligent-Tiering moves the object itself, and refuses a lifetime for a restored copy.
+        Integer days = storageClass == StorageClass.INTELLIGENT_TIERING ? null : settings.restoreDays();
+        try {
+            client.restoreObject(
+                    request -> request.bucket(bucket).key(prefix + key).restoreRequest(restore -> restore.days(days)));
+        } catch (SdkException e) {
+            if (!(e instanceof S3Exception refusal
+                    && "RestoreAlreadyInProgress"
+                            .equals(refusal.awsErrorDetails().errorCode()))) {
+                throw translateFailure(e);
+            }
+        }
+    }
+
     private <T> T call(Supplier<T> request) throws IOException {
         try {
             return request.get();
         } catch (SdkException e) {
-            String message = location + " at " + settings.endpoint() + ": " + e.getMessage();
-            if (e instanceof S3Exception refusal && refusal.statusCode() < 500 && !refusal.isThrottlingException()) {
-                throw new CommandException(ExitCode.BAD_INPUT, message);
-            }
-            throw new IOException(message, e);
+            throw translateFailure(e);
         }
+    }
+
+    /** Returns the exception for a failure that a retry may cure, and throws for any other. */
+    private IOException translateFailure(SdkException failure) {
+        String message = location + " at " + settings.endpoint() + ": " + failure.getMessage();
+        if (failure instanceof S3Exception refusal && refusal.statusCode() < 500 && !refusal.isThrottlingException()) {
+            throw new CommandException(ExitCode.BAD_INPUT, message);
+        }
+        return new IOException(message, failure);
     }
 }

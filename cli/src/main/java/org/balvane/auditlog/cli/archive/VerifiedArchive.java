@@ -5,27 +5,32 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
+import java.util.stream.IntStream;
 import org.balvane.auditlog.audit.Audit;
+import org.balvane.auditlog.audit.VerifiedSegment;
 import org.balvane.auditlog.cli.CommandException;
 import org.balvane.auditlog.cli.ExitCode;
 import org.balvane.auditlog.format.ConfigurationChain;
+import org.balvane.auditlog.format.FormatException;
 import org.balvane.auditlog.format.VerificationException;
 import org.balvane.auditlog.storage.Archive;
+import org.balvane.auditlog.storage.ArchiveListing;
 import org.balvane.auditlog.storage.DataDirectory;
 import org.balvane.auditlog.storage.SegmentFile;
+import org.balvane.auditlog.storage.SegmentFiles;
 import org.balvane.auditlog.storage.SegmentRange;
+import org.balvane.auditlog.storage.TemporaryDirectory;
+import org.jspecify.annotations.Nullable;
 
 /** Moves segments to and from an archive, verifying each copy from genesis. */
 final class VerifiedArchive implements Closeable {
     private final ConfigurationChain genesis;
     private final Archive archive;
 
-    private interface CopyUser {
-        void accept(Path copy) throws IOException;
+    interface CopyUser {
+        void accept(SegmentFile copy, VerifiedSegment content) throws IOException, VerificationException;
     }
 
     VerifiedArchive(ConfigurationChain genesis, Archive archive) {
@@ -33,8 +38,12 @@ final class VerifiedArchive implements Closeable {
         this.archive = archive;
     }
 
-    int getShardCount() {
-        return genesis.getNewest().shardCount();
+    /** Returns the value of a {@code --shard} option, or all shards if it is null. */
+    List<Integer> selectShards(@Nullable Integer shard) {
+        int shardCount = genesis.getNewest().shardCount();
+        return shard == null
+                ? IntStream.range(0, shardCount).boxed().toList()
+                : List.of(FormatException.checkRange("--shard", shard, 0, shardCount - 1));
     }
 
     /** Opens all of {@code paths} first, so that a wrong one is refused before anything changes. */
@@ -53,26 +62,53 @@ final class VerifiedArchive implements Closeable {
         return directories;
     }
 
-    Set<SegmentRange> list(int shard) throws IOException {
-        return new LinkedHashSet<>(archive.list(shard));
+    ConfigurationChain getGenesis() {
+        return genesis;
     }
 
-    /** Verifies {@code file}, uploads it, and verifies what comes back. */
-    void upload(int shard, SegmentFile file) throws IOException, VerificationException {
-        SegmentRange range = Objects.requireNonNull(file.range());
-        Audit.verifySegment(genesis, shard, file);
-        archive.upload(shard, range, file.path());
-        verifyCopy(shard, range);
+    ArchiveListing readListing(int shard) throws IOException {
+        return ArchiveListing.read(archive, shard);
     }
 
-    /** Reads a segment back from the archive and verifies it. */
-    void verifyCopy(int shard, SegmentRange range) throws IOException, VerificationException {
-        useVerifiedCopy(shard, range, copy -> {});
+    void upload(int shard, SegmentFile file) throws IOException {
+        archive.upload(Archive.getKey(shard, Objects.requireNonNull(file.range())), file.path());
     }
 
-    /** Copies a segment to {@code target} if it verifies. */
-    void download(int shard, SegmentRange range, Archive target) throws IOException, VerificationException {
-        useVerifiedCopy(shard, range, copy -> target.upload(shard, range, copy));
+    /** Reads a segment back and verifies it. If {@code check} accepts it too, stores its index and then its marker. */
+    ArchiveListing.Marker confirmCopy(int shard, SegmentRange range, CopyUser check)
+            throws IOException, VerificationException {
+        // The version is taken first, so that the marker does not apply to a file that changes during the read.
+        Archive.StoredFile stored = archive.describeFile(Archive.getKey(shard, range));
+        return createMarker(useVerifiedCopy(shard, range, (copy, content) -> {
+            check.accept(copy, content);
+            // Two nodes' copies of one range differ in their offsets, so the node's own index may not fit.
+            Path index = copy.path().resolveSibling("index");
+            SegmentFiles.writeIndex(copy.path(), range, index);
+            uploadAndCompare(Archive.getIndexKey(shard, range), index);
+            archive.upload(createMarker(content).getKey(stored), Files.createFile(index.resolveSibling("marker")));
+        }));
+    }
+
+    /** Reads a segment from the archive into a temporary file, and passes that to {@code user} if it verifies. */
+    VerifiedSegment useVerifiedCopy(int shard, SegmentRange range, CopyUser user)
+            throws IOException, VerificationException {
+        try (TemporaryDirectory directory = TemporaryDirectory.create()) {
+            Path path = directory.path().resolve("copy");
+            String key = Archive.getKey(shard, range);
+            archive.download(key, path);
+            SegmentFile copy = SegmentFile.ofSealed(path, range);
+            VerifiedSegment content;
+            try {
+                content = Audit.verifySegment(genesis, shard, copy);
+            } catch (VerificationException e) {
+                throw new VerificationException(
+                        "the copy in " + archive + " is invalid: "
+                                + String.valueOf(e.getMessage()).replace(path.toString(), key),
+                        e);
+            }
+            user.accept(copy, content);
+            return content;
+        }
     }
 
     @Override
@@ -85,23 +121,16 @@ final class VerifiedArchive implements Closeable {
         return archive.toString();
     }
 
-    private void useVerifiedCopy(int shard, SegmentRange range, CopyUser user)
-            throws IOException, VerificationException {
-        Path directory = Files.createTempDirectory("auditlog-archive");
-        Path copy = directory.resolve("copy");
-        try {
-            archive.download(shard, range, copy);
-            Audit.verifySegment(genesis, shard, SegmentFile.ofSealed(copy, range));
-            user.accept(copy);
-        } catch (VerificationException e) {
-            String key = Archive.getKey(shard, range);
-            throw new VerificationException(
-                    "the copy in " + archive + " is invalid: "
-                            + String.valueOf(e.getMessage()).replace(copy.toString(), key),
-                    e);
-        } finally {
-            Files.deleteIfExists(copy);
-            Files.delete(directory);
+    private void uploadAndCompare(String key, Path temporaryFile) throws IOException, VerificationException {
+        archive.upload(key, temporaryFile);
+        if (Files.mismatch(temporaryFile, archive.fetchFile(key, temporaryFile.resolveSibling("read-back"))) >= 0) {
+            throw new VerificationException(key + " in " + archive + " differs from what was uploaded");
         }
+    }
+
+    private static ArchiveListing.Marker createMarker(VerifiedSegment content) {
+        return new ArchiveListing.Marker(
+                content.checkpointDigests().getFirst().word0(),
+                content.checkpointDigests().getLast().word0());
     }
 }

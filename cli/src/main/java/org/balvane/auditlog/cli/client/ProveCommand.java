@@ -5,6 +5,7 @@ import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.util.List;
 import org.balvane.auditlog.audit.ReceiptVerifier;
 import org.balvane.auditlog.cli.verify.GenesisOption;
@@ -109,6 +110,10 @@ public final class ProveCommand {
             @Parameters(paramLabel = "R", description = "Receipts as JSON Lines.") Path receiptsFile)
             throws IOException, VerificationException {
         ConfigurationChain chain = genesis.readChain();
+        if (Files.readAttributes(receiptsFile, BasicFileAttributes.class).isOther()) {
+            throw new FormatException(
+                    receiptsFile + " is a pipe or device; expected a regular file, since it is read twice");
+        }
         long receiptCount = new ReceiptVerifier(chain).verifyFile(receiptsFile, (_, _) -> {});
         Files.createDirectories(directory);
         ReceiptJson json = new ReceiptJson();

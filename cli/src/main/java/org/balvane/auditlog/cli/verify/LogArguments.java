@@ -66,6 +66,7 @@ final class LogArguments {
             List<Finding> findings,
             List<String> warnings,
             long receiptCount,
+            boolean receiptsInLog,
             List<JsonEpoch> configurations,
             List<ShardReport> shards) {}
 
@@ -115,6 +116,7 @@ final class LogArguments {
                 report.findings(),
                 report.warnings(),
                 report.receiptCount(),
+                report.receiptsInLog(),
                 chain.getSuccessors().stream()
                         .map(SignedConfiguration::configuration)
                         .map(next -> new JsonEpoch(

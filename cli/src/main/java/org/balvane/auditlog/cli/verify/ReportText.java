@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.Locale;
+import java.util.stream.Collectors;
 import org.balvane.auditlog.audit.AuditReport;
 import org.balvane.auditlog.audit.ConfigurationChanges;
 import org.balvane.auditlog.audit.ShardReport;
@@ -82,11 +83,23 @@ final class ReportText {
         report.warnings().forEach(warning -> lines.add("warning: " + warning));
         report.findings().forEach(finding -> lines.add("FAILED: " + finding));
         if (report.findings().isEmpty()) {
-            lines.add(
-                    report.receiptCount() == 0
-                            ? "OK: the log verifies; only later receipts can show that its tail is not cut"
-                            : "OK: the log and " + report.receiptCount() + " receipts verify");
+            lines.add("OK: " + describeScope(report));
         }
         return String.join("\n", lines) + "\n";
+    }
+
+    private static String describeScope(AuditReport report) {
+        String omitted = report.shards().stream()
+                .filter(shard -> !shard.complete())
+                .map(shard -> "shard " + shard.shard() + " before index " + shard.firstIndex())
+                .collect(Collectors.joining(", "));
+        String log = omitted.isEmpty() ? "the log" : "the log, except " + omitted + ",";
+        if (report.receiptCount() == 0) {
+            return log + " verifies; only later receipts can show that its tail is not cut";
+        }
+        return report.receiptsInLog()
+                ? log + " and " + report.receiptCount() + " receipts verify"
+                : log + " verifies; " + report.receiptCount()
+                        + " receipts are valid, but not all could be compared with it";
     }
 }

@@ -7,6 +7,7 @@ import java.util.List;
 import org.balvane.auditlog.audit.ReceiptVerifier;
 import org.balvane.auditlog.client.seal.Disclosure;
 import org.balvane.auditlog.format.BlockHeader;
+import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.ConfigurationChain;
 import org.balvane.auditlog.format.Entry;
 import org.balvane.auditlog.format.FormatException;
@@ -69,8 +70,9 @@ public final class VerifyCommand {
             description = "Checks the output of 'prove content', and writes the entry's original bytes.")
     void verifyContent(@Mixin GenesisOption genesis, @Parameters(paramLabel = "FILE") Path file)
             throws IOException, VerificationException {
-        ConfigurationChain chain = genesis.readChain();
-        Disclosure disclosure = Disclosure.parse(TextFiles.read(file), chain);
+        Bytes json = TextFiles.read(file);
+        ConfigurationChain chain = Disclosure.extendChain(json, genesis.readChain());
+        Disclosure disclosure = Disclosure.parse(json, chain);
         Entry entry = disclosure.verify(chain);
         Receipt receipt = disclosure.receipt();
         System.out.writeBytes(entry.data().toByteArray());

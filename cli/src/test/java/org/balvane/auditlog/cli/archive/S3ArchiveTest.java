@@ -9,9 +9,7 @@ import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.CopyOnWriteArrayList;
-import org.balvane.auditlog.storage.SegmentRange;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -30,12 +28,8 @@ class S3ArchiveTest {
         server.start();
         String endpoint = "http://127.0.0.1:" + server.getAddress().getPort();
         try (S3Archive archive =
-                new S3Archive("s3://audit", new S3Archive.Settings(1, endpoint, "us-east-1", "key", "secret"))) {
-            archive.upload(
-                    0,
-                    Objects.requireNonNull(
-                            SegmentRange.parse("000000000001-000000000008-000000000000000-000000000000008.segment")),
-                    Files.writeString(directory.resolve("segment"), "abc"));
+                new S3Archive("s3://audit", new S3Archive.Settings(1, endpoint, "us-east-1", "key", "secret", "", 7))) {
+            archive.upload("shards/0/file", Files.writeString(directory.resolve("segment"), "abc"));
         } finally {
             server.stop(0);
         }

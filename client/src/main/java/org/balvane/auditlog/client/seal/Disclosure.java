@@ -1,7 +1,5 @@
 package org.balvane.auditlog.client.seal;
 
-import java.io.ByteArrayOutputStream;
-import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.ConfigurationChain;
@@ -12,7 +10,7 @@ import org.balvane.auditlog.format.VerificationException;
 import org.balvane.auditlog.format.json.Json;
 import org.balvane.auditlog.format.receipt.Receipt;
 import org.balvane.auditlog.format.receipt.ReceiptJson;
-import tools.jackson.databind.JsonNode;
+import org.balvane.auditlog.format.receipt.SignedNote;
 
 /**
  * Proves the content of one entry to anybody who has genesis, and reveals nothing about other entries.
@@ -22,7 +20,7 @@ import tools.jackson.databind.JsonNode;
  */
 public record Disclosure(Receipt receipt, Bytes storedData, Bytes entryKey) {
     /** {@code receipt} is a line of a receipts file. */
-    record Document(int version, JsonNode receipt, String storedEntry, String entryKey) {
+    record Document(int version, ReceiptJson.Line receipt, String storedEntry, String entryKey) {
         Document {
             Json.checkVersion(version);
         }
@@ -40,22 +38,29 @@ public record Disclosure(Receipt receipt, Bytes storedData, Bytes entryKey) {
         return disclosure;
     }
 
+    /** Returns {@code genesis}, extended by the verified configurations that one line of {@link #format} carries. */
+    public static ConfigurationChain extendChain(Bytes json, ConfigurationChain genesis) throws VerificationException {
+        return SignedNote.extendChain(Json.parse(json, Document.class).receipt().checkpoint(), genesis);
+    }
+
     /** Parses one line of {@link #format}, without verifying it. */
     public static Disclosure parse(Bytes json, ConfigurationChain chain) throws VerificationException {
         Document document = Json.parse(json, Document.class);
         return new Disclosure(
-                new ReceiptJson().parse(Bytes.fromUtf8(document.receipt().toString()), chain),
+                new ReceiptJson().parse(Bytes.wrap(Json.formatLine(document.receipt())), chain),
                 Bytes.fromBase64(document.storedEntry()),
                 Bytes.fromBase64(document.entryKey()));
     }
 
     /** Returns one line of JSON, without a newline. */
-    public String format(ConfigurationChain chain) throws IOException {
-        ByteArrayOutputStream line = new ByteArrayOutputStream();
-        new ReceiptJson().write(receipt, chain, line);
-        return "{\"version\":" + Domain.FORMAT_VERSION + ",\"receipt\":"
-                + line.toString(StandardCharsets.UTF_8).strip() + ",\"stored_entry\":\"" + storedData.toBase64()
-                + "\",\"entry_key\":\"" + entryKey.toBase64() + "\"}";
+    public String format(ConfigurationChain chain) {
+        return new String(
+                Json.formatLine(new Document(
+                        Domain.FORMAT_VERSION,
+                        ReceiptJson.Line.createWithConfigurations(receipt, chain),
+                        storedData.toBase64(),
+                        entryKey.toBase64())),
+                StandardCharsets.UTF_8);
     }
 
     /** Verifies the receipt, and returns the original key and data of its entry. */

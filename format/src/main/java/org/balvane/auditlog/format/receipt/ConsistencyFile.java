@@ -21,17 +21,23 @@ public record ConsistencyFile(int version, String oldCheckpoint, String newCheck
         return new ConsistencyFile(
                 Domain.FORMAT_VERSION,
                 SignedNote.format(older, chain),
-                SignedNote.format(newer, chain),
+                SignedNote.formatWithConfigurations(newer, chain),
                 proof.stream().map(hash -> hash.toBytes().toBase64()).toList());
     }
 
-    public Extension verify(ConfigurationChain chain) throws VerificationException {
+    public Extension verify(ConfigurationChain genesis) throws VerificationException {
         Json.checkVersion(version);
+        ConfigurationChain chain = SignedNote.extendChain(newCheckpoint, genesis);
         CertifiedCheckpoint older = SignedNote.parse(oldCheckpoint, chain);
         CertifiedCheckpoint newer = SignedNote.parse(newCheckpoint, chain);
         int shard = older.checkpoint().origin().shard();
         older.verify(chain, shard);
         newer.verify(chain, shard);
+        if (newer.checkpoint().epoch() < older.checkpoint().epoch()) {
+            throw new VerificationException("the new checkpoint has the keys of epoch "
+                    + newer.checkpoint().epoch() + ", which were retired before the old checkpoint of epoch "
+                    + older.checkpoint().epoch());
+        }
         MerkleProofs.verifyConsistency(
                 older.checkpoint().treeSize(),
                 older.checkpoint().treeRoot(),

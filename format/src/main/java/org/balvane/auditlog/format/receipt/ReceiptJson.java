@@ -36,7 +36,20 @@ public final class ReceiptJson {
 
     private record ProofHash(Hash hash, String base64) {}
 
-    record Line(int shard, long index, String leaf, List<String> proof, String checkpoint) {}
+    /** The fields of one receipt. */
+    public record Line(int shard, long index, String leaf, List<String> proof, String checkpoint) {
+        /** Returns a receipt whose note carries the configurations, so that genesis alone verifies it. */
+        public static Line createWithConfigurations(Receipt receipt, ConfigurationChain chain) {
+            return new Line(
+                    receipt.getShard(),
+                    receipt.index(),
+                    receipt.leaf().encode().toBase64(),
+                    receipt.proof().stream()
+                            .map(hash -> hash.toBytes().toBase64())
+                            .toList(),
+                    SignedNote.formatWithConfigurations(receipt.certified(), chain));
+        }
+    }
 
     /** Writes one line, with its newline. {@code chain} must include the epoch of the receipt's checkpoint. */
     public void write(Receipt receipt, ConfigurationChain chain, OutputStream output) throws IOException {

@@ -4,12 +4,14 @@ import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.CertifiedCheckpoint;
 import org.balvane.auditlog.format.Checkpoint;
 import org.balvane.auditlog.format.ConfigurationChain;
+import org.balvane.auditlog.format.Decoder;
 import org.balvane.auditlog.format.Domain;
 import org.balvane.auditlog.format.Encoder;
 import org.balvane.auditlog.format.FormatException;
@@ -17,11 +19,15 @@ import org.balvane.auditlog.format.Hash;
 import org.balvane.auditlog.format.MemberSignatures;
 import org.balvane.auditlog.format.Origin;
 import org.balvane.auditlog.format.Signature;
+import org.balvane.auditlog.format.SignedConfiguration;
 import org.balvane.auditlog.format.VerificationException;
 
 /** The text form of a certified checkpoint: https://c2sp.org/signed-note around https://c2sp.org/tlog-checkpoint. */
 public final class SignedNote {
     private static final String SIGNATURE_PREFIX = "\u2014 ";
+    /** No member has this key name, since theirs end in a shard number. Readers skip the lines of unknown keys. */
+    private static final String CONFIGURATIONS_PREFIX = SIGNATURE_PREFIX + "auditlog/configurations ";
+
     private static final int MAX_SIGNATURE_COUNT = 256;
     private static final Pattern KEY_NAME = Pattern.compile("[^\\p{IsWhite_Space}\\x00-\\x1f+]+");
     private static final Pattern TEXT =
@@ -50,6 +56,30 @@ public final class SignedNote {
                     .append('\n');
         });
         return note.toString();
+    }
+
+    /** Like {@link #format}, with the configurations that lead from genesis to the checkpoint's epoch in one more line. */
+    public static String formatWithConfigurations(CertifiedCheckpoint certified, ConfigurationChain chain) {
+        String note = format(certified, chain);
+        List<SignedConfiguration> successors =
+                chain.getSuccessors().subList(0, certified.checkpoint().epoch());
+        return successors.isEmpty()
+                ? note
+                : note + CONFIGURATIONS_PREFIX
+                        + new Encoder().writeList(successors).toBytes().toBase64() + "\n";
+    }
+
+    /** Returns {@code chain}, extended by the verified configurations of the note at the end of {@code text}, if it has any. */
+    public static ConfigurationChain extendChain(String text, ConfigurationChain chain) throws VerificationException {
+        Optional<String> line = text.lines()
+                .filter(candidate -> candidate.startsWith(CONFIGURATIONS_PREFIX))
+                .findFirst();
+        return line.isEmpty()
+                ? chain
+                : chain.extendAll(Decoder.decode(
+                        Bytes.fromBase64(line.get().substring(CONFIGURATIONS_PREFIX.length())),
+                        decoder ->
+                                decoder.readList("configuration", Integer.MAX_VALUE, SignedConfiguration::readFrom)));
     }
 
     /**

@@ -1,5 +1,7 @@
 package org.balvane.auditlog.format.receipt;
 
+import java.io.IOException;
+import java.io.InputStream;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -22,6 +24,14 @@ public final class TlogProof {
 
     private TlogProof() {}
 
+    /** Returns whether {@code input}, which must support marks, starts like a tlog-proof. It consumes nothing. */
+    public static boolean detectFormat(InputStream input) throws IOException {
+        input.mark(FIRST_LINE.length());
+        Bytes start = Bytes.wrap(input.readNBytes(FIRST_LINE.length()));
+        input.reset();
+        return start.equals(Bytes.fromUtf8(FIRST_LINE));
+    }
+
     /** Returns the file's content. {@code chain} must include the epoch of the receipt's checkpoint. */
     public static String format(Receipt receipt, ConfigurationChain chain) {
         StringBuilder text = new StringBuilder(FIRST_LINE)
@@ -32,7 +42,7 @@ public final class TlogProof {
                 .append('\n');
         receipt.proof().forEach(hash -> text.append(hash.toBytes().toBase64()).append('\n'));
         return text.append('\n')
-                .append(SignedNote.format(receipt.certified(), chain))
+                .append(SignedNote.formatWithConfigurations(receipt.certified(), chain))
                 .toString();
     }
 

@@ -1,0 +1,158 @@
+package org.balvane.auditlog.cli.archive;
+
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.balvane.auditlog.audit.VerifiedSegment;
+import org.balvane.auditlog.cli.CommandException;
+import org.balvane.auditlog.cli.ExitCode;
+import org.balvane.auditlog.format.BlockHeader;
+import org.balvane.auditlog.format.Hash;
+import org.balvane.auditlog.format.VerificationException;
+import org.balvane.auditlog.storage.ArchiveListing;
+import org.balvane.auditlog.storage.ColdStorageException;
+import org.balvane.auditlog.storage.SegmentRange;
+
+/**
+ * Adds segments of one shard to an archive, and tracks which of the archive's segments are verified and lie on one chain. A
+ * segment that fails does not stop the others.
+ */
+final class ShardTransfer {
+    private final VerifiedArchive target;
+    private final int shard;
+    private final PrintWriter progress;
+    private final ArchiveListing listing;
+    private final Set<SegmentRange> verifiedRanges = new HashSet<>();
+    private final Map<Long, Long> digestsByHeight = new HashMap<>();
+    private final List<Exception> failures = new ArrayList<>();
+    private int copiedCount;
+
+    /** Passes a verified copy of one segment to {@code user}. */
+    interface Source {
+        void supplyCopy(VerifiedArchive.CopyUser user) throws IOException, VerificationException;
+    }
+
+    ShardTransfer(VerifiedArchive target, int shard, PrintWriter progress) throws IOException {
+        this.target = target;
+        this.shard = shard;
+        this.progress = progress;
+        listing = target.readListing(shard);
+        for (SegmentRange range : listing.listSegments()) {
+            ArchiveListing.Marker marker = listing.findMarker(range);
+            if (marker != null
+                    && listing.findIndex(range) != null
+                    && isOnChain(range.firstHeight() - 1, marker.startDigest())
+                    && isOnChain(range.lastHeight(), marker.endDigest())) {
+                addVerified(range, marker);
+            }
+        }
+    }
+
+    /** Fails the transfer if the archive's chain lacks {@code header}, the source's own at the end of one of its segments. */
+    void checkHeader(BlockHeader header) {
+        if (!isOnChain(header.height(), VerifiedSegment.computeDigest(header).word0())) {
+            addFailure(new VerificationException(
+                    "the node and " + target + " hold different blocks at height " + header.height()));
+        }
+    }
+
+    /** Copies a segment unless the archive has a file of that name, which is never replaced. */
+    void copySegment(SegmentRange range, Source source) throws IOException {
+        if (listing.findSegment(range) != null) {
+            return;
+        }
+        try {
+            source.supplyCopy((file, content) -> {
+                checkChain(range, content);
+                target.upload(shard, file);
+                confirmCopy(range);
+            });
+            progress.println("shard " + shard + ": copied " + range);
+            copiedCount++;
+        } catch (VerificationException | ColdStorageException e) {
+            addFailure(e);
+        }
+    }
+
+    /** Verifies the segments that were in the archive already, unless their present version has been verified before. */
+    void verifyExistingSegments() throws IOException {
+        for (SegmentRange range : listing.listSegments()) {
+            try {
+                if (!verifiedRanges.contains(range)) {
+                    confirmCopy(range);
+                    progress.println("shard " + shard + ": verified and indexed " + range);
+                }
+            } catch (VerificationException | ColdStorageException e) {
+                addFailure(e);
+            }
+        }
+    }
+
+    /**
+     * Prints what the archive verifiably holds of the log up to the end of {@code expected} or its own end, and returns the gaps.
+     *
+     * @param verb says what happened to the copied segments
+     */
+    List<SegmentRange> printVerdict(String verb, SegmentRange expected, PrintWriter output) {
+        SegmentRange whole = SegmentRange.EMPTY.extendTo(List.of(expected)).extendTo(listing.listSegments());
+        List<SegmentRange> gaps = whole.findGaps(verifiedRanges);
+        String verdict;
+        if (!gaps.isEmpty()) {
+            verdict = "is incomplete: it has no verified copy of "
+                    + gaps.stream().map(SegmentRange::toString).collect(Collectors.joining(", "));
+        } else if (!failures.isEmpty()) {
+            verdict = "is not confirmed: " + failures.size() + " segments failed";
+        } else {
+            verdict = "holds every entry before index " + whole.endIndex();
+        }
+        output.println("shard " + shard + ": " + verb + " " + copiedCount + " segments; " + target + " " + verdict);
+        return gaps;
+    }
+
+    List<CommandException> listFailures() {
+        return failures.stream()
+                .map(failure -> failure instanceof VerificationException
+                        ? new CommandException(
+                                ExitCode.VERIFICATION_FAILED,
+                                failure.getMessage()
+                                        + "; an invalid archived copy is never replaced, so move it away and run the command again")
+                        : new CommandException(ExitCode.UNAVAILABLE, String.valueOf(failure.getMessage())))
+                .toList();
+    }
+
+    private void addFailure(Exception failure) {
+        progress.println("shard " + shard + ": " + failure.getMessage());
+        failures.add(failure);
+    }
+
+    private void confirmCopy(SegmentRange range) throws IOException, VerificationException {
+        addVerified(range, target.confirmCopy(shard, range, (_, content) -> checkChain(range, content)));
+    }
+
+    private void addVerified(SegmentRange range, ArchiveListing.Marker marker) {
+        verifiedRanges.add(range);
+        digestsByHeight.put(range.firstHeight() - 1, marker.startDigest());
+        digestsByHeight.put(range.lastHeight(), marker.endDigest());
+    }
+
+    private void checkChain(SegmentRange range, VerifiedSegment content) throws VerificationException {
+        long height = range.firstHeight() - 1;
+        for (Hash digest : content.checkpointDigests()) {
+            if (!isOnChain(height, digest.word0())) {
+                throw new VerificationException("the segment of " + range + " and another segment in " + target
+                        + " certify different blocks at height " + height);
+            }
+            height++;
+        }
+    }
+
+    private boolean isOnChain(long height, long digest) {
+        return digestsByHeight.getOrDefault(height, digest) == digest;
+    }
+}

@@ -1,0 +1,126 @@
+package org.balvane.auditlog.testkit.archive;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.balvane.auditlog.audit.TestLogs;
+import org.balvane.auditlog.format.ProducerId;
+import org.balvane.auditlog.ledger.TestChain;
+import org.balvane.auditlog.storage.DataDirectory;
+import org.balvane.auditlog.storage.LogStore;
+import org.balvane.auditlog.storage.SegmentFile;
+import org.balvane.auditlog.storage.SegmentFiles;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** {@code archive}, {@code download} and {@code prune} succeed only if what they say has been verified. */
+final class ArchiveVerdictIT extends OfflineTestBase {
+    private static final String COMPLETE = "holds every entry";
+
+    private Path data;
+
+    @BeforeEach
+    void writeData() throws IOException {
+        data = writeLog("data", appendBlocks(chain, 12));
+    }
+
+    @Test
+    void aFailedReadBackFailsAgainUntilTheCopyIsReplaced() throws Exception {
+        Path oneSegment = TestLogs.writeLog(root.resolve("short"), chain, 3);
+        try (MockS3 server = new MockS3()) {
+            server.damageUploads = true;
+            runOnS3(server, "archive", oneSegment).expectExitCode(1);
+            server.damageUploads = false;
+            assertThat(runOnS3(server, "archive", oneSegment).expectExitCode(1).output())
+                    .doesNotContain(COMPLETE);
+
+            server.objects.clear();
+            runOnS3(server, "archive", oneSegment).expectExitCode(0);
+            server.readKeys.clear();
+            assertThat(runOnS3(server, "archive", oneSegment).expectExitCode(0).output())
+                    .contains(COMPLETE + " before index 20");
+            assertThat(server.readKeys).isEmpty();
+        }
+    }
+
+    @Test
+    void aCopyThatChangedAfterItsVerificationIsVerifiedAgain() throws Exception {
+        runOnArchive("archive", data).expectExitCode(0);
+        flipBit(findSegment(archive, 1));
+
+        assertThat(runOnArchive("archive", data).expectExitCode(1).output()).doesNotContain(COMPLETE);
+    }
+
+    @Test
+    void aNodeThatLacksHistoryArchivesTheRestAndNamesTheGap() throws Exception {
+        List<SegmentFile> segments = DataDirectory.open(data).listSealedSegments();
+        Files.delete(segments.getFirst().path());
+        Files.delete(segments.getLast().path());
+
+        assertThat(runOnArchive("archive", data).expectExitCode(3).output())
+                .doesNotContain(COMPLETE)
+                .contains(
+                        segments.getFirst().range() + ", " + segments.getLast().range());
+        assertThat(SegmentFiles.list(archive)).hasSize(segments.size() - 2);
+    }
+
+    @Test
+    void entriesThatNoNodeSealsFailTheCommand() throws Exception {
+        Path unsealed = root.resolve("unsealed");
+        try (LogStore store = TestLogs.openStore(unsealed, chain.getOrigin(), LogStore.DEFAULT_SEGMENT_BYTES)) {
+            for (long height = 1; height <= 3; height++) {
+                TestLogs.storeBlock(store, chain.getBlock(height), chain.createSnapshot(height));
+            }
+
+            assertThat(runOnArchive("archive", unsealed).expectExitCode(3).errors())
+                    .contains("are not archived");
+        }
+    }
+
+    @Test
+    void aCertifiedCopyOfOtherBlocksIsNoCopyOfTheNodesSegment() throws Exception {
+        TestChain fork = new TestChain(cluster, 0);
+        for (int i = 0; i < 12; i++) {
+            fork.appendEntries(new ProducerId(1, 0, 0), fork.createEntries(10, 300));
+        }
+        runOnArchive("archive", writeLog("fork", fork)).expectExitCode(0);
+
+        assertThat(runOnArchive("prune", "--before-index", 1000, data)
+                        .expectExitCode(1)
+                        .errors())
+                .contains("certifies other blocks");
+        assertThat(SegmentFiles.listPruned(data)).isEmpty();
+        assertThat(runOnArchive("archive", data).expectExitCode(1).output()).doesNotContain(COMPLETE);
+    }
+
+    @Test
+    void downloadVerifiesTheSegmentsThatItFindsInItsOutputDirectory() throws Exception {
+        Path copy = root.resolve("copy");
+        runOnArchive("archive", data).expectExitCode(0);
+        runOnArchive("download", copy).expectExitCode(0);
+        flipBit(findSegment(copy, 1));
+
+        assertThat(runOnArchive("download", copy).expectExitCode(1).errors()).contains(copy + " is invalid");
+    }
+
+    @Test
+    void downloadRefusesALocationWithoutSegments() throws Exception {
+        assertThat(runOnArchive("download", root.resolve("copy"))
+                        .expectExitCode(2)
+                        .errors())
+                .contains("holds no segment");
+    }
+
+    @Test
+    void temporaryCredentialsSendTheirSessionToken() throws Exception {
+        try (MockS3 server = new MockS3()) {
+            server.sessionToken = "temporary";
+
+            assertThat(runOnS3(server, "archive", data).expectExitCode(0).output())
+                    .contains(COMPLETE + " before index 120");
+        }
+    }
+}
