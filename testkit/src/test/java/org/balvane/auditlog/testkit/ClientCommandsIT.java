@@ -12,6 +12,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.balvane.auditlog.cli.cluster.ClusterGenerator;
 import org.balvane.auditlog.cli.cluster.LaunchHooks;
@@ -134,6 +135,7 @@ final class ClientCommandsIT {
     void badInputChangesNothing() throws Exception {
         Path oversized = writeInput("a\n" + "x".repeat(Limits.MAX_ENTRY_BYTES + 1) + "\nb\n");
         assertThat(append(oversized).expectExitCode(2).errors()).contains("line 2", "262144");
+        assertThat(append(writeInput("a\rb\r")).expectExitCode(2).errors()).contains("carriage returns");
         append(directory.resolve("missing")).expectExitCode(2);
         assertThat(Auditlog.run("status", "--client", directory)
                         .expectExitCode(2)
@@ -234,6 +236,45 @@ final class ClientCommandsIT {
         assertThat(readLog()).isEqualTo(lines);
         assertReceipts(receiptsFile, lines, lines);
         assertThat(directory.resolve("receipts.jsonl.resume")).doesNotExist();
+    }
+
+    @Test
+    void changedCommandCannotContinueAnInterruptedAppend() throws Exception {
+        List<String> lines = List.of("one", "two", "three", "four");
+        Process process = startAppend(receiptsFile, "-", 120);
+        writeLines(process, lines);
+        waitForReceipts(4);
+        process.destroyForcibly().waitFor();
+        // The last three lines were saved after their sender died.
+        Files.writeString(receiptsFile, Files.readAllLines(receiptsFile).getFirst() + "\n");
+
+        Map<String, String> expectedErrors = Map.of(
+                "one\nedited\nthree\nfour\n", "differs from line 2",
+                "one\ntwo\nfour\n", "differs from line 3",
+                "one\ntwo\n", "ends after 2",
+                "edited\ntwo\nthree\nfour\n", "differs from line 1",
+                "two\nthree\nfour\n", "differs from line 1",
+                "", "empty");
+        for (Map.Entry<String, String> expected : expectedErrors.entrySet()) {
+            assertThat(append(writeInput(expected.getKey())).expectExitCode(2).errors())
+                    .contains(expected.getValue());
+        }
+        Path input = writeInput("one\ntwo\nthree\nfour\nfive\n");
+        Path otherClient = cluster.getDirectory().getMember(1).getClientFile();
+        assertThat(Auditlog.run("append", "--client", otherClient, "--key", "k", "--receipts", receiptsFile, input)
+                        .expectExitCode(2)
+                        .errors())
+                .contains("credential of producer 0.0.0");
+        Path tagFile = clientFile.resolveSibling("sealing/tag.secret");
+        String tagSecret = Files.readString(tagFile);
+        Files.writeString(tagFile, Files.readString(otherClient.resolveSibling("sealing/tag.secret")));
+        assertThat(append(input).expectExitCode(2).errors()).contains("another tag.secret");
+        Files.writeString(tagFile, tagSecret);
+        append(input).expectExitCode(0);
+
+        List<String> log = readLog();
+        assertThat(log).containsExactly("one", "two", "three", "four", "five");
+        assertReceipts(receiptsFile, log, log);
     }
 
     @Test

@@ -109,6 +109,7 @@ public final class AppendCommand implements Callable<Integer> {
         ClientId clientId = client.getClientId();
         EntrySource input = new EntrySource(
                 lines,
+                totalBytes > 0 ? inputFile : null,
                 keyBytes,
                 isPlaintext ? null : client.getConfig().getSealingDirectory().createSealer(client.getShardCount()));
         if (inputFile.toString().endsWith(".csv")
@@ -118,7 +119,11 @@ public final class AppendCommand implements Callable<Integer> {
         try (ReceiptFile receipts =
                 new ReceiptFile(receiptsFile, client.getConfigurations().getOrigin(shard), client::getConfigurations)) {
             ReceiptFile.Continuation continuation = receipts.recover(input, clientId, errors);
-            if (input.peek() != null) {
+            if (input.peek() == null) {
+                receipts.checkInputComplete();
+            }
+            // A continued append runs even with no input left, to release its stream.
+            if (input.peek() != null || continuation != null) {
                 AppendJob job = new AppendJob(
                         continuation == null
                                 ? client.lockFreeStream()
@@ -131,9 +136,11 @@ public final class AppendCommand implements Callable<Integer> {
             }
             receipts.finish();
             errors.println("saved " + receipts.getReceiptCount() + " entries in shard " + shard
-                    + (lines.getEmptyLineCount() == 0
+                    + (lines.getEmptyLineCount() == 0 ? "" : "; skipped " + lines.getEmptyLineCount() + " empty lines")
+                    + (lines.getCarriageReturnLineCount() == 0
                             ? ""
-                            : "; skipped " + lines.getEmptyLineCount() + " empty lines"));
+                            : "; " + lines.getCarriageReturnLineCount()
+                                    + " entries contain a carriage return, which does not end a line"));
         }
     }
 }

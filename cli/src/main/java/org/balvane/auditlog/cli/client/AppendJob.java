@@ -97,9 +97,10 @@ final class AppendJob {
                     if (error != null) {
                         throw new CommandException(
                                 ExitCode.BAD_INPUT,
-                                error.getMessage() + "; the " + receipts.getReceiptCount()
-                                        + " entries before it are saved");
+                                error.getMessage() + "; the first " + receipts.getReceiptCount()
+                                        + " entries have receipts");
                     }
+                    receipts.checkInputComplete();
                     stream.setRetained(false);
                     return;
                 }
@@ -121,6 +122,7 @@ final class AppendJob {
     private void submitAll(EntryPrefetcher input) {
         try {
             for (var batch = input.takeAvailable(); !batch.isEmpty(); batch = input.takeAvailable()) {
+                receipts.recordSubmission(batch);
                 for (EntryPrefetcher.Prefetched next : batch) {
                     pendingBytes.acquire(getPendingBytes(next.entry()));
                     synchronized (this) {
@@ -164,6 +166,7 @@ final class AppendJob {
     /** A conflict proves that no pending entry can be included under its sequence number, so all get new ones. */
     private synchronized void renumberFrom(Submitted first)
             throws IOException, InterruptedException, ExecutionException {
+        receipts.checkRenumbering(first.lineNumber);
         producer = stream.openProducer(shard, startNumbering());
         first.result = submit(first.entry);
         for (Event event : events) {
@@ -180,6 +183,6 @@ final class AppendJob {
                         + first.lineNumber + " on may or may not be saved"
                         + (receipts.isResumable()
                                 ? ". Run the same command again to continue without duplicates"
-                                : ""));
+                                : ". A retry can store them twice, because --receipts is not a regular file"));
     }
 }

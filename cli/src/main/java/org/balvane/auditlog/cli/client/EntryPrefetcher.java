@@ -18,7 +18,7 @@ final class EntryPrefetcher {
     private static final int MAX_PREFETCHED_BYTES = 4 << 20;
     private static final int ITEM_OVERHEAD_BYTES = 512;
 
-    record Prefetched(Entry entry, long lineNumber, long endPosition) {}
+    record Prefetched(Entry entry, long ordinal, long digest, long lineNumber, long endPosition) {}
 
     private final EntrySource source;
     private final Semaphore freeBytes = new Semaphore(MAX_PREFETCHED_BYTES);
@@ -60,7 +60,12 @@ final class EntryPrefetcher {
 
     private List<Prefetched> createEntries(List<EntrySource.Item> chunk) {
         return chunk.stream()
-                .map(item -> new Prefetched(source.createEntry(item), item.lineNumber(), item.endPosition()))
+                .map(item -> new Prefetched(
+                        source.createEntry(item),
+                        item.ordinal(),
+                        source.computeDigest(item),
+                        item.lineNumber(),
+                        item.endPosition()))
                 .toList();
     }
 

@@ -1,6 +1,11 @@
 package org.balvane.auditlog.cli.client;
 
 import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashSet;
+import java.util.Set;
 import org.balvane.auditlog.client.seal.Sealer;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.Entry;
@@ -12,13 +17,15 @@ final class EntrySource {
     record Item(Bytes data, long ordinal, long lineNumber, long endPosition) {}
 
     private final LineReader lines;
+    private final @Nullable Path regularFile;
     private final Bytes key;
     private @Nullable Sealer sealer;
     private @Nullable Item next;
     private long ordinal;
 
-    /** {@code sealer} is null for plaintext. */
-    EntrySource(LineReader lines, Bytes key, @Nullable Sealer sealer) {
+    /** {@code sealer} is null for plaintext, and {@code regularFile} if {@code lines} reads a pipe. */
+    EntrySource(LineReader lines, @Nullable Path regularFile, Bytes key, @Nullable Sealer sealer) {
+        this.regularFile = regularFile;
         this.lines = lines;
         this.key = key;
         this.sealer = sealer;
@@ -45,6 +52,26 @@ final class EntrySource {
         return sealer == null ? entry : sealer.seal(entry, item.ordinal());
     }
 
+    /** Returns the digest of {@code item} for an {@link InputJournal}. Any thread may call it. */
+    long computeDigest(Item item) {
+        return InputJournal.computeDigest(key, item.data());
+    }
+
+    /** Returns the digests of the first {@code maxCount} records, or none if the input cannot be read again. */
+    Set<Long> sampleDigests(int maxCount) throws IOException {
+        Set<Long> digests = new HashSet<>();
+        if (regularFile != null) {
+            try (InputStream input = Files.newInputStream(regularFile)) {
+                LineReader sample = lines.withInput(input);
+                Bytes data = sample.readLine();
+                for (int count = 0; count < maxCount && data != null; count++, data = sample.readLine()) {
+                    digests.add(InputJournal.computeDigest(key, data));
+                }
+            }
+        }
+        return digests;
+    }
+
     /** Returns the secret with which a later process seals the same entries again; empty for plaintext. */
     Bytes getSealingSession() {
         return sealer == null ? Bytes.EMPTY : sealer.exportSession();
@@ -55,6 +82,11 @@ final class EntrySource {
         if (sealer != null) {
             sealer = sealer.resumeSession(session);
         }
+    }
+
+    /** Returns the key as the log stores it: its tag, if the entries are sealed. */
+    Bytes computeStoredKey() {
+        return createEntry(new Item(Bytes.wrap(new byte[1]), 0, 0, 0)).key();
     }
 
     /** Returns the line number of the record that {@link #peek} returned. */

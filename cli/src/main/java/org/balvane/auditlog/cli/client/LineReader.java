@@ -2,6 +2,7 @@ package org.balvane.auditlog.cli.client;
 
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.charset.StandardCharsets;
 import org.balvane.auditlog.client.input.InputRecord;
 import org.balvane.auditlog.client.input.RecordFormat;
 import org.balvane.auditlog.client.input.RecordReader;
@@ -13,7 +14,9 @@ import org.jspecify.annotations.Nullable;
 final class LineReader {
     private final RecordReader records;
     private final String name;
+    private final RecordFormat format;
     private @Nullable InputRecord last;
+    private long carriageReturnLineCount;
 
     /** {@code name} names the input in error messages. */
     LineReader(InputStream input, String name) {
@@ -23,6 +26,12 @@ final class LineReader {
     LineReader(InputStream input, String name, RecordFormat format) {
         this.records = new RecordReader(input, format);
         this.name = name;
+        this.format = format;
+    }
+
+    /** Returns a reader of {@code input} with this one's name and format. */
+    LineReader withInput(InputStream input) {
+        return new LineReader(input, name, format);
     }
 
     /** Returns the next non-empty record, or null at the end. A {@link FormatException} names the line and the cause. */
@@ -34,6 +43,9 @@ final class LineReader {
                 return null;
             }
             last = record;
+            if (format == RecordFormat.LINES) {
+                checkLineEnds(record);
+            }
             return record.requireData();
         } catch (FormatException e) {
             throw new FormatException(name + ": " + e.getMessage(), e);
@@ -43,6 +55,11 @@ final class LineReader {
     /** Returns the line, from 1, on which the record that was read last starts. */
     long getLineNumber() {
         return last == null ? 0 : last.line();
+    }
+
+    /** Returns how many lines hold a carriage return that does not end them. */
+    long getCarriageReturnLineCount() {
+        return carriageReturnLineCount;
     }
 
     long getEmptyLineCount() {
@@ -57,5 +74,29 @@ final class LineReader {
     /** Returns whether the record that was read last ended in a newline. */
     boolean isTerminated() {
         return last != null && last.offset() + last.length() < getPosition();
+    }
+
+    /** Where LF ends the lines, a CR is data, as in an HL7 v2 message. In an input with no LF, it is ambiguous. */
+    private void checkLineEnds(InputRecord record) {
+        Bytes data = record.data();
+        boolean lacksLineFeed = record.line() == 1 && !isTerminated();
+        if (data == null && lacksLineFeed) {
+            throw new FormatException(
+                    "line 1: " + record.problem() + ". The input has no line feed; expected LF or CRLF line ends");
+        }
+        if (data != null && record.problem() == null && hasInnerCarriageReturn(data)) {
+            if (lacksLineFeed) {
+                throw new FormatException(
+                        "line 1: the input has carriage returns but no line feed; expected LF or CRLF line ends. "
+                                + "Convert it with tr '\\r' '\\n', or append it as one entry with --format whole");
+            }
+            carriageReturnLineCount++;
+        }
+    }
+
+    private static boolean hasInnerCarriageReturn(Bytes data) {
+        // The search of a String is vectorized.
+        return new String(data.array(), data.offset(), data.length() - 1, StandardCharsets.ISO_8859_1).indexOf('\r')
+                >= 0;
     }
 }

@@ -11,6 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -34,10 +35,14 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The receipts of one {@code append}, in input order. Until the append is complete, a marker file beside them records
- * how the entries are numbered and sealed, so that running the command again continues it without duplicates.
+ * how the entries are numbered and sealed, and an {@link InputJournal} which were submitted, so that running the command
+ * again continues it without duplicates.
  */
 final class ReceiptFile implements Closeable {
     private static final int BUFFER_BYTES = 256 * 1024;
+
+    /** The records at the start of two inputs that are compared to tell an edited input from another one. */
+    private static final int SAMPLE_RECORD_COUNT = 4096;
 
     /** These name an open stream, even if it is redirected to a regular file. */
     private static final Pattern DESCRIPTOR_PATH = Pattern.compile("/dev/(stdout|stderr|fd/.*)|/proc/.*");
@@ -56,11 +61,12 @@ final class ReceiptFile implements Closeable {
         }
     }
 
-    /** Where an interrupted append continues: {@code state} precedes its first entry without a receipt. */
-    record Continuation(ProducerId producer, ProducerState state) {}
+    /** Where an interrupted append continues: {@code state} precedes its first entry without a receipt, or is null if there is none. */
+    record Continuation(ProducerId producer, @Nullable ProducerState state) {}
 
     private final Path file;
     private final Path markerFile;
+    private final Path journalFile;
     private final Origin origin;
     private final Supplier<ConfigurationChain> configurations;
     private final ReceiptJson json = new ReceiptJson();
@@ -71,10 +77,15 @@ final class ReceiptFile implements Closeable {
     private FileChannel channel;
     private long receiptCount;
     private Bytes sealingSession = Bytes.EMPTY;
+    private Bytes storedKey = Bytes.EMPTY;
+
+    /** Null until there is a marker, and for a marker that was found without a journal. */
+    private volatile @Nullable InputJournal journal;
 
     ReceiptFile(Path file, Origin origin, Supplier<ConfigurationChain> configurations) throws IOException {
         this.file = file;
         this.markerFile = file.resolveSibling(file.getFileName() + ".resume");
+        this.journalFile = file.resolveSibling(file.getFileName() + ".resume-input");
         this.origin = origin;
         this.configurations = configurations;
         this.regular = !Files.exists(file)
@@ -101,24 +112,17 @@ final class ReceiptFile implements Closeable {
             return null;
         }
         sealingSession = input.getSealingSession();
+        storedKey = input.computeStoredKey();
         if (Files.exists(markerFile)) {
-            Marker marker = Json.read(markerFile, Marker.class);
-            if (marker.origin().equals(origin.toString())
-                    && marker.producer().getClientId().equals(client)) {
-                Bytes earlierSession = Bytes.fromBase64(marker.sealingSession());
-                if (earlierSession.equals(Bytes.EMPTY) != sealingSession.equals(Bytes.EMPTY)) {
-                    throw createMismatch("only one of the two has --plaintext");
-                }
-                input.setSealingSession(earlierSession);
-                Continuation continuation = skipReceiptedEntries(marker, input);
-                if (continuation != null) {
-                    sealingSession = earlierSession;
-                    errors.println("continuing the interrupted append after " + receiptCount + " receipts in " + file);
-                    return continuation;
-                }
-                input.setSealingSession(sealingSession);
+            journal = Files.exists(journalFile) ? InputJournal.open(journalFile) : null;
+            Continuation continuation = findContinuation(Json.read(markerFile, Marker.class), input, client);
+            if (continuation != null) {
+                errors.println("continuing the interrupted append after " + receiptCount + " receipts in " + file);
+                return continuation;
             }
-            Files.delete(markerFile);
+            errors.println(
+                    "abandoning the interrupted append of another input; its entries without receipts may or may not be saved");
+            deleteResumeFiles();
         }
         if (channel.size() > 0) {
             Path backup = moveToBackup();
@@ -131,6 +135,9 @@ final class ReceiptFile implements Closeable {
     void markNumbering(ProducerId producer, ProducerState state) throws IOException {
         if (regular) {
             sync();
+            if (!isResumable()) {
+                journal = InputJournal.create(journalFile, storedKey);
+            }
             // The sealing session opens the entries of this append.
             AtomicFiles.writePrivate(
                     markerFile,
@@ -142,6 +149,38 @@ final class ReceiptFile implements Closeable {
                             state.nextSequence(),
                             state.lastLeafHash().toBytes().toBase64(),
                             sealingSession.toBase64())));
+        }
+    }
+
+    /** Journals consecutive records before they are submitted. Those that an earlier run journaled must be unchanged. */
+    void recordSubmission(List<EntryPrefetcher.Prefetched> batch) throws IOException {
+        if (journal == null) {
+            return;
+        }
+        int knownCount = Math.clamp(journal.getRecordCount() - batch.getFirst().ordinal(), 0, batch.size());
+        for (EntryPrefetcher.Prefetched known : batch.subList(0, knownCount)) {
+            if (journal.readDigest(known.ordinal()) != known.digest()) {
+                throw createMismatch("its input differs from line " + known.lineNumber() + " on");
+            }
+        }
+        journal.appendDigests(batch.stream()
+                .skip(knownCount)
+                .mapToLong(EntryPrefetcher.Prefetched::digest)
+                .toArray());
+    }
+
+    /** Fails if the input has ended before a record that an earlier run may have saved. */
+    void checkInputComplete() {
+        if (journal != null && journal.getRecordCount() > receiptCount) {
+            throw createMismatch("its input ends after " + receiptCount + " of the " + journal.getRecordCount()
+                    + " entries that were submitted");
+        }
+    }
+
+    /** Fails unless the journal shows that a conflict at {@code lineNumber} is with another client's entry. */
+    void checkRenumbering(long lineNumber) {
+        if (regular && journal == null) {
+            throw createMismatch("the log holds another entry for line " + lineNumber + ", so its input may differ");
         }
     }
 
@@ -158,13 +197,29 @@ final class ReceiptFile implements Closeable {
     void finish() throws IOException {
         sync();
         if (regular) {
-            Files.deleteIfExists(markerFile);
+            deleteResumeFiles();
         }
     }
 
     @Override
     public void close() throws IOException {
         channel.close();
+        closeJournal();
+    }
+
+    private void closeJournal() throws IOException {
+        if (journal != null) {
+            journal.close();
+        }
+    }
+
+    private void deleteResumeFiles() throws IOException {
+        closeJournal();
+        journal = null;
+        Files.deleteIfExists(markerFile);
+        Files.deleteIfExists(journalFile);
+        // A marker that returned after a power loss would make a new append of the same input save nothing.
+        AtomicFiles.syncDirectory(markerFile.toAbsolutePath().resolveSibling("."));
     }
 
     private void sync() throws IOException {
@@ -199,7 +254,57 @@ final class ReceiptFile implements Closeable {
         return backup;
     }
 
-    /** Returns null if the first entry differs from the first receipt, which makes this another append. */
+    /** Returns null if {@code marker} belongs to another append. */
+    private @Nullable Continuation findContinuation(Marker marker, EntrySource input, ClientId client)
+            throws IOException {
+        if (!marker.origin().equals(origin.toString()) || (journal != null && !isSameInput(journal, input))) {
+            return null;
+        }
+        if (!marker.producer().getClientId().equals(client)) {
+            throw createMismatch("it used the credential of producer " + marker.producer());
+        }
+        Bytes earlierSession = Bytes.fromBase64(marker.sealingSession());
+        if (earlierSession.equals(Bytes.EMPTY) != sealingSession.equals(Bytes.EMPTY)) {
+            throw createMismatch("only one of the two has --plaintext");
+        }
+        if (journal != null && !journal.hasStoredKey(storedKey)) {
+            throw createMismatch("it used another tag.secret");
+        }
+        input.setSealingSession(earlierSession);
+        Continuation continuation = skipReceiptedEntries(marker, input);
+        if (continuation != null) {
+            sealingSession = earlierSession;
+        }
+        input.setSealingSession(sealingSession);
+        return continuation;
+    }
+
+    /** Compares the first records, and fails for an input that is empty or shares most of its start with {@code submitted}. */
+    private boolean isSameInput(InputJournal submitted, EntrySource input) throws IOException {
+        if (submitted.getRecordCount() == 0) {
+            return true;
+        }
+        EntrySource.Item first = input.peek();
+        if (first == null) {
+            throw createMismatch("its input is now empty");
+        }
+        if (submitted.readDigest(0) == input.computeDigest(first)) {
+            return true;
+        }
+        Set<Long> unmatched = input.sampleDigests(SAMPLE_RECORD_COUNT);
+        long comparedCount = Math.min(unmatched.size(), submitted.getRecordCount());
+        int sharedCount = 0;
+        for (int ordinal = 0; ordinal < Math.min(SAMPLE_RECORD_COUNT, submitted.getRecordCount()); ordinal++) {
+            sharedCount += unmatched.remove(submitted.readDigest(ordinal)) ? 1 : 0;
+        }
+        if (sharedCount > 0 && 2L * sharedCount >= comparedCount) {
+            throw createMismatch("its input differs from line " + first.lineNumber() + " on, and repeats at least "
+                    + sharedCount + " submitted entries");
+        }
+        return false;
+    }
+
+    /** Returns null if there is no journal and the first entry differs from the first receipt, which makes this another append. */
     private @Nullable Continuation skipReceiptedEntries(Marker marker, EntrySource input) throws IOException {
         ProducerState state =
                 new ProducerState(marker.nextSequence(), Hash.fromBytes(Bytes.fromBase64(marker.lastLeafHash())));
@@ -211,10 +316,13 @@ final class ReceiptFile implements Closeable {
             if (entry == null
                     || !entry.key().equals(leaf.key())
                     || !Hash.compute(entry.data()).equals(leaf.entryHash())) {
-                if (receiptCount == 0) {
+                if (receiptCount == 0 && journal == null) {
                     return null;
                 }
-                throw createMismatch("its input differs from line " + input.getLineNumber() + " on");
+                throw createMismatch(
+                        entry == null
+                                ? "its input ends after " + receiptCount + " entries"
+                                : "its input differs from line " + input.getLineNumber() + " on");
             }
             input.advance();
             validLength = lines.getPosition();
@@ -226,7 +334,9 @@ final class ReceiptFile implements Closeable {
             throw createMismatch("only " + receiptCount + " of its " + marker.receiptCount() + " receipts remain");
         }
         channel.truncate(validLength).position(validLength);
-        return new Continuation(marker.producer(), state);
+        // Another client may have used the stream, and a new record must not get the receipt of its identical entry.
+        boolean hasAllReceipts = journal != null && journal.getRecordCount() == receiptCount;
+        return new Continuation(marker.producer(), hasAllReceipts ? null : state);
     }
 
     /** Returns null at the end or at a torn line. Resubmitting the entries after it obtains their receipts again. */
@@ -243,6 +353,7 @@ final class ReceiptFile implements Closeable {
 
     private FormatException createMismatch(String difference) {
         return new FormatException(file + " belongs to an interrupted append, but " + difference
-                + "; choose another --receipts file, or delete " + markerFile + " to start a new append");
+                + "; run it again unchanged to finish it. For a new append, choose another --receipts file or delete "
+                + markerFile);
     }
 }

@@ -45,6 +45,14 @@ final class LineReaderTest {
     }
 
     @ParameterizedTest
+    @ValueSource(ints = {2, Limits.MAX_ENTRY_BYTES})
+    void carriageReturnLineEndsAreRefused(int lineCount) {
+        assertThatThrownBy(() -> readLines("record\r".repeat(lineCount), 4096))
+                .isInstanceOf(FormatException.class)
+                .hasMessageContaining("no line feed; expected LF or CRLF");
+    }
+
+    @ParameterizedTest
     @ValueSource(ints = {1000, Integer.MAX_VALUE})
     void linesAtTheLimitAreAccepted(int readLength) throws IOException {
         assertThat(readLines("\uFEFF" + (LONGEST_LINE + "\r\n").repeat(4) + LONGEST_LINE, readLength))
