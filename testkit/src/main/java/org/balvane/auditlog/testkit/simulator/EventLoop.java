@@ -47,8 +47,14 @@ public final class EventLoop {
         });
     }
 
+    public void runFor(long durationMillis) {
+        for (long i = 0; i < durationMillis; i++) {
+            step();
+        }
+    }
+
     /** Runs the events of the current millisecond and advances the clock by one. */
-    void step() {
+    private void step() {
         int slot = getSlot(timeMillis);
         List<Event> laterEvents = new ArrayList<>(0);
         for (Event event = heads[slot]; event != null; event = heads[slot]) {

@@ -70,9 +70,7 @@ public final class Simulation {
     }
 
     public void runFor(long durationMillis) {
-        for (long i = 0; i < durationMillis; i++) {
-            loop.step();
-        }
+        loop.runFor(durationMillis);
     }
 
     /** Runs until {@code condition} holds, and returns false if {@code timeoutMillis} pass first. */

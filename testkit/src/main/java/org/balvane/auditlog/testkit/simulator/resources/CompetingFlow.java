@@ -9,6 +9,9 @@ public final class CompetingFlow {
     private static final double RENO_INCREASE = 3 * (1 - DECREASE_FACTOR) / (1 + DECREASE_FACTOR);
     private static final int MIN_WINDOW_PACKETS = 2;
 
+    /** A train is acknowledged as a whole, so the link would idle if one train filled the window. */
+    private static final int TRAINS_PER_WINDOW = 64;
+
     private final EventLoop loop;
     private final LinkQueue queue;
     private final int roundTripMillis;
@@ -38,10 +41,13 @@ public final class CompetingFlow {
     }
 
     void sendPackets() {
-        int sentCount = (int) windowPackets - inFlightPacketCount;
-        if (sentCount <= 0 || isStopped) {
-            return;
+        int maxTrainCount = Math.ceilDiv((int) windowPackets, TRAINS_PER_WINDOW);
+        while (!isStopped && inFlightPacketCount < (int) windowPackets) {
+            sendTrain(Math.min(maxTrainCount, (int) windowPackets - inFlightPacketCount));
         }
+    }
+
+    private void sendTrain(int sentCount) {
         long sentMillis = loop.getTimeMillis();
         PacketTrain accepted = queue.enqueue(sentMillis, new PacketTrain(sentCount, PacketTrain.MAX_PACKET_BYTES));
         inFlightPacketCount += sentCount;

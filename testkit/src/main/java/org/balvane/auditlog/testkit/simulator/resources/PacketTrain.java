@@ -6,14 +6,16 @@ package org.balvane.auditlog.testkit.simulator.resources;
  * @param packetBytes the length of one packet with all its headers
  */
 public record PacketTrain(int packetCount, int packetBytes) {
-    /** An MTU of 1500 and the Ethernet header. */
-    static final int MAX_PACKET_BYTES = 1514;
+    /** The header, checksum, preamble and gap of a frame. */
+    private static final int ETHERNET_BYTES = 14 + 4 + 8 + 12;
+
+    static final int MAX_PACKET_BYTES = ETHERNET_BYTES + 1500;
 
     /** Ethernet, IPv4 and UDP. */
-    static final int UDP_HEADER_BYTES = 14 + 20 + 8;
+    static final int UDP_HEADER_BYTES = ETHERNET_BYTES + 20 + 8;
 
     /** Ethernet, IPv4 and TCP with timestamps. */
-    static final int TCP_HEADER_BYTES = 14 + 20 + 32;
+    static final int TCP_HEADER_BYTES = ETHERNET_BYTES + 20 + 32;
 
     /** Splits {@code contentBytes} into the fewest packets that each have {@code headerBytes} of headers. */
     static PacketTrain split(int contentBytes, int headerBytes) {

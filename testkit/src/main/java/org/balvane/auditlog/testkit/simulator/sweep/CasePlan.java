@@ -52,7 +52,7 @@ record CasePlan(
         double offeredRate = options.entriesPerSecond > 0
                 ? options.entriesPerSecond
                 : Math.min(requestedRate, settings.shardCount * MAX_SHARD_RATE);
-        double baseRate = variant == Variant.NARROWED || variant == Variant.LEADER
+        double baseRate = variant.hasTemporaryLimit()
                 ? Math.min(offeredRate, Math.min(Capacity.PEAK_ENTRIES_PER_SECOND, fastCapacity * REQUIRED_SHARE))
                 : Math.min(offeredRate, BASE_LOAD * Math.min(capacity, Capacity.PEAK_ENTRIES_PER_SECOND));
         return new CasePlan(parameters, options, settings, capacity, narrowCapacity, offeredRate, baseRate);

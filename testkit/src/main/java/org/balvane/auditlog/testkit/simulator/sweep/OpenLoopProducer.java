@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Queue;
+import java.util.stream.IntStream;
 import org.balvane.auditlog.consensus.Admission;
 import org.balvane.auditlog.format.Bundle;
 import org.balvane.auditlog.format.Bytes;
@@ -14,7 +15,6 @@ import org.balvane.auditlog.format.ProducerId;
 import org.balvane.auditlog.format.ProducerState;
 import org.balvane.auditlog.format.Signer;
 import org.balvane.auditlog.ledger.LedgerState;
-import org.balvane.auditlog.testkit.liar.RoutingKeys;
 import org.balvane.auditlog.testkit.simulator.SimulatedKey;
 import org.balvane.auditlog.testkit.simulator.SimulatedNode;
 import org.balvane.auditlog.testkit.simulator.SimulatedShard;
@@ -22,7 +22,9 @@ import org.balvane.auditlog.testkit.simulator.Simulation;
 
 /** One member's client in one shard. It creates entries at a set rate, whatever its home node accepts. */
 final class OpenLoopProducer {
-    private static final int MEAN_ARRIVAL_INTERVAL_MILLIS = 10;
+    /** The client library's shortest time between two bundles. */
+    private static final int MEAN_ARRIVAL_INTERVAL_MILLIS = 4;
+
     private static final int MAX_BUNDLE_ENTRY_COUNT = 128;
     private static final int RESUBMIT_MILLIS = 2000;
 
@@ -55,9 +57,7 @@ final class OpenLoopProducer {
         id = new ProducerId(node.getMember(), 0, 0);
         key = new SimulatedKey(simulation.getRandom());
         certificate = simulation.getConsortium().issueCertificate(id.getClientId(), key);
-        entry = new Entry(
-                RoutingKeys.findKey(shard.getIndex(), shard.getSettings().shardCount),
-                Bytes.wrap(new byte[Capacity.ENTRY_BYTES]));
+        entry = new Entry(findRoutingKey(shard), Bytes.wrap(new byte[Capacity.ENTRY_BYTES]));
         dueEntryCount = simulation.getRandom().nextDouble();
         scheduleArrival();
     }
@@ -87,6 +87,15 @@ final class OpenLoopProducer {
             acknowledged.add(pendingArrivals.remove());
         }
         return acknowledged;
+    }
+
+    /** Returns a key that is as long as those of the benchmark's load. */
+    private static Bytes findRoutingKey(SimulatedShard shard) {
+        return IntStream.range(100_000, 1_000_000)
+                .mapToObj(number -> Bytes.fromUtf8("patient-" + number))
+                .filter(key -> Entry.computeShard(key, shard.getSettings().shardCount) == shard.getIndex())
+                .findFirst()
+                .orElseThrow();
     }
 
     private void scheduleArrival() {

@@ -85,7 +85,7 @@ record SweepResult(
             default -> "";
         };
         return ("%s %s | offered=%.0f throughput=%.0f capacity=%.0f ratio=%.2f elections=%d handovers=%d p50/p99=%s"
-                        + " light=%s drops=%d drain=%s recovery=%s cores=%.2f%s sent=%s")
+                        + " light=%s drops=%d drain=%s recovery=%s cores=%.2f%s busiest=%.2f sent=%s")
                 .formatted(
                         failures.isEmpty() ? "PASS" : "FAIL(" + String.join(",", failures) + ")",
                         plan.parameters(),
@@ -102,6 +102,7 @@ record SweepResult(
                         formatSeconds(recoverySeconds),
                         getCoresPerNode(),
                         share,
+                        Collections.max(measured.uplinkBytesByMember()) / entryBytes,
                         measured.formatWireBytes(entryBytes * plan.parameters().memberCount(), "%.2f"));
     }
 

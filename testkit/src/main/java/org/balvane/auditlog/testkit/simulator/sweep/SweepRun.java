@@ -3,6 +3,7 @@ package org.balvane.auditlog.testkit.simulator.sweep;
 import java.util.ArrayList;
 import java.util.List;
 import org.balvane.auditlog.format.MemberSet;
+import org.balvane.auditlog.testkit.liar.RandomChoices;
 import org.balvane.auditlog.testkit.simulator.SimulatedShard;
 import org.balvane.auditlog.testkit.simulator.Simulation;
 import org.balvane.auditlog.testkit.simulator.resources.CompetingFlow;
@@ -100,19 +101,14 @@ final class SweepRun {
     private void endSaturation() {
         load.setEntriesPerSecond(plan.baseRate(), senders);
         flows.forEach(CompetingFlow::stop);
-        if (plan.parameters().variant() == Variant.NARROWED) {
+        if (plan.parameters().variant().hasTemporaryLimit()) {
             simulation.getResources().setLinkMegabits(allMembers, SweepCase.FAST_LINK_MEGABITS);
         }
     }
 
     /** Returns at most {@code count} followers, drawn at random. */
     private MemberSet selectFollowers(int count) {
-        MemberSet followers = allMembers.without(initialLeader);
-        while (followers.size() > count) {
-            followers =
-                    followers.without(followers.toArray()[simulation.getRandom().nextInt(followers.size())]);
-        }
-        return followers;
+        return RandomChoices.chooseMembers(simulation.getRandom(), allMembers.without(initialLeader), count);
     }
 
     /** Returns the seconds until every earlier entry has a receipt. Gives up below half of the capacity. */

@@ -24,6 +24,7 @@ import org.balvane.auditlog.transport.Counters.Counter;
  */
 record Totals(
         List<Long> receiptCountsByShard,
+        List<Long> uplinkBytesByMember,
         long blockCount,
         Map<String, Double> wireBytesByType,
         long droppedPacketCount,
@@ -37,6 +38,7 @@ record Totals(
         ResourceModel resources = simulation.getResources();
         return new Totals(
                 recorder.getReceiptCountsByShard(),
+                resources.getUplinks().stream().map(LinkQueue::getAcceptedBytes).toList(),
                 simulation.getShards().stream()
                         .mapToLong(shard -> shard.getNewestHeader().height())
                         .sum(),
@@ -57,9 +59,8 @@ record Totals(
         Map<String, Double> wireBytes = new TreeMap<>(wireBytesByType);
         earlier.wireBytesByType.forEach((type, bytes) -> wireBytes.merge(type, -bytes, Double::sum));
         return new Totals(
-                IntStream.range(0, receiptCountsByShard.size())
-                        .mapToObj(shard -> receiptCountsByShard.get(shard) - earlier.receiptCountsByShard.get(shard))
-                        .toList(),
+                subtractElements(receiptCountsByShard, earlier.receiptCountsByShard),
+                subtractElements(uplinkBytesByMember, earlier.uplinkBytesByMember),
                 blockCount - earlier.blockCount,
                 wireBytes,
                 droppedPacketCount - earlier.droppedPacketCount,
@@ -87,6 +88,12 @@ record Totals(
                 .sorted(Map.Entry.<String, Double>comparingByValue().reversed())
                 .map(entry -> entry.getKey() + ":" + numberFormat.formatted(entry.getValue() / unitBytes))
                 .collect(Collectors.joining(",", numberFormat.formatted(totalBytes / unitBytes) + "(", ")"));
+    }
+
+    private static List<Long> subtractElements(List<Long> later, List<Long> earlier) {
+        return IntStream.range(0, later.size())
+                .mapToObj(index -> later.get(index) - earlier.get(index))
+                .toList();
     }
 
     private static double computeMean(Simulation simulation, ToDoubleFunction<Processor> getter) {

@@ -23,6 +23,11 @@ enum Variant {
     /** The load rises at once to three times the peak. */
     BURST;
 
+    /** Returns whether the saturation ends because the links become fast again, and not because the load falls. */
+    boolean hasTemporaryLimit() {
+        return this == NARROWED || this == LEADER;
+    }
+
     @Override
     public String toString() {
         return name().toLowerCase(Locale.ROOT);
