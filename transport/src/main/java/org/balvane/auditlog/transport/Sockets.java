@@ -96,6 +96,13 @@ public final class Sockets {
         return Epoll.isAvailable() ? new EpollServerSocketChannel() : new NioServerSocketChannel();
     }
 
+    /** Returns false if {@code channel} has no such option, and throws if the kernel refuses {@code algorithm}. */
+    public static boolean setCongestionControl(Channel channel, String algorithm) {
+        ByteBuffer name =
+                ByteBuffer.allocate(CONGESTION_NAME_LENGTH).put(0, algorithm.getBytes(StandardCharsets.US_ASCII));
+        return channel.config().setOption(TCP_CONGESTION, name);
+    }
+
     static void configureChannel(Channel channel) {
         ChannelConfig config = channel.config();
         config.setOption(ChannelOption.TCP_NODELAY, true);
@@ -119,11 +126,7 @@ public final class Sockets {
         String remedy =
                 "; TCP throughput will collapse under packet loss. On Linux, run 'modprobe tcp_bbr' and add bbr to net.ipv4.tcp_allowed_congestion_control";
         try {
-            ByteBuffer name =
-                    ByteBuffer.allocate(CONGESTION_NAME_LENGTH).put(0, "bbr".getBytes(StandardCharsets.US_ASCII));
-            return channel.config().setOption(TCP_CONGESTION, name)
-                    ? null
-                    : "BBR is unavailable without epoll" + remedy;
+            return setCongestionControl(channel, "bbr") ? null : "BBR is unavailable without epoll" + remedy;
         } catch (ChannelException e) {
             return "BBR is unavailable (" + e.getMessage() + ")" + remedy;
         }

@@ -13,6 +13,7 @@ import org.balvane.auditlog.cli.bench.workload.GeneratedWorkload;
 import org.balvane.auditlog.cli.bench.workload.Workload;
 import org.balvane.auditlog.testkit.faults.FaultState.Fault;
 import org.balvane.auditlog.testkit.faults.Schedule.Facility;
+import org.balvane.auditlog.testkit.faults.network.BulkFlow;
 import org.balvane.auditlog.testkit.faults.probe.ReadProbe;
 import org.balvane.auditlog.testkit.history.HistoryCheck;
 
@@ -110,6 +111,7 @@ final class FaultRunner {
     private void undoFaults() throws Exception {
         if (testbed.schedule.facilities.contains(Facility.NETWORK)) {
             Clones.kill(testbed);
+            testbed.flows.forEach(BulkFlow::close);
             NetworkFaults.heal(testbed);
         }
         if (testbed.schedule.facilities.contains(Facility.SHIM)) {

@@ -1,11 +1,14 @@
 package org.balvane.auditlog.testkit.faults;
 
+import java.io.IOException;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.concurrent.ExecutionException;
 import org.balvane.auditlog.format.MemberSet;
 import org.balvane.auditlog.testkit.faults.FaultState.Fault;
+import org.balvane.auditlog.testkit.faults.network.BulkFlow;
 
 /** Faults of the links between members. Clients still reach every node. */
 final class NetworkFaults {
@@ -29,6 +32,17 @@ final class NetworkFaults {
     static void degrade(Testbed testbed, MemberSet members, double megabitsPerSecond, Duration extraDelay) {
         members.forEach(member -> testbed.getNetwork().degradeLink(member, megabitsPerSecond, extraDelay));
         testbed.state.add(Fault.BAD_LINK, members);
+    }
+
+    static void startFlow(Testbed testbed, MemberSet source, MemberSet destination)
+            throws IOException, InterruptedException, ExecutionException {
+        if (source.size() != 1 || destination.size() != 1 || source.equals(destination)) {
+            throw new IllegalArgumentException(
+                    "the flow leads from " + source + " to " + destination + "; expected two different members");
+        }
+        BulkFlow flow = new BulkFlow();
+        testbed.flows.add(flow);
+        flow.start(source.toArray()[0], destination.toArray()[0]);
     }
 
     static void heal(Testbed testbed) {

@@ -34,6 +34,7 @@ final class Schedule {
     int shardCount = 1;
     double rate = 1000;
     int diskMebibytes = 1024;
+    boolean hasMark;
 
     @Nullable
     Integer basePort;

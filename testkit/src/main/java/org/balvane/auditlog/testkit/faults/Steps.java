@@ -91,6 +91,13 @@ final class Steps {
                 yield recordNetworkChange(
                         "loss " + percent, testbed -> testbed.getNetwork().setLossRate(percent / 100));
             }
+            case "tcp-flow" -> {
+                Selector source = schedule.readSelector(words);
+                yield parseFault(
+                        Facility.NETWORK,
+                        (testbed, destination) ->
+                                NetworkFaults.startFlow(testbed, source.evaluate(testbed), destination));
+            }
             case "heal" -> recordNetworkChange("heal", NetworkFaults::heal);
             case "clone" -> {
                 Selector original = schedule.readSelector(words);
@@ -125,15 +132,39 @@ final class Steps {
                 Selector accused = schedule.readSelector(words);
                 yield testbed -> Expectations.requireProofs(testbed, accused.evaluate(testbed));
             }
-            case "mark" -> Expectations::markMetrics;
+            case "mark" -> {
+                schedule.hasMark = true;
+                yield testbed -> {
+                    Expectations.markMetrics(testbed);
+                    testbed.markProgress();
+                };
+            }
+            case "expect-no-election" ->
+                requireMark(testbed -> testbed.getMark().requireSameTerms(testbed));
+            case "expect-throughput" -> {
+                double minRate = words.readNumber();
+                yield requireMark(testbed -> testbed.getMark().requireThroughput(testbed, minRate));
+            }
+            case "expect-flow" -> {
+                double minMegabits = words.readNumber();
+                yield requireMark(testbed -> testbed.getMark().requireFlowRate(testbed, minMegabits));
+            }
             case "expect-growth" -> {
                 String metric = words.readWord("a metric");
                 double limit = words.readNumber();
                 Selector selector = schedule.readSelector(words);
-                yield testbed -> Expectations.requireGrowthAtMost(testbed, selector.evaluate(testbed), metric, limit);
+                yield requireMark(testbed ->
+                        Expectations.requireGrowthAtMost(testbed, selector.evaluate(testbed), metric, limit));
             }
             default -> throw new FormatException("unknown step '" + keyword + "'");
         };
+    }
+
+    private Action requireMark(Action action) {
+        if (!schedule.hasMark) {
+            throw new FormatException("'" + keyword + "' requires an earlier 'mark'");
+        }
+        return action;
     }
 
     private Action parsePartition() {

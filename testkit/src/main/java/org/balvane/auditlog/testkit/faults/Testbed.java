@@ -26,6 +26,7 @@ import org.balvane.auditlog.format.MemberSet;
 import org.balvane.auditlog.format.json.GenesisFile;
 import org.balvane.auditlog.testkit.faults.Schedule.Facility;
 import org.balvane.auditlog.testkit.faults.disk.DiskImage;
+import org.balvane.auditlog.testkit.faults.network.BulkFlow;
 import org.balvane.auditlog.testkit.faults.network.VirtualNetwork;
 import org.balvane.auditlog.testkit.faults.probe.Observer;
 import org.balvane.auditlog.testkit.faults.system.Shim;
@@ -46,6 +47,7 @@ final class Testbed implements AutoCloseable {
     final FaultState state;
     final Observer observer;
     final ClientPool clients;
+    final List<BulkFlow> flows = new ArrayList<>();
     /** The metrics of each node at the last {@code mark} step. */
     final Map<NodeId, Map<String, Double>> markedMetrics = new HashMap<>();
 
@@ -54,6 +56,7 @@ final class Testbed implements AutoCloseable {
     private final Map<String, MemberSet> namedMembers = new HashMap<>();
     private final @Nullable VirtualNetwork network;
     private final @Nullable Shim shim;
+    private @Nullable ProgressMark mark;
 
     /** Generates the cluster in the empty directory {@code path}, and starts no node. */
     Testbed(Schedule schedule, Path path, PrintWriter output) throws IOException, CertificateException {
@@ -87,6 +90,14 @@ final class Testbed implements AutoCloseable {
 
     Shim getShim() {
         return Objects.requireNonNull(shim);
+    }
+
+    ProgressMark getMark() {
+        return Objects.requireNonNull(mark);
+    }
+
+    void markProgress() throws IOException {
+        mark = ProgressMark.fetch(this);
     }
 
     Path getHistoryFile() {

@@ -38,6 +38,8 @@ final class ScheduleTest {
             kill followers:many | count is 'many'
             wait 5 | expected a duration
             await 5s happy all | unknown condition
+            expect-no-election | requires an earlier 'mark'
+            tcp-flow 0 | the line ends early
             lie leader fib | unknown lie
             """)
     void mistakeIsReportedWithItsLine(String line, String message, @TempDir Path directory) throws IOException {

@@ -8,11 +8,15 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.Stream;
 import org.HdrHistogram.Histogram;
 import org.HdrHistogram.Recorder;
 import org.balvane.auditlog.format.MemberSet;
+import org.balvane.auditlog.testkit.faults.system.Libc;
 import org.balvane.auditlog.testkit.faults.system.Sandbox;
 import org.jspecify.annotations.Nullable;
 
@@ -137,6 +141,16 @@ public final class VirtualNetwork {
                 overflowCount.sumThenReset(),
                 lateness.getValueAtPercentile(99) / 1000.0,
                 lateness.getMaxValue() / 1000.0);
+    }
+
+    /** Runs {@code task} on a new thread in the namespace of {@code member}. The sockets that it creates stay there. */
+    static <T> T callInNamespace(int member, Callable<T> task) throws InterruptedException, ExecutionException {
+        FutureTask<T> future = new FutureTask<>(() -> {
+            Libc.enterNetworkNamespace(NAMESPACE_DIRECTORY.resolve(getName(member)));
+            return task.call();
+        });
+        Thread.ofPlatform().start(future);
+        return future.get();
     }
 
     double getLossRate() {

@@ -18,6 +18,7 @@ public final class Libc {
     public static final int O_RDWR = 2;
     public static final int O_NONBLOCK = 0x800;
     private static final int O_CLOEXEC = 0x80000;
+    private static final int CLONE_NEWNET = 0x40000000;
 
     private static final Linker.Option ERRNO = Linker.Option.captureCallState("errno");
     private static final MethodHandle OPEN =
@@ -34,6 +35,7 @@ public final class Libc {
     private static final MethodHandle PPOLL =
             bind("ppoll", FunctionDescriptor.of(JAVA_INT, ADDRESS, JAVA_LONG, ADDRESS, ADDRESS));
     private static final MethodHandle NICE = bind("nice", FunctionDescriptor.of(JAVA_INT, JAVA_INT));
+    private static final MethodHandle SETNS = bind("setns", FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT), ERRNO);
 
     private interface Call {
         long invoke() throws Throwable;
@@ -82,6 +84,17 @@ public final class Libc {
     /** Adds {@code increment} to the calling thread's nice value. Without CAP_SYS_NICE, a negative one has no effect. */
     public static void nice(int increment) {
         call(() -> (int) NICE.invokeExact(increment));
+    }
+
+    /** Moves the calling thread into the network namespace that is mounted on {@code file}. */
+    public static void enterNetworkNamespace(Path file) throws IOException {
+        int descriptor = open(file, O_RDONLY);
+        try (Arena arena = Arena.ofConfined()) {
+            MemorySegment state = arena.allocate(Linker.Option.captureStateLayout());
+            checkResult("setns " + file, state, call(() -> (int) SETNS.invokeExact(state, descriptor, CLONE_NEWNET)));
+        } finally {
+            close(descriptor);
+        }
     }
 
     private static int checkResult(String operation, MemorySegment state, long result) throws IOException {
