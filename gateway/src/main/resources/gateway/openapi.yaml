@@ -5,6 +5,7 @@ info:
   description: >-
     A 2xx answer to an append means that the entries are saved, and carries their verified receipts.
     429 and 503 are temporary and have Retry-After. Request bodies may use Content-Encoding gzip.
+    Every GET path also takes HEAD.
 servers:
   - url: /
 security:
@@ -39,13 +40,29 @@ paths:
         - $ref: "#/components/parameters/IdempotencyKey"
         - name: key_pointer
           in: query
-          description: A JSON Pointer to each NDJSON record's routing key. A record without it takes the request's key.
+          description: >-
+            A JSON Pointer to each JSON record's routing key, or to an array of keys. A record is stored under each.
+            One without a key takes the Routing-Key header, and is invalid if there is none.
           schema: {type: string, example: /patient/id}
+        - name: id_pointer
+          in: query
+          description: >-
+            A JSON Pointer to each JSON record's unique id. A record that the caller has sent before, byte for byte,
+            gets its original receipt. It cannot be combined with Idempotency-Key.
+          schema: {type: string, example: /id}
+        - name: on_invalid
+          in: query
+          description: >-
+            With save, invalid records are stored under the request's key, in parts if they exceed 256 KiB,
+            and the response header Record-Problems has the count and the first cause.
+          schema: {type: string, enum: [refuse, save], default: refuse}
       requestBody:
         required: true
         content:
           application/x-ndjson:
             schema: {type: string}
+          application/json:
+            schema: {type: array, items: {}}
           text/csv:
             schema: {type: string}
           text/plain:
@@ -115,7 +132,7 @@ paths:
   /fhir/AuditEvent:
     post:
       operationId: appendAuditEvent
-      summary: Appends a FHIR R4 AuditEvent unchanged, keyed by its first Patient entity. Needs the permission append.
+      summary: Appends a FHIR AuditEvent unchanged, once for each patient that it names. Needs the permission append.
       parameters:
         - $ref: "#/components/parameters/RoutingKey"
         - $ref: "#/components/parameters/IdempotencyKey"
@@ -126,7 +143,7 @@ paths:
             schema: {type: object}
       responses:
         "201":
-          description: An OperationOutcome whose extension urn:balvane:auditlog:receipt holds the receipt as valueString.
+          description: An OperationOutcome with an extension urn:balvane:auditlog:receipt for each entry, which holds its receipt as valueString.
           headers:
             Location:
               schema: {type: string}
@@ -229,13 +246,13 @@ components:
           schema:
             $ref: "#/components/schemas/Receipt"
     Receipts:
-      description: One verified receipt per line; those of a batch are in input order.
+      description: One verified receipt per line; a batch gets that of each record's first key, in input order.
       content:
         application/x-ndjson:
           schema:
             $ref: "#/components/schemas/Receipt"
     Problem:
-      description: 400, 401, 403, 404, 405, 413, 415 and 422 are permanent. 429 and 503 are temporary.
+      description: 400, 401, 403, 404, 405, 411, 413, 415 and 422 are permanent. 429 and 503 are temporary.
       headers:
         Retry-After:
           description: Seconds to wait, with 429 and 503.

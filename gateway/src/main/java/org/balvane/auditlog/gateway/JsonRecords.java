@@ -1,39 +1,134 @@
 package org.balvane.auditlog.gateway;
 
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.FormatException;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
+import tools.jackson.core.JsonParser;
+import tools.jackson.core.JsonPointer;
+import tools.jackson.core.JsonToken;
+import tools.jackson.core.StreamReadCapability;
 import tools.jackson.core.TokenStreamLocation;
 import tools.jackson.core.exc.StreamConstraintsException;
 import tools.jackson.core.exc.UnexpectedEndOfInputException;
+import tools.jackson.core.util.JacksonFeatureSet;
+import tools.jackson.core.util.JsonParserDelegate;
+import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.JsonNode;
-import tools.jackson.databind.exc.MismatchedInputException;
 import tools.jackson.databind.json.JsonMapper;
 
 /** Reads JSON records without changing them. Error messages never quote a record, which may name a patient. */
 public final class JsonRecords {
-    private static final JsonMapper MAPPER = new JsonMapper();
+    private static final JsonMapper MAPPER = JsonMapper.builder()
+            .disable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
+            .build();
+
+    /** Makes a tree hold an array of all values of a repeated property name, instead of the last value. */
+    private static final class DuplicateKeepingParser extends JsonParserDelegate {
+        DuplicateKeepingParser(JsonParser parser) {
+            super(parser);
+        }
+
+        @Override
+        public JacksonFeatureSet<StreamReadCapability> streamReadCapabilities() {
+            return super.streamReadCapabilities().with(StreamReadCapability.DUPLICATE_PROPERTIES);
+        }
+    }
 
     private JsonRecords() {}
 
-    /** Returns the record's only value, or a missing node if it is white space. */
+    /** Returns the record's only value, or a missing node if it is white space. A repeated property becomes an array. */
     public static JsonNode parse(Bytes record) {
-        try {
-            return MAPPER.readTree(record.array(), record.offset(), record.length());
+        try (JsonParser parser = new DuplicateKeepingParser(createParser(record))) {
+            JsonNode value = MAPPER.readTree(parser);
+            if (parser.nextToken() != null) {
+                throw createError(parser.currentTokenLocation(), "a second value follows the first");
+            }
+            return Objects.requireNonNullElse(value, MAPPER.missingNode());
         } catch (JacksonException e) {
-            String cause = switch (e) {
-                case UnexpectedEndOfInputException _ -> "the value is incomplete";
-                case StreamConstraintsException _ -> "the value is nested too deeply, or a number or name is too long";
-                case MismatchedInputException _ -> "a second value follows the first";
-                default -> "unexpected character or invalid UTF-8";
-            };
-            TokenStreamLocation location = e.getLocation();
-            throw new FormatException("invalid JSON"
-                    + (location == null || location.getLineNr() < 1
-                            ? ""
-                            : " at " + (location.getLineNr() > 1 ? "line " + location.getLineNr() + ", " : "")
-                                    + "column " + location.getColumnNr())
-                    + ": " + cause);
+            throw convertError(e);
         }
+    }
+
+    /** Returns the bytes of the first {@code maxCount} values of {@code text}. A top-level array gives its elements. */
+    public static List<Bytes> splitValues(Bytes text, int maxCount) {
+        List<Bytes> values = new ArrayList<>();
+        try (JsonParser parser = createParser(text)) {
+            boolean isInArray = false;
+            for (JsonToken token = parser.nextToken();
+                    token != null && values.size() < maxCount;
+                    token = parser.nextToken()) {
+                if (token == (isInArray ? JsonToken.END_ARRAY : JsonToken.START_ARRAY)) {
+                    isInArray = !isInArray;
+                    continue;
+                }
+                int start = (int) parser.currentTokenLocation().getByteOffset();
+                parser.skipChildren().finishToken();
+                // After a top-level number, the parser has also consumed the separator.
+                int length = token.isNumeric()
+                        ? parser.getStringLength()
+                        : (int) parser.currentLocation().getByteOffset() - start;
+                values.add(text.slice(start, length));
+            }
+        } catch (JacksonException e) {
+            throw convertError(e);
+        }
+        return values;
+    }
+
+    /** Returns the non-null values at {@code pointer}. An array that the pointer does not index stands for each element. */
+    public static List<JsonNode> selectValues(JsonNode root, JsonPointer pointer) {
+        List<JsonNode> values = new ArrayList<>(1);
+        collectValues(root, pointer, values);
+        return values;
+    }
+
+    private static void collectValues(JsonNode node, JsonPointer pointer, List<JsonNode> values) {
+        if (node.isMissingNode() || node.isNull()) {
+            return;
+        }
+        if (node.isArray() && !pointer.mayMatchElement()) {
+            node.forEach(element -> collectValues(element, pointer, values));
+        } else if (pointer.matches()) {
+            values.add(node);
+        } else {
+            collectValues(
+                    node.isArray() ? node.path(pointer.getMatchingIndex()) : node.path(pointer.getMatchingProperty()),
+                    pointer.tail(),
+                    values);
+        }
+    }
+
+    private static JsonParser createParser(Bytes text) {
+        // The parser would decode these encodings, but records are stored unchanged and served as UTF-8.
+        for (int i = 0; i < Math.min(4, text.length()); i++) {
+            if (text.array()[text.offset() + i] == 0) {
+                throw createError(null, "the text has NUL bytes, as UTF-16 and UTF-32 have; expected UTF-8");
+            }
+        }
+        return MAPPER.createParser(text.array(), text.offset(), text.length());
+    }
+
+    private static FormatException convertError(JacksonException error) {
+        return createError(
+                error.getLocation(),
+                switch (error) {
+                    case UnexpectedEndOfInputException _ -> "the value is incomplete";
+                    case StreamConstraintsException _ ->
+                        "the value is nested too deeply, or a number or name is too long";
+                    default -> "unexpected character or invalid UTF-8";
+                });
+    }
+
+    private static FormatException createError(@Nullable TokenStreamLocation location, String cause) {
+        return new FormatException("invalid JSON"
+                + (location == null || location.getLineNr() < 1
+                        ? ""
+                        : " at " + (location.getLineNr() > 1 ? "line " + location.getLineNr() + ", " : "") + "column "
+                                + location.getColumnNr())
+                + ": " + cause);
     }
 }

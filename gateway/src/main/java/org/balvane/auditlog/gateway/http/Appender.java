@@ -3,12 +3,15 @@ package org.balvane.auditlog.gateway.http;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.stream.Stream;
 import org.balvane.auditlog.client.AppendException;
 import org.balvane.auditlog.client.AuditLogClient;
 import org.balvane.auditlog.client.SavedEntry;
@@ -17,6 +20,7 @@ import org.balvane.auditlog.format.FormatException;
 import org.balvane.auditlog.format.receipt.Receipt;
 import org.balvane.auditlog.gateway.GatewayFiles;
 import org.balvane.auditlog.gateway.store.Idempotency;
+import org.balvane.auditlog.gateway.store.Position;
 import org.balvane.auditlog.gateway.store.ReceiptStore;
 import org.balvane.auditlog.gateway.store.Spool;
 import org.balvane.auditlog.gateway.store.SpoolRefusal;
@@ -24,8 +28,15 @@ import org.jspecify.annotations.Nullable;
 
 /** Seals and appends the entries of one request. It never blocks; a result fails with an {@link HttpError}. */
 public final class Appender {
-    private static final String IDEMPOTENCY_KEY = "Idempotency-Key";
+    static final String IDEMPOTENCY_KEY = "Idempotency-Key";
+
     private static final int MAX_IDEMPOTENCY_KEY_LENGTH = 256;
+
+    /** Bounds the work of sealing one request, whose records are copied for each routing key. */
+    private static final long MAX_COPIED_BYTES = 256 << 20;
+
+    /** Sealing more copies than this would delay the other connections of the event loop. */
+    private static final long MAX_INLINE_COPIED_BYTES = 32 * 1024;
 
     private final GatewayFiles files;
     private final AuditLogClient client;
@@ -39,28 +50,85 @@ public final class Appender {
         this.receipts = receipts;
     }
 
-    CompletableFuture<Receipt> appendOne(Call call, Entry entry) {
-        Idempotency idempotency = computeIdempotency(call, List.of(entry));
-        Entry sealed = files.sealing().apply(entry);
+    /** Returns the receipt of each of the record's entries. */
+    CompletableFuture<List<Receipt>> appendRecord(Call call, KeyedRecord record) {
+        Idempotency idempotency = computeIdempotency(call, List.of(record));
         // Nothing about a single entry without a key has to survive a restart, so it skips the spool's disk sync.
         return convertFailure(
-                idempotency == null
-                        ? appendDirectly(sealed).thenCompose(receipts::store)
-                        : spool.offer(List.of(sealed), idempotency)
-                                .thenCompose(positions -> limitWait(spool.awaitReceipt(positions.getFirst()))),
+                idempotency == null && record.entries().size() == 1
+                        ? appendDirectly(files.sealing().apply(record.entries().getFirst()))
+                                .thenCompose(receipts::store)
+                                .thenApply(List::of)
+                        : spoolRecords(call, List.of(record), idempotency)
+                                .thenCompose(positions -> limitWait(awaitReceipts(positions))),
                 idempotency);
     }
 
-    /** The receipts are in the order of {@code entries}, and are read from the disk as they are iterated. */
-    CompletableFuture<Iterator<Receipt>> appendAll(Call call, List<Entry> entries) {
-        Idempotency idempotency = computeIdempotency(call, entries);
+    /**
+     * Completes once every entry is saved, with the receipt of each record's first entry. The receipts are read from the
+     * disk as they are iterated.
+     */
+    CompletableFuture<Iterator<Receipt>> appendBatch(Call call, List<KeyedRecord> records) {
+        Idempotency idempotency = computeIdempotency(call, records);
         return convertFailure(
-                spool.offer(entries.stream().map(files.sealing()).toList(), idempotency)
+                spoolRecords(call, records, idempotency)
                         .thenCompose(positions -> limitWait(spool.awaitSaved(positions))
-                                .thenApply(_ -> positions.stream()
+                                .thenApply(_ -> selectFirstPositions(records, positions).stream()
                                         .map(spool::getReceipt)
                                         .iterator())),
                 idempotency);
+    }
+
+    private static List<Position> selectFirstPositions(List<KeyedRecord> records, List<Position> positions) {
+        // Also true for a retry of a request that release 0.2.0 stored, with one entry for each record.
+        if (positions.size() == records.size()) {
+            return positions;
+        }
+        List<Position> firstPositions = new ArrayList<>(records.size());
+        int index = 0;
+        for (KeyedRecord record : records) {
+            firstPositions.add(positions.get(index));
+            index += record.entries().size();
+        }
+        return firstPositions;
+    }
+
+    private CompletableFuture<List<Receipt>> awaitReceipts(List<Position> positions) {
+        List<CompletableFuture<Receipt>> results =
+                positions.stream().map(spool::awaitReceipt).toList();
+        return CompletableFuture.allOf(results.toArray(CompletableFuture[]::new))
+                .thenApply(_ -> results.stream().map(CompletableFuture::join).toList());
+    }
+
+    /** Writes all entries of {@code records} to the spool atomically. */
+    private CompletableFuture<List<Position>> spoolRecords(
+            Call call, List<KeyedRecord> records, @Nullable Idempotency idempotency) {
+        long copiedBytes = records.stream()
+                .mapToLong(record -> (record.entries().size() - 1L)
+                        * record.hashedEntry().data().length())
+                .sum();
+        if (copiedBytes > MAX_COPIED_BYTES) {
+            throw new HttpError(
+                    HttpResponseStatus.REQUEST_ENTITY_TOO_LARGE,
+                    "a record is stored once for each routing key, which adds " + copiedBytes
+                            + " bytes to this request; the limit is " + MAX_COPIED_BYTES);
+        }
+        call.reservation().add(copiedBytes);
+        Executor executor = copiedBytes > MAX_INLINE_COPIED_BYTES ? Thread::startVirtualThread : Runnable::run;
+        return CompletableFuture.supplyAsync(() -> sealRecords(records, idempotency), executor)
+                .thenCompose(spool::offer);
+    }
+
+    private List<Spool.Group> sealRecords(List<KeyedRecord> records, @Nullable Idempotency idempotency) {
+        return idempotency != null
+                ? List.of(sealGroup(records.stream().flatMap(record -> record.entries().stream()), idempotency))
+                : records.stream()
+                        .map(record -> sealGroup(record.entries().stream(), record.identity()))
+                        .toList();
+    }
+
+    private Spool.Group sealGroup(Stream<Entry> entries, @Nullable Idempotency idempotency) {
+        return new Spool.Group(entries.map(files.sealing()).toList(), idempotency);
     }
 
     private CompletableFuture<SavedEntry> appendDirectly(Entry sealed) {
@@ -76,13 +144,16 @@ public final class Appender {
         return result.copy().orTimeout(files.settings().http().timeoutSeconds(), TimeUnit.SECONDS);
     }
 
-    private static @Nullable Idempotency computeIdempotency(Call call, List<Entry> entries) {
+    private static @Nullable Idempotency computeIdempotency(Call call, List<KeyedRecord> records) {
         String key = call.headers().get(IDEMPOTENCY_KEY);
         if (key == null) {
             return null;
         }
         FormatException.checkRange("the length of " + IDEMPOTENCY_KEY, key.length(), 1, MAX_IDEMPOTENCY_KEY_LENGTH);
-        return Idempotency.compute(call.caller(), key, entries);
+        return Idempotency.compute(
+                call.caller(),
+                key,
+                records.stream().map(KeyedRecord::hashedEntry).toList());
     }
 
     private <T> CompletableFuture<T> convertFailure(CompletableFuture<T> result, @Nullable Idempotency idempotency) {
@@ -92,6 +163,7 @@ public final class Appender {
                     new HttpError(
                             switch (e.getReason()) {
                                 case FULL -> HttpResponseStatus.TOO_MANY_REQUESTS;
+                                case TOO_LARGE -> HttpResponseStatus.REQUEST_ENTITY_TOO_LARGE;
                                 case STALLED -> HttpResponseStatus.SERVICE_UNAVAILABLE;
                                 case KEY_REUSED -> HttpResponseStatus.UNPROCESSABLE_ENTITY;
                             },

@@ -5,10 +5,12 @@ import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.QueryStringDecoder;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.FormatException;
 import org.jspecify.annotations.Nullable;
@@ -26,11 +28,36 @@ record Call(
         Matcher path,
         RequestBody rawBody,
         MemoryBudget.Reservation reservation) {
+    static final String ROUTING_KEY = "Routing-Key";
+
+    private static final Pattern WIDE_CHARSET = Pattern.compile("(?i)charset=\"?(utf-?(16|32)|ucs)");
+
+    @Nullable
+    Bytes findRoutingKey() {
+        String header = headers.get(ROUTING_KEY);
+        // Netty maps each byte of a header to one character.
+        return header == null ? null : Bytes.wrap(header.getBytes(StandardCharsets.ISO_8859_1));
+    }
+
+    /** Returns the routing key of a record whose content gives none. */
+    Bytes getDefaultKey() {
+        return Objects.requireNonNullElseGet(findRoutingKey(), () -> Bytes.fromUtf8(caller));
+    }
+
+    /** Like {@link #decodeBody}, for a body that is parsed, and so must encode ASCII characters as single bytes. */
+    Bytes decodeText() {
+        String contentType = headers.get(HttpHeaderNames.CONTENT_TYPE, "");
+        if (WIDE_CHARSET.matcher(contentType).find()) {
+            throw new FormatException("Content-Type is '" + contentType + "'; expected UTF-8, not UTF-16 or UTF-32");
+        }
+        return decodeBody();
+    }
+
     Bytes decodeBody() {
         String encoding = headers.get(HttpHeaderNames.CONTENT_ENCODING, "identity");
         return switch (encoding.toLowerCase(Locale.ROOT)) {
             case "identity" -> rawBody.toBytes();
-            case "gzip" -> rawBody.decompressGzip();
+            case "gzip", "x-gzip" -> rawBody.decompressGzip();
             default ->
                 throw new HttpError(
                         HttpResponseStatus.UNSUPPORTED_MEDIA_TYPE,
@@ -48,7 +75,10 @@ record Call(
     @Nullable
     String findParameter(String name) {
         List<String> values = uri.parameters().get(name);
-        return values == null ? null : values.getLast();
+        if (values != null && values.size() > 1) {
+            throw new FormatException("the query has " + values.size() + " values of " + name + "; expected one");
+        }
+        return values == null ? null : values.getFirst();
     }
 
     long getNumberParameter(String name, long defaultValue, long minimum, long maximum) {

@@ -4,6 +4,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpHeaderNames;
@@ -32,6 +33,9 @@ final class ConnectionHandler extends SimpleChannelInboundHandler<HttpObject> {
     private static final Logger LOG = LoggerFactory.getLogger(ConnectionHandler.class);
     /** A request's headers, receipt and response buffer. */
     private static final int REQUEST_OVERHEAD_BYTES = 16 * 1024;
+    /** What the response to a batch can hold once the request's body is dropped: the positions of its records. */
+    private static final int MAX_BATCH_RESPONSE_BYTES = 6 << 20;
+
     /** Reading pauses at this many pipelined requests without a response. */
     private static final int MAX_PENDING_COUNT = 16;
 
@@ -39,6 +43,7 @@ final class ConnectionHandler extends SimpleChannelInboundHandler<HttpObject> {
     private static final class Incoming {
         final HttpRequest request;
         final MemoryBudget.Reservation reservation;
+        String caller = "";
         Router.@Nullable Match match;
 
         @Nullable
@@ -48,49 +53,72 @@ final class ConnectionHandler extends SimpleChannelInboundHandler<HttpObject> {
             this.request = request;
             this.reservation = reservation;
         }
+
+        void fail(HttpError cause) {
+            match = null;
+            error = cause;
+            reservation.release();
+        }
+
+        boolean isPost() {
+            return request.method().equals(HttpMethod.POST);
+        }
     }
 
+    private final Channel channel;
     private final Router router;
-    private final MemoryBudget budget;
+    private final MemoryBudget.Account account;
     private final GatewayMetrics metrics;
+    private final InputProblemLog problems;
     private final BooleanSupplier isDraining;
     private @Nullable Incoming incoming;
     private CompletableFuture<Void> lastResponse = CompletableFuture.completedFuture(null);
     private int pendingCount;
 
-    ConnectionHandler(Router router, MemoryBudget budget, GatewayMetrics metrics, BooleanSupplier isDraining) {
+    /** Whether the connection closes after the pending responses. A later request could not be answered, so it is ignored. */
+    private boolean isClosing;
+
+    ConnectionHandler(
+            Channel channel,
+            Router router,
+            MemoryBudget budget,
+            GatewayMetrics metrics,
+            InputProblemLog problems,
+            BooleanSupplier isDraining) {
+        this.channel = channel;
         this.router = router;
-        this.budget = budget;
         this.metrics = metrics;
+        this.problems = problems;
         this.isDraining = isDraining;
+        this.account = budget.openAccount(() -> channel.eventLoop().execute(this::closeStalled));
     }
 
     @Override
     protected void channelRead0(ChannelHandlerContext context, HttpObject message) {
-        if (message instanceof HttpRequest request) {
-            incoming = new Incoming(request, budget.createReservation());
+        if (message instanceof HttpRequest request && !isClosing) {
+            incoming = new Incoming(request, account.createReservation());
         }
         Incoming current = incoming;
         if (current == null) {
             return;
         }
+        account.upload.finishWait(
+                message instanceof HttpContent content ? content.content().readableBytes() : 0);
         boolean isMalformed = message.decoderResult().isFailure();
         try {
             if (isMalformed) {
+                // The decoder's message can quote the body, and a failure without a caller is not logged.
+                current.caller = "";
                 throw new HttpError(
                         HttpResponseStatus.BAD_REQUEST,
                         "invalid HTTP: " + message.decoderResult().cause().getMessage());
             } else if (message instanceof HttpRequest) {
-                admitRequest(context.channel(), current);
-            } else if (message instanceof HttpContent content
-                    && current.match != null
-                    && current.request.method().equals(HttpMethod.POST)) {
+                admitRequest(current);
+            } else if (message instanceof HttpContent content && current.match != null && current.isPost()) {
                 current.match.call().rawBody().append(content.content());
             }
         } catch (HttpError e) {
-            current.match = null;
-            current.error = e;
-            current.reservation.release();
+            current.fail(e);
         }
         // A caller that waits for 100 Continue may or may not send its body after an error, so its connection closes.
         boolean endsEarly = isMalformed
@@ -98,16 +126,15 @@ final class ConnectionHandler extends SimpleChannelInboundHandler<HttpObject> {
                         && current.error != null
                         && HttpUtil.is100ContinueExpected(current.request));
         if (endsEarly || message instanceof LastHttpContent) {
-            incoming = null;
-            dispatch(
-                    context.channel(),
-                    current,
-                    !endsEarly && HttpUtil.isKeepAlive(current.request) && !isDraining.getAsBoolean());
+            dispatch(current, !endsEarly && HttpUtil.isKeepAlive(current.request) && !isDraining.getAsBoolean());
+        } else {
+            account.upload.startWait();
         }
     }
 
     @Override
     public void channelInactive(ChannelHandlerContext context) {
+        account.close();
         if (incoming != null) {
             incoming.reservation.release();
             incoming = null;
@@ -118,6 +145,12 @@ final class ConnectionHandler extends SimpleChannelInboundHandler<HttpObject> {
     public void userEventTriggered(ChannelHandlerContext context, Object event) {
         if (event instanceof IdleStateEvent) {
             var _ = context.close();
+        } else if (event instanceof ChannelInputShutdownEvent) {
+            abortIncoming(
+                    new HttpError(HttpResponseStatus.BAD_REQUEST, "the connection's input ended inside the body"));
+            var _ = lastResponse.thenRun(() -> {
+                var _ = channel.close();
+            });
         }
     }
 
@@ -131,14 +164,15 @@ final class ConnectionHandler extends SimpleChannelInboundHandler<HttpObject> {
         var _ = context.close();
     }
 
-    private void admitRequest(Channel channel, Incoming current) {
+    private void admitRequest(Incoming current) {
         if (isDraining.getAsBoolean()) {
             throw new HttpError(HttpResponseStatus.SERVICE_UNAVAILABLE, "the gateway is stopping");
         }
         Router.Match match = router.match(current.request, current.reservation);
-        RequestBody.checkLength(HttpUtil.getContentLength(current.request, 0L));
+        current.caller = match.call().caller();
+        RequestHeaders.check(current.request);
         // Anonymous callers must not be able to use up the budget, and health checks must pass when it is used up.
-        if (!match.call().caller().isEmpty()) {
+        if (!current.caller.isEmpty()) {
             current.reservation.add(REQUEST_OVERHEAD_BYTES);
         }
         current.match = match;
@@ -150,23 +184,48 @@ final class ConnectionHandler extends SimpleChannelInboundHandler<HttpObject> {
         }
     }
 
-    private void dispatch(Channel channel, Incoming request, boolean keepsAlive) {
+    private void closeStalled() {
+        if (pendingCount > 0 || incoming == null) {
+            var _ = channel.close();
+        } else {
+            abortIncoming(MemoryBudget.createStallError());
+        }
+    }
+
+    /** Answers the request whose body is arriving, if there is one, and then closes the connection. */
+    private void abortIncoming(HttpError cause) {
+        Incoming current = incoming;
+        if (current != null) {
+            current.fail(Objects.requireNonNullElse(current.error, cause));
+            dispatch(current, false);
+        }
+    }
+
+    private void dispatch(Incoming request, boolean keepsAlive) {
+        incoming = null;
+        isClosing = !keepsAlive;
+        account.upload.finishTransfer();
         CompletableFuture<Void> previous = lastResponse;
         CompletableFuture<Void> sent = new CompletableFuture<>();
         lastResponse = sent;
         channel.config().setAutoRead(++pendingCount < MAX_PENDING_COUNT);
-        boolean isFhir = request.request.uri().startsWith("/fhir/");
         var _ = startEndpoint(request)
-                .exceptionally(
-                        failure -> convertFailure(HttpError.unwrap(failure)).toReply(isFhir))
+                .handle((reply, failure) ->
+                        failure == null ? finishSuccess(request, reply) : finishFailure(request, failure))
                 .thenCombine(previous, (reply, _) -> reply)
                 .thenAccept(reply -> {
+                    reply.headers()
+                            .set(
+                                    HttpHeaderNames.CONNECTION,
+                                    keepsAlive ? HttpHeaderValues.KEEP_ALIVE : HttpHeaderValues.CLOSE);
                     Executor executor = reply.isStreamed() ? Thread::startVirtualThread : channel.eventLoop();
                     executor.execute(() -> {
-                        var _ = sendReply(channel, reply, keepsAlive).addListener(written -> {
+                        var _ = sendReply(request.request, reply).addListener(written -> {
                             request.reservation.release();
                             channel.config().setAutoRead(--pendingCount < MAX_PENDING_COUNT);
-                            if (!keepsAlive || !written.isSuccess()) {
+                            if (!written.isSuccess()
+                                    || reply.headers()
+                                            .contains(HttpHeaderNames.CONNECTION, HttpHeaderValues.CLOSE, false)) {
                                 var _ = channel.close();
                             }
                             sent.complete(null);
@@ -175,12 +234,31 @@ final class ConnectionHandler extends SimpleChannelInboundHandler<HttpObject> {
                 });
     }
 
-    private ChannelFuture sendReply(Channel channel, Reply reply, boolean keepsAlive) {
+    private Reply finishSuccess(Incoming request, Reply reply) {
+        String problem = reply.headers().get(InputProblemLog.HEADER);
+        if (problem != null) {
+            problems.recordProblem(request.caller, reply.status().code(), InputProblemLog.HEADER + ": " + problem);
+        }
+        if (request.isPost() && reply.isStreamed() && request.match != null) {
+            request.match.call().rawBody().clear();
+            request.reservation.shrinkTo(MAX_BATCH_RESPONSE_BYTES);
+        }
+        return reply;
+    }
+
+    private Reply finishFailure(Incoming request, Throwable failure) {
+        HttpError error = convertFailure(HttpError.unwrap(failure));
+        Reply reply = error.toReply(request.request.uri().startsWith("/fhir/"));
+        if (request.isPost() && !request.caller.isEmpty() && !error.isTemporary()) {
+            problems.recordProblem(request.caller, reply.status().code(), String.valueOf(error.getMessage()));
+        }
+        return reply;
+    }
+
+    private ChannelFuture sendReply(HttpRequest request, Reply reply) {
         metrics.recordResponse(reply.status().code());
-        reply.headers()
-                .set(HttpHeaderNames.CONNECTION, keepsAlive ? HttpHeaderValues.KEEP_ALIVE : HttpHeaderValues.CLOSE);
         try {
-            return ResponseStream.send(channel, reply);
+            return ResponseStream.send(channel, reply, request.protocolVersion(), account.download);
         } catch (IOException e) {
             return channel.newFailedFuture(e);
         } catch (RuntimeException e) {

@@ -3,13 +3,13 @@ package org.balvane.auditlog.gateway.http;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.io.ByteArrayOutputStream;
 import java.nio.charset.StandardCharsets;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
+import java.util.List;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.FormatException;
+import org.balvane.auditlog.format.receipt.Receipt;
 import org.balvane.auditlog.gateway.JsonRecords;
-import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.JsonNodeFactory;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -18,9 +18,6 @@ final class Fhir {
     static final String MEDIA_TYPE = "application/fhir+json;charset=utf-8";
 
     private static final String RECEIPT_EXTENSION = "urn:balvane:auditlog:receipt";
-    /** A relative or absolute reference, with or without a version. */
-    private static final Pattern PATIENT_REFERENCE =
-            Pattern.compile("(?:^|/)(Patient/[A-Za-z0-9.-]{1,64})(?:/_history/[^/]+)?$");
 
     private Fhir() {}
 
@@ -32,27 +29,30 @@ final class Fhir {
         return resource;
     }
 
-    /** Returns {@code Patient/ID} of the first entity that is a patient, or null. */
-    static @Nullable String findPatient(JsonNode event) {
-        for (JsonNode entity : event.path("entity")) {
-            Matcher reference =
-                    PATIENT_REFERENCE.matcher(entity.at("/what/reference").asString(""));
-            if (reference.find()) {
-                return reference.group(1);
-            }
-        }
-        return null;
+    /** Returns whether {@code value} is an AuditEvent, or a Bundle that has one. */
+    static boolean holdsAuditEvents(JsonNode value) {
+        String type = value.path("resourceType").asString("");
+        return type.equals("AuditEvent")
+                || (type.equals("Bundle")
+                        && value.path("entry")
+                                .valueStream()
+                                .anyMatch(entry -> holdsAuditEvents(entry.path("resource"))));
     }
 
-    static Reply createSuccess(Reply.Body receiptLine) {
+    static Reply createSuccess(List<Receipt> receipts, ReceiptWriter receiptWriter) {
         return Reply.create(HttpResponseStatus.CREATED, MEDIA_TYPE, output -> {
-            ByteArrayOutputStream line = new ByteArrayOutputStream();
-            receiptLine.writeTo(line);
             ObjectNode outcome = createOutcome("information", "informational", "saved");
-            outcome.putArray("extension")
-                    .addObject()
-                    .put("url", RECEIPT_EXTENSION)
-                    .put("valueString", line.toString(StandardCharsets.UTF_8).strip());
+            ArrayNode extensions = outcome.putArray("extension");
+            for (Receipt receipt : receipts) {
+                ByteArrayOutputStream line = new ByteArrayOutputStream();
+                receiptWriter.writeLine(receipt, line);
+                extensions
+                        .addObject()
+                        .put("url", RECEIPT_EXTENSION)
+                        .put(
+                                "valueString",
+                                line.toString(StandardCharsets.UTF_8).strip());
+            }
             output.write((outcome + "\n").getBytes(StandardCharsets.UTF_8));
         });
     }

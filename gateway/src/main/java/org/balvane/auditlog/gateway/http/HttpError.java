@@ -5,12 +5,13 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import java.util.concurrent.CompletionException;
 import org.balvane.auditlog.format.json.Json;
 
-/** A request that failed. The message goes to the caller only, never to the log. */
+/** A request that failed. The message of an append is logged, so it must not quote a record or a routing key. */
 final class HttpError extends RuntimeException {
     private static final long serialVersionUID = 1;
 
     private final int statusCode;
     private final boolean mayBeSaved;
+    private String allowedMethods = "";
 
     HttpError(HttpResponseStatus status, String message) {
         this(status, message, false);
@@ -20,6 +21,17 @@ final class HttpError extends RuntimeException {
         super(message, null, false, false);
         this.statusCode = status.code();
         this.mayBeSaved = mayBeSaved;
+    }
+
+    HttpError withAllowedMethods(String methods) {
+        allowedMethods = methods;
+        return this;
+    }
+
+    /** Returns whether the same request can succeed later. */
+    boolean isTemporary() {
+        return statusCode == HttpResponseStatus.TOO_MANY_REQUESTS.code()
+                || statusCode == HttpResponseStatus.SERVICE_UNAVAILABLE.code();
     }
 
     static Throwable unwrap(Throwable failure) {
@@ -33,13 +45,12 @@ final class HttpError extends RuntimeException {
         HttpResponseStatus status = HttpResponseStatus.valueOf(statusCode);
         String detail = String.valueOf(getMessage());
         Reply reply = isFhir
-                ? Fhir.createError(status, detail)
+                ? Fhir.createError(status, detail + (mayBeSaved ? " (may_be_saved)" : ""))
                 : Reply.createText(
                         status,
                         "application/problem+json",
                         Json.format(new Problem(statusCode, status.reasonPhrase(), detail, mayBeSaved)));
-        if (status.equals(HttpResponseStatus.TOO_MANY_REQUESTS)
-                || status.equals(HttpResponseStatus.SERVICE_UNAVAILABLE)) {
+        if (isTemporary()) {
             reply.headers()
                     .setInt(HttpHeaderNames.RETRY_AFTER, status.equals(HttpResponseStatus.TOO_MANY_REQUESTS) ? 1 : 5);
         }
@@ -47,6 +58,9 @@ final class HttpError extends RuntimeException {
             reply.headers()
                     .add(HttpHeaderNames.WWW_AUTHENTICATE, "Bearer realm=\"auditlog\"")
                     .add(HttpHeaderNames.WWW_AUTHENTICATE, "Basic realm=\"auditlog\"");
+        }
+        if (!allowedMethods.isEmpty()) {
+            reply.headers().set(HttpHeaderNames.ALLOW, allowedMethods);
         }
         return reply;
     }

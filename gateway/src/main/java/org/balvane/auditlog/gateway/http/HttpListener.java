@@ -33,11 +33,13 @@ public final class HttpListener {
 
     public HttpListener(GatewaySettings.Http settings, @Nullable ServerTls tls, Router router, GatewayMetrics metrics)
             throws IOException, InterruptedException {
+        InputProblemLog problems = new InputProblemLog(metrics);
         ChannelFuture bound = new ServerBootstrap()
                 .group(Sockets.createEventLoops(
                         "http", Math.min(MAX_THREAD_COUNT, Runtime.getRuntime().availableProcessors())))
                 .channelFactory((ChannelFactory<ServerChannel>) Sockets::createServerChannel)
                 .option(ChannelOption.SO_REUSEADDR, true)
+                .childOption(ChannelOption.ALLOW_HALF_CLOSURE, true)
                 .childHandler(new ChannelInitializer<Channel>() {
                     @Override
                     protected void initChannel(Channel channel) {
@@ -53,7 +55,7 @@ public final class HttpListener {
                         pipeline.addLast(
                                 new IdleStateHandler(0, 0, IDLE_TIMEOUT_SECONDS + settings.timeoutSeconds()),
                                 new HttpServerCodec(),
-                                new ConnectionHandler(router, budget, metrics, () -> isDraining));
+                                new ConnectionHandler(channel, router, budget, metrics, problems, () -> isDraining));
                     }
                 })
                 .bind(new InetSocketAddress(settings.host(), settings.port()))

@@ -61,7 +61,7 @@ public final class MonitoringEndpoints {
     }
 
     Reply showStatus(Call call) {
-        return Reply.createText(HttpResponseStatus.OK, "text/html; charset=utf-8", statusPage.render())
+        return Reply.createText(HttpResponseStatus.OK, "text/html; charset=utf-8", statusPage.render(call))
                 .withHeader(
                         HttpHeaderNames.CONTENT_SECURITY_POLICY,
                         "default-src 'none'; style-src 'unsafe-inline'; frame-ancestors 'none'");

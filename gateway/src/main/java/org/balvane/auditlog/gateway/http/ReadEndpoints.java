@@ -59,9 +59,9 @@ public final class ReadEndpoints {
         return createContentReply(Fhir.MEDIA_TYPE, content);
     }
 
-    Reply listReceipts(Call call) {
+    Reply listReceipts(Call call) throws InterruptedException {
         int limit = getLimit(call);
-        call.reservation().add((long) limit * RECEIPT_RESERVATION_BYTES);
+        call.reservation().addForRead((long) limit * RECEIPT_RESERVATION_BYTES);
         return receiptWriter.createListReply(
                 receipts.list(getShard(call), getFirstIndex(call), limit).iterator());
     }
@@ -91,7 +91,7 @@ public final class ReadEndpoints {
 
     private List<LogEntry> fetchEntries(Call call, long firstIndex, int limit) throws InterruptedException {
         int shard = getShard(call);
-        call.reservation().add(READ_RESERVATION_BYTES);
+        call.reservation().addForRead(READ_RESERVATION_BYTES);
         List<LogEntry> entries = new ArrayList<>();
         try (LogReader reader = client.read(shard, ReadOptions.from(firstIndex))) {
             long byteCount = 0;

@@ -7,7 +7,7 @@ import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.Arrays;
-import java.util.zip.GZIPInputStream;
+import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.Limits;
 
@@ -45,9 +45,18 @@ final class RequestBody {
         return Bytes.wrap(array, 0, length);
     }
 
+    void clear() {
+        array = new byte[0];
+        length = 0;
+    }
+
     Bytes decompressGzip() {
         RequestBody result = new RequestBody(reservation);
-        try (InputStream input = new GZIPInputStream(new ByteArrayInputStream(array, 0, length))) {
+        // The JDK's GZIPInputStream takes a damaged or foreign header after the first member for the end of the input.
+        try (InputStream input = GzipCompressorInputStream.builder()
+                .setInputStream(new ByteArrayInputStream(array, 0, length))
+                .setDecompressConcatenated(true)
+                .get()) {
             for (byte[] part = input.readNBytes(64 * 1024); part.length > 0; part = input.readNBytes(64 * 1024)) {
                 result.append(Unpooled.wrappedBuffer(part));
             }

@@ -3,6 +3,7 @@ package org.balvane.auditlog.gateway.http;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelOption;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.DefaultHttpContent;
 import io.netty.handler.codec.http.DefaultHttpResponse;
@@ -14,37 +15,44 @@ import io.netty.handler.codec.http.HttpVersion;
 import java.io.IOException;
 import java.io.OutputStream;
 
-/** Sends one response: whole if it is short or not streamed, and otherwise in chunks at the pace of the caller. */
+/**
+ * Sends one response: whole if it is short or not streamed, and otherwise in parts at the pace of the caller. HTTP/1.0
+ * has no chunks, so there the end of the connection ends such a body.
+ */
 final class ResponseStream extends OutputStream {
     private static final int INITIAL_BYTES = 8 * 1024;
     private static final int CHUNK_BYTES = 64 * 1024;
 
     private final Channel channel;
     private final Reply reply;
+    private final HttpVersion requestVersion;
+    private final TransferMeter meter;
     private ByteBuf buffer;
-    private boolean isChunked;
+    private boolean isStarted;
 
-    private ResponseStream(Channel channel, Reply reply) {
+    private ResponseStream(Channel channel, Reply reply, HttpVersion requestVersion, TransferMeter meter) {
         this.channel = channel;
         this.reply = reply;
+        this.requestVersion = requestVersion;
+        this.meter = meter;
         this.buffer = channel.alloc().ioBuffer(INITIAL_BYTES);
     }
 
-    /** Returns the result of the last write. It blocks if the reply is streamed. */
-    static ChannelFuture send(Channel channel, Reply reply) throws IOException {
-        ResponseStream stream = new ResponseStream(channel, reply);
+    /**
+     * Returns the result of the last write, after which the connection must close if the reply's headers say so. It
+     * blocks if the reply is streamed.
+     */
+    static ChannelFuture send(Channel channel, Reply reply, HttpVersion requestVersion, TransferMeter meter)
+            throws IOException {
+        ResponseStream stream = new ResponseStream(channel, reply, requestVersion, meter);
         try {
             reply.body().writeTo(stream);
         } catch (IOException | RuntimeException e) {
             stream.buffer.release();
             throw e;
         }
-        if (stream.isChunked) {
-            return channel.writeAndFlush(new DefaultLastHttpContent(stream.buffer));
-        }
-        reply.headers().setInt(HttpHeaderNames.CONTENT_LENGTH, stream.buffer.readableBytes());
-        return channel.writeAndFlush(new DefaultFullHttpResponse(
-                HttpVersion.HTTP_1_1, reply.status(), stream.buffer, reply.headers(), EmptyHttpHeaders.INSTANCE));
+        meter.startWait();
+        return stream.writeLastPart().addListener(_ -> meter.finishTransfer());
     }
 
     @Override
@@ -58,15 +66,44 @@ final class ResponseStream extends OutputStream {
         if (!reply.isStreamed() || buffer.readableBytes() < CHUNK_BYTES) {
             return;
         }
-        if (!isChunked) {
-            isChunked = true;
-            reply.headers().set(HttpHeaderNames.TRANSFER_ENCODING, HttpHeaderValues.CHUNKED);
-            var _ = channel.write(new DefaultHttpResponse(HttpVersion.HTTP_1_1, reply.status(), reply.headers()));
+        if (!isStarted) {
+            writeHeaders();
         }
+        int partLength = buffer.readableBytes();
+        meter.startWait();
         ChannelFuture written = channel.writeAndFlush(new DefaultHttpContent(buffer));
         buffer = channel.alloc().ioBuffer(CHUNK_BYTES + INITIAL_BYTES);
         if (!written.awaitUninterruptibly().isSuccess()) {
             throw new IOException("the connection is closed", written.cause());
+        }
+        meter.finishWait(partLength);
+    }
+
+    private void writeHeaders() {
+        isStarted = true;
+        if (requestVersion.equals(HttpVersion.HTTP_1_0)) {
+            reply.headers().set(HttpHeaderNames.CONNECTION, HttpHeaderValues.CLOSE);
+            channel.eventLoop().execute(() -> setResetOnClose(true));
+        } else {
+            reply.headers().set(HttpHeaderNames.TRANSFER_ENCODING, HttpHeaderValues.CHUNKED);
+        }
+        var _ = channel.write(new DefaultHttpResponse(HttpVersion.HTTP_1_1, reply.status(), reply.headers()));
+    }
+
+    private ChannelFuture writeLastPart() {
+        if (isStarted) {
+            return channel.writeAndFlush(new DefaultLastHttpContent(buffer))
+                    .addListener(written -> setResetOnClose(!written.isSuccess()));
+        }
+        reply.headers().setInt(HttpHeaderNames.CONTENT_LENGTH, buffer.readableBytes());
+        return channel.writeAndFlush(new DefaultFullHttpResponse(
+                HttpVersion.HTTP_1_1, reply.status(), buffer, reply.headers(), EmptyHttpHeaders.INSTANCE));
+    }
+
+    /** Without a length or chunks, only a TCP reset tells the caller that a body is incomplete. Runs on the event loop. */
+    private void setResetOnClose(boolean isEnabled) {
+        if (channel.isActive()) {
+            channel.config().setOption(ChannelOption.SO_LINGER, isEnabled ? 0 : -1);
         }
     }
 }

@@ -48,7 +48,7 @@ public final class Router {
         Set<Permission> appendOrRead = EnumSet.of(Permission.APPEND, Permission.READ);
         Set<Permission> status = EnumSet.of(Permission.STATUS);
         addPostRoute("/v1/entries", append, appends::appendEntry);
-        addPostRoute("/v1/batches", append, appends::appendBatch, "key_pointer");
+        addPostRoute("/v1/batches", append, appends::appendBatch, "key_pointer", "id_pointer", "on_invalid");
         addPostRoute("/fhir/AuditEvent", append, appends::appendAuditEvent, "_format", "_pretty");
         addGetRoute("/fhir/AuditEvent/" + SHARD + "-" + INDEX, read, reads::readAuditEvent, "_format", "_pretty");
         addGetRoute(
@@ -61,7 +61,7 @@ public final class Router {
         addGetRoute("/v1/shards/" + SHARD + "/entries/" + INDEX, read, reads::readEntry);
         addGetRoute("/v1/shards/" + SHARD + "/receipts", appendOrRead, reads::listReceipts, "from", "limit");
         addGetRoute("/v1/shards/" + SHARD + "/receipts/" + INDEX, appendOrRead, reads::readReceipt);
-        addGetRoute("/", status, monitoring::showStatus);
+        addGetRoute("/", status, monitoring::showStatus, "shard");
         addGetRoute("/metrics", status, monitoring::showMetrics);
         addGetRoute("/health", Set.of(), monitoring::showHealth);
         addGetRoute("/ready", Set.of(), monitoring::showReadiness);
@@ -71,15 +71,19 @@ public final class Router {
     /** Finds the endpoint of {@code request} and authorizes its caller, before any of the body is kept. */
     Match match(HttpRequest request, MemoryBudget.Reservation reservation) {
         QueryStringDecoder uri = new QueryStringDecoder(request.uri());
+        // The codec omits the body of a response to HEAD.
+        HttpMethod method = request.method().equals(HttpMethod.HEAD) ? HttpMethod.GET : request.method();
         for (Route route : routes) {
             Matcher path = route.path().matcher(uri.rawPath());
             if (!path.matches()) {
                 continue;
             }
-            if (!route.method().equals(request.method())) {
+            if (!route.method().equals(method)) {
+                String allowed = route.method().equals(HttpMethod.GET) ? "GET, HEAD" : "POST";
                 throw new HttpError(
-                        HttpResponseStatus.METHOD_NOT_ALLOWED,
-                        "the method is " + request.method() + "; expected " + route.method());
+                                HttpResponseStatus.METHOD_NOT_ALLOWED,
+                                "the method is " + request.method() + "; expected " + allowed)
+                        .withAllowedMethods(allowed);
             }
             String caller =
                     route.permissions().isEmpty() ? "" : callers.authorize(request.headers(), route.permissions());

@@ -5,6 +5,7 @@ import com.samskivert.mustache.Template;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -17,55 +18,98 @@ import org.balvane.auditlog.client.ShardStatus;
 public final class StatusPage {
     private static final Template TEMPLATE =
             Mustache.compiler().defaultValue("-").compile(MonitoringEndpoints.readResource("status.html"));
-    /** One page asks every node, so viewers share it for this long. */
+    /** One page asks every node, so viewers share the answers for this long. */
     private static final Duration MAX_AGE = Duration.ofSeconds(2);
 
     private final AuditLogClient client;
-    private String page = "";
-    private long renderedNanos = System.nanoTime() - MAX_AGE.toNanos();
+    private List<ShardStatus> shards = List.of();
+    private Instant fetchTime = Instant.EPOCH;
+    private long fetchedNanos = System.nanoTime() - MAX_AGE.toNanos();
 
     public StatusPage(AuditLogClient client) {
         this.client = client;
     }
 
-    synchronized String render() {
-        if (System.nanoTime() - renderedNanos >= MAX_AGE.toNanos()) {
+    /** Shows all shards, or only the one in the query parameter {@code shard}. */
+    synchronized String render(Call call) {
+        int shard = (int) call.getNumberParameter("shard", -1, 0, client.getShardCount() - 1);
+        if (System.nanoTime() - fetchedNanos >= MAX_AGE.toNanos()) {
+            fetchTime = Instant.now();
             List<CompletableFuture<ShardStatus>> answers = IntStream.range(0, client.getShardCount())
                     .mapToObj(client::fetchStatus)
                     .toList();
-            page = format(answers.stream().map(CompletableFuture::join).toList(), Instant.now());
-            renderedNanos = System.nanoTime();
+            shards = answers.stream().map(CompletableFuture::join).toList();
+            fetchedNanos = System.nanoTime();
         }
-        return page;
+        return shard < 0 ? format(shards, fetchTime) : format(List.of(shards.get(shard)), fetchTime, "?shard=" + shard);
     }
 
     public static String format(List<ShardStatus> shards, Instant time) {
+        return format(shards, time, "");
+    }
+
+    private static String format(List<ShardStatus> shards, Instant time, String query) {
         return TEMPLATE.execute(Map.of(
-                "time", time.truncatedTo(ChronoUnit.SECONDS),
-                "shards", shards.stream().map(StatusPage::describeShard).toList()));
+                "time",
+                time.truncatedTo(ChronoUnit.SECONDS),
+                "query",
+                query,
+                "isFiltered",
+                !query.isEmpty(),
+                "shards",
+                shards.stream().map(StatusPage::describeShard).toList()));
     }
 
     private static Map<String, Object> describeShard(ShardStatus shard) {
         List<ShardStatus.Node> nodes = shard.nodes();
-        return Map.of(
-                "status", shard,
-                "health",
-                        !shard.available()
-                                ? "stopped"
-                                : shard.toleratedFailures() < nodes.size() - shard.quorum() ? "degraded" : "healthy",
-                "leaderName",
-                        shard.leader() == null
-                                ? "none"
-                                : nodes.get(shard.leader()).name(),
-                "tolerated",
-                        shard.toleratedFailures() >= 0
-                                ? shard.toleratedFailures()
-                                : "none; " + -shard.toleratedFailures() + " must return",
-                "maxLag",
-                        nodes.stream()
-                                .map(ShardStatus.Node::lagBlocks)
-                                .filter(Objects::nonNull)
-                                .max(Long::compare)
-                                .orElse(0L));
+        long answerCount = nodes.stream()
+                .filter(node -> node.state() != ShardStatus.State.DOWN)
+                .count();
+        Map<String, Object> values = new HashMap<>();
+        values.put("status", shard);
+        values.put("answerCount", answerCount);
+        values.put("isUnknown", answerCount == 0);
+        values.put("isStopped", answerCount > 0 && !shard.available());
+        List.of("health", "leaderName", "currentTerm", "entryCount", "maxLag", "tolerated")
+                .forEach(name -> values.put(name, "unknown"));
+        if (answerCount > 0) {
+            values.put("health", describeHealth(shard));
+            values.put(
+                    "leaderName",
+                    shard.leader() == null ? "none" : nodes.get(shard.leader()).name());
+            values.put("currentTerm", shard.term());
+            values.put(
+                    "tolerated",
+                    shard.toleratedFailures() >= 0
+                            ? shard.toleratedFailures()
+                            : "none; " + -shard.toleratedFailures() + " must return");
+        }
+        // The size, the epoch, eligibility and bans come from a verified header.
+        boolean hasHeader = shard.timeMillis() > 0;
+        values.put("hasHeader", hasHeader);
+        if (hasHeader) {
+            // Without a quorum, the nodes that do not answer may hold more.
+            values.put("entryCount", (shard.available() ? "" : "at least ") + shard.size());
+        }
+        nodes.stream()
+                .map(ShardStatus.Node::lagBlocks)
+                .filter(Objects::nonNull)
+                .max(Long::compare)
+                .ifPresent(lag -> values.put("maxLag", lag));
+        return values;
+    }
+
+    private static String describeHealth(ShardStatus shard) {
+        if (!shard.available()) {
+            return "stopped";
+        }
+        boolean isEveryNodeWorking = shard.nodes().stream()
+                .allMatch(node -> !node.banned()
+                        && (node.state() == ShardStatus.State.LEADER || node.state() == ShardStatus.State.FOLLOWER));
+        return isEveryNodeWorking
+                        && shard.leader() != null
+                        && shard.toleratedFailures() == shard.nodes().size() - shard.quorum()
+                ? "healthy"
+                : "degraded";
     }
 }

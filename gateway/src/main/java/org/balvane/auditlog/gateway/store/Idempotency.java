@@ -8,12 +8,30 @@ import org.balvane.auditlog.format.Entry;
 import org.balvane.auditlog.format.Hash;
 
 /**
- * Identifies a request across retries.
+ * Identifies a request or a record across retries.
  *
  * @param keyHash covers the caller and its idempotency key
  * @param contentHash covers the routing keys and data of the request's entries, before sealing
  */
 public record Idempotency(Hash keyHash, Hash contentHash) {
+    /**
+     * Identifies a record that holds a unique id by all of its {@code data}, so that a caller that reuses an id for
+     * another record loses nothing. No request has the empty idempotency key.
+     */
+    public static Idempotency computeForRecord(String caller, Bytes data) {
+        return fromEncoded(new Encoder().writeString(caller).writeString("").write(Hash.compute(data)));
+    }
+
+    /** Identifies a record without an id by its {@code data} and by this record, which precedes it in its batch. */
+    public Idempotency computeSuccessor(Bytes data) {
+        return fromEncoded(new Encoder().writeString("").write(keyHash).write(Hash.compute(data)));
+    }
+
+    private static Idempotency fromEncoded(Encoder identity) {
+        Hash hash = Hash.compute(identity.toBytes());
+        return new Idempotency(hash, hash);
+    }
+
     public static Idempotency compute(String caller, String idempotencyKey, List<Entry> entries) {
         MessageDigest content = Hash.createDigest();
         entries.forEach(entry -> content.update(

@@ -8,6 +8,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -32,6 +33,9 @@ public final class Spool {
     public static final Duration STALL_LIMIT = Duration.ofSeconds(10);
 
     private static final int MAX_UNWRITTEN_BYTES = 16 << 20;
+
+    /** Entries that {@link #offer} takes only once if they have an {@code idempotency}. */
+    public record Group(List<Entry> entries, @Nullable Idempotency idempotency) {}
 
     /** {@code write} runs on the writer thread and returns what to do once the batch is durable. */
     private interface Submission {
@@ -59,7 +63,7 @@ public final class Spool {
     private final BlockingQueue<Runnable> unsynced = new LinkedBlockingQueue<>();
 
     private final Semaphore unwrittenBytes = new Semaphore(MAX_UNWRITTEN_BYTES);
-    /** The requests of the batch being built, which the database does not have yet. */
+    /** The requests of the batch being built. The database does not have the new ones yet. */
     private final Map<Hash, StoredRequest> batchRequests = new HashMap<>();
 
     private long byteCount;
@@ -104,15 +108,14 @@ public final class Spool {
     }
 
     /**
-     * Takes all of {@code entries} or, failing with a {@link SpoolRefusal}, none. A repeated request gets its original
-     * positions. The caller bounds the memory of its pending requests.
+     * Takes all entries of {@code groups} or, failing with a {@link SpoolRefusal}, none. A repeated group gets its
+     * original positions. The caller bounds the memory of its pending requests.
      */
-    public CompletableFuture<List<Position>> offer(List<Entry> entries, @Nullable Idempotency idempotency) {
+    public CompletableFuture<List<Position>> offer(List<Group> groups) {
         CompletableFuture<List<Position>> result = new CompletableFuture<>();
         submissions.add(batch -> {
             try {
-                List<Position> positions =
-                        idempotency == null ? admit(batch, entries) : admitOnce(batch, entries, idempotency);
+                List<Position> positions = admitGroups(batch, groups);
                 return () -> result.complete(positions);
             } catch (SpoolRefusal e) {
                 return () -> result.completeExceptionally(e);
@@ -166,7 +169,7 @@ public final class Spool {
     /** Completes once {@link #getReceipt} knows all of {@code positions}, a result of {@link #offer}. */
     public CompletableFuture<Void> awaitSaved(List<Position> positions) {
         Map<Integer, Long> lastNumbers = new HashMap<>();
-        positions.forEach(position -> lastNumbers.put(position.shard(), position.number()));
+        positions.forEach(position -> lastNumbers.merge(position.shard(), position.number(), Math::max));
         return CompletableFuture.allOf(lastNumbers.entrySet().stream()
                 .map(last -> shards.get(last.getKey()).findPendingReceipt(last.getValue()))
                 .filter(Objects::nonNull)
@@ -217,27 +220,62 @@ public final class Spool {
         completions.forEach(Runnable::run);
     }
 
-    private List<Position> admitOnce(Database.Batch batch, List<Entry> entries, Idempotency idempotency)
-            throws SpoolRefusal {
-        Bytes key = idempotency.keyHash().toBytes();
-        Bytes stored = database.find(Table.REQUESTS, key);
-        StoredRequest request = stored == null
-                ? batchRequests.get(idempotency.keyHash())
-                : Decoder.decode(stored, StoredRequest::readFrom);
-        if (request == null) {
-            request = new StoredRequest(idempotency.contentHash(), admit(batch, entries));
-            batch.put(Table.REQUESTS, key, request.encode());
-            batchRequests.put(idempotency.keyHash(), request);
-        } else if (!request.contentHash().equals(idempotency.contentHash())) {
+    private List<Position> admitGroups(Database.Batch batch, List<Group> groups) throws SpoolRefusal {
+        List<Entry> newEntries = new ArrayList<>();
+        Set<Hash> seenKeys = new HashSet<>();
+        for (Group group : groups) {
+            Idempotency idempotency = group.idempotency();
+            if (idempotency == null || (seenKeys.add(idempotency.keyHash()) && !loadRequest(idempotency))) {
+                newEntries.addAll(group.entries());
+            }
+        }
+        reserveCapacity(newEntries);
+        List<Position> positions = new ArrayList<>();
+        groups.forEach(group -> positions.addAll(addGroup(batch, group)));
+        return positions;
+    }
+
+    /** Returns whether the request was taken before, in which case {@link #batchRequests} now has it. */
+    private boolean loadRequest(Idempotency idempotency) throws SpoolRefusal {
+        Bytes stored = database.find(Table.REQUESTS, idempotency.keyHash().toBytes());
+        if (stored != null) {
+            batchRequests.put(idempotency.keyHash(), Decoder.decode(stored, StoredRequest::readFrom));
+        }
+        StoredRequest request = batchRequests.get(idempotency.keyHash());
+        if (request != null && !request.contentHash().equals(idempotency.contentHash())) {
             throw new SpoolRefusal(
                     SpoolRefusal.Reason.KEY_REUSED, "the Idempotency-Key was used for other entries or routing keys");
         }
-        return request.positions();
+        return request != null;
     }
 
-    private List<Position> admit(Database.Batch batch, List<Entry> entries) throws SpoolRefusal {
-        List<ShardQueue> targets = entries.stream().map(this::getQueue).toList();
-        for (ShardQueue target : new HashSet<>(targets)) {
+    private List<Position> addGroup(Database.Batch batch, Group group) {
+        Idempotency idempotency = group.idempotency();
+        if (idempotency == null) {
+            return addEntries(batch, group.entries());
+        }
+        return batchRequests
+                .computeIfAbsent(idempotency.keyHash(), keyHash -> {
+                    StoredRequest request =
+                            new StoredRequest(idempotency.contentHash(), addEntries(batch, group.entries()));
+                    batch.put(Table.REQUESTS, keyHash.toBytes(), request.encode());
+                    return request;
+                })
+                .positions();
+    }
+
+    private List<Position> addEntries(Database.Batch batch, List<Entry> entries) {
+        return entries.stream().map(entry -> getQueue(entry).add(batch, entry)).toList();
+    }
+
+    private void reserveCapacity(List<Entry> entries) throws SpoolRefusal {
+        int length = computeLength(entries);
+        if (length > maxBytes) {
+            throw new SpoolRefusal(
+                    SpoolRefusal.Reason.TOO_LARGE,
+                    "the sealed entries have " + length + " bytes; the limit of the spool is " + maxBytes);
+        }
+        for (ShardQueue target : entries.stream().map(this::getQueue).distinct().toList()) {
             Duration stallTime = target.getStallTime();
             if (stallTime.compareTo(STALL_LIMIT) > 0) {
                 throw new SpoolRefusal(
@@ -246,14 +284,9 @@ public final class Spool {
                                 + " s");
             }
         }
-        if (!tryReserveBytes(computeLength(entries))) {
+        if (length > 0 && !tryReserveBytes(length)) {
             throw new SpoolRefusal(SpoolRefusal.Reason.FULL, "the spool is at its limit of " + maxBytes + " bytes");
         }
-        List<Position> positions = new ArrayList<>(entries.size());
-        for (int i = 0; i < entries.size(); i++) {
-            positions.add(targets.get(i).add(batch, entries.get(i)));
-        }
-        return positions;
     }
 
     private ShardQueue getQueue(Entry entry) {

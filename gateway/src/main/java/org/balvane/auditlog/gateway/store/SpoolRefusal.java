@@ -6,6 +6,8 @@ public final class SpoolRefusal extends Exception {
 
     public enum Reason {
         FULL,
+        /** The entries exceed the capacity of an empty spool. */
+        TOO_LARGE,
         STALLED,
         /** The idempotency key belongs to a different request. */
         KEY_REUSED

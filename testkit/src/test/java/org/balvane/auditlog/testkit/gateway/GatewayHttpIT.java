@@ -49,7 +49,7 @@ import tools.jackson.databind.JsonNode;
 import tools.jackson.dataformat.yaml.YAMLMapper;
 
 class GatewayHttpIT {
-    private static final String NDJSON = "application/x-ndjson";
+    static final String NDJSON = "application/x-ndjson";
 
     @TempDir
     static Path root;
@@ -329,7 +329,7 @@ class GatewayHttpIT {
         return receipts;
     }
 
-    private static void expectProblem(HttpResponse<String> response, int status, String text) {
+    static void expectProblem(HttpResponse<String> response, int status, String text) {
         assertThat(response.body()).contains(text);
         assertThat(response.statusCode()).isEqualTo(status);
     }

@@ -1,0 +1,32 @@
+package org.balvane.auditlog.gateway.http;
+
+import java.util.List;
+import org.balvane.auditlog.format.Bytes;
+import org.balvane.auditlog.format.Entry;
+import org.balvane.auditlog.gateway.store.Idempotency;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One record of a request.
+ *
+ * @param entries the record under each of its routing keys, before sealing
+ * @param hashedEntry stands for the record in the hash that is stored with an {@code Idempotency-Key}. Those hashes
+ *     never expire, so it must not change when the gateway learns to find more keys in a record
+ * @param identity identifies the record across requests, or null
+ */
+record KeyedRecord(
+        List<Entry> entries, Entry hashedEntry, @Nullable Idempotency identity) {
+    /** Creates a record under {@code keys} or, if there are none, under {@code hashedKey}. */
+    static KeyedRecord create(Bytes data, List<Bytes> keys, Bytes hashedKey, @Nullable Idempotency identity) {
+        Entry hashedEntry = new Entry(hashedKey, data);
+        return new KeyedRecord(
+                keys.isEmpty()
+                        ? List.of(hashedEntry)
+                        : keys.stream()
+                                .distinct()
+                                .map(key -> new Entry(key, data))
+                                .toList(),
+                hashedEntry,
+                identity);
+    }
+}

@@ -1,0 +1,43 @@
+package org.balvane.auditlog.gateway.http;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.stream.Collectors;
+import org.balvane.auditlog.format.Bytes;
+import org.balvane.auditlog.gateway.JsonRecords;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import tools.jackson.databind.JsonNode;
+
+class FhirPatientsTest {
+    /** {@code hashedKey} is part of stored request hashes, so its column must never change. */
+    @ParameterizedTest
+    @CsvSource(delimiter = ';', textBlock = """
+            {"entity":[{"what":{"reference":"Patient/A"}},{"what":{"reference":"Patient/B"}}]}; Patient/A Patient/B; Patient/A
+            {"entity":[{"what":{"reference":"https://h/fhir/Patient/A/_history/2"}},{"what":{"reference":"Patient/A"}}]}; Patient/A; Patient/A
+            {"agent":[{"who":{"reference":"Patient/B"}}],"entity":[{"what":{"reference":"Patient/A"}}]}; Patient/A Patient/B; Patient/A
+            {"patient":{"reference":"Patient/A","identifier":{"system":"s","value":"1"}}}; Patient/A s|1;
+            {"patient":{"reference":"Patient/A"},"patient":{"identifier":{"value":7}}}; Patient/A 7;
+            {"entity":[{"what":{"type":"Patient","identifier":{"value":"B"}}}]}; B;
+            {"entity":[{"what":{"type":"http://hl7.org/fhir/StructureDefinition/Patient","reference":"urn:uuid:1"}}]}; urn:uuid:1;
+            {"entity":[{"role":{"code":"1"},"what":{"identifier":{"value":"B"}}}]}; B;
+            {"entity":[{"role":{"coding":[{"code":"1"}]},"what":{"identifier":{"value":"B"}}}]}; B;
+            {"entity":[{"type":{"code":"Patient"},"what":{"identifier":{"value":"B"}}}]}; B;
+            {"entity":[{"role":{"code":"1"},"identifier":{"value":"B"},"reference":{"reference":"Patient/A"}}]}; Patient/A B;
+            {"agent":[{"role":[{"coding":[{"code":"PAT"}]}],"who":{"identifier":{"value":"B"}}}]}; B;
+            {"entity":[{"what":{"reference":"Patient?identifier=http://s%7C1"}}]}; http://s|1;
+            {"entity":[{"what":{"reference":"Patient/a_b/"}}]}; Patient/a_b;
+            {"contained":[{"resourceType":"Patient","id":"p","identifier":[{"value":"1"},{"value":"2"}]}],"patient":{"reference":"#p"}}; 1 2;
+            {"contained":[{"resourceType":"Observation","subject":{"reference":"Patient/A"}}]}; Patient/A;
+            {"extension":[{"valueReference":{"reference":"Patient/A"}}]}; Patient/A;
+            {"entity":[{"role":{"code":"4"},"type":{"code":"1"},"what":{"reference":"NotPatient/A","identifier":{"value":"B"}}}]}; '';
+            {"entity":[7,null,{"what":[]},{"what":{"reference":{}}}],"patient":"A"}; '';
+            """)
+    void findsEveryPatient(String event, String keys, String hashedKey) {
+        JsonNode tree = JsonRecords.parse(Bytes.fromUtf8(event));
+
+        assertThat(FhirPatients.findKeys(tree).stream().map(Bytes::toUtf8).collect(Collectors.joining(" ")))
+                .isEqualTo(keys);
+        assertThat(FhirPatients.findFirstEntityKey(tree).orElse(null)).isEqualTo(hashedKey);
+    }
+}

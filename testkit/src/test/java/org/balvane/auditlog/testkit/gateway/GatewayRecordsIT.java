@@ -1,0 +1,330 @@
+package org.balvane.auditlog.testkit.gateway;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.balvane.auditlog.testkit.gateway.GatewayHttpIT.NDJSON;
+import static org.balvane.auditlog.testkit.gateway.GatewayHttpIT.expectProblem;
+import static org.balvane.auditlog.testkit.gateway.GatewayProcess.JSON;
+
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.net.http.HttpResponse;
+import java.nio.charset.Charset;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Base64;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import java.util.zip.GZIPOutputStream;
+import org.balvane.auditlog.cli.cluster.LaunchHooks;
+import org.balvane.auditlog.cli.cluster.LocalCluster;
+import org.balvane.auditlog.cli.cluster.NodeId;
+import org.balvane.auditlog.format.ExternalPrograms;
+import org.balvane.auditlog.testkit.Auditlog;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import tools.jackson.databind.JsonNode;
+
+/** Each record of an HTTP request is saved exactly once under each of its keys, or refused with the cause. */
+class GatewayRecordsIT {
+    private static final String EVENT = """
+            {"resourceType":"AuditEvent","entity":[{"what":{"reference":"Patient/%1$s-1"}},\
+            {"what":{"reference":"Patient/%1$s-2"}},{"what":{"type":"Patient","identifier":{"system":"mrn","value":"%1$s"}}}],\
+            "patient":{"reference":"Patient/%1$s-3"}}""";
+
+    @TempDir
+    static Path root;
+
+    private static LocalCluster cluster;
+    private static GatewayProcess gateway;
+
+    @BeforeAll
+    static void startGateway() throws Exception {
+        cluster = LocalCluster.startNew(root.resolve("cluster"), 4, 2, LaunchHooks.NONE);
+        gateway = new GatewayProcess(cluster, 0, "http.timeout_seconds = 60", "spool_bytes = 8388608").start();
+    }
+
+    @AfterAll
+    static void stopGateway() throws Exception {
+        try (LocalCluster _ = cluster;
+                GatewayProcess stopped = gateway) {
+            assertThat(stopped.readLog()).doesNotContain("\tat ", "Patient/");
+        }
+    }
+
+    @Test
+    void filesAnEventUnderEveryPatientOnce() throws Exception {
+        String event = EVENT.formatted("a");
+
+        HttpResponse<String> response = gateway.post("/fhir/AuditEvent", event, "Idempotency-Key", "a");
+
+        assertThat(JSON.readTree(response.body()).get("extension")).hasSize(4);
+        assertThat(gateway.post("/fhir/AuditEvent", event, "Idempotency-Key", "a")
+                        .headers()
+                        .firstValue("Location"))
+                .isEqualTo(response.headers().firstValue("Location"));
+        expectUnderEachKey(event, "Patient/a-1", "Patient/a-2", "Patient/a-3", "mrn|a");
+        assertThat(Auditlog.runSuccessfully(
+                        "lookup",
+                        "--client",
+                        cluster.getDirectory().getMember(0).getClientFile(),
+                        "--key",
+                        "mrn|a"))
+                .contains(Base64.getEncoder().encodeToString(event.getBytes(UTF_8)));
+    }
+
+    @Test
+    void findsPatientsBesideAHeaderKeyAndInABatch() throws Exception {
+        gateway.post("/fhir/AuditEvent", EVENT.formatted("b"), "Routing-Key", "ward");
+        HttpResponse<String> response = postBatch("", EVENT.formatted("c") + "\n" + EVENT.formatted("d"));
+
+        expectUnderEachKey(EVENT.formatted("b"), "ward", "Patient/b-2");
+        expectUnderEachKey(EVENT.formatted("d"), "Patient/d-1", "mrn|d");
+        assertThat(readReceiptedEntries(response)).containsExactly(EVENT.formatted("c"), EVENT.formatted("d"));
+    }
+
+    @Test
+    void filesARecordUnderEveryValueOfItsPointer() throws Exception {
+        String record = "{\"p\":[{\"id\":\"e1\"},{\"id\":[\"e2\",\"e1\"]},{\"id\":\"e3\",\"id\":\"e4\"}]}";
+
+        assertThat(readReceiptedEntries(postBatch("?key_pointer=/p/id", record)))
+                .containsExactly(record);
+
+        expectUnderEachKey(record, "e1", "e2", "e3", "e4");
+    }
+
+    @Test
+    void savesEachElementOfAnArray() throws Exception {
+        HttpResponse<String> json = gateway.post(
+                "/v1/batches",
+                "\ufeff[\r\n {\"é\":\r\n  \"],\"} , 12, \"a\\\"\",true, [1]\r\n]\r\n3\n{}",
+                "Content-Type",
+                "application/json");
+        HttpResponse<String> lines = postBatch("", "[{\"n\":1}, {\"n\":2}]\n[\"row\",{}]");
+
+        assertThat(readReceiptedEntries(lines)).containsExactly("{\"n\":1}", "{\"n\":2}", "[\"row\",{}]");
+        assertThat(readReceiptedEntries(json))
+                .containsExactly("{\"é\":\r\n  \"],\"}", "12", "\"a\\\"\"", "true", "[1]", "3", "{}");
+        expectProblem(gateway.post("/v1/batches", "[{},\n{}", "Content-Type", "application/json"), 400, "line 2");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"{}", "{\"p\":null}", "{\"p\":\"\"}", "{\"p\":[]}"})
+    void reportsAMissingKeyUnlessTheRequestHasOne(String record) throws Exception {
+        expectProblem(
+                postBatch("?key_pointer=/p", "{\"p\":\"refused\"}\n" + record),
+                400,
+                "line 2: key_pointer /p selects no key");
+        gateway.post("/v1/batches?key_pointer=/p", record, "Content-Type", NDJSON, "Routing-Key", record);
+
+        assertThat(gateway.readOwnEntries("refused")).isEmpty();
+        expectUnderEachKey(record, record);
+        assertThat(gateway.readLog()).contains("caller shipper has invalid input and got status 400");
+        assertThat(gateway.readMetric("source_problems_total{source=\"http\"}")).isPositive();
+    }
+
+    @Test
+    void takesEveryGzipMemberOrNone() throws Exception {
+        byte[] second = compress("2\n");
+        for (byte[] tail :
+                List.of("2\n".getBytes(UTF_8), Arrays.copyOf(second, 5), Arrays.copyOf(second, second.length - 1))) {
+            expectProblem(postAfterGzipMember(tail), 400, "not valid gzip");
+        }
+
+        assertThat(postAfterGzipMember(second).statusCode()).isEqualTo(200);
+        assertThat(gateway.readOwnEntries("gzip")).containsExactly("1", "2");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"UTF-16", "UTF-16LE", "UTF-16BE", "UTF-32LE"})
+    void refusesWideEncodings(String charset) throws Exception {
+        byte[] event = EVENT.formatted("wide").getBytes(Charset.forName(charset));
+
+        expectProblem(gateway.post("/fhir/AuditEvent", event), 400, "UTF-16");
+        for (String type : List.of(NDJSON, "application/json", "text/plain; charset=" + charset)) {
+            expectProblem(gateway.post("/v1/batches", event, "Content-Type", type), 400, "UTF-16");
+        }
+    }
+
+    @Test
+    void refusesHeadersAndParametersThatItWouldOtherwiseIgnore() throws Exception {
+        expectProblem(
+                gateway.post("/fhir/AuditEvent", EVENT.formatted("f"), "If-None-Exist", "_id=1"),
+                400,
+                "Idempotency-Key");
+        expectProblem(gateway.post("/v1/entries", "x", "Routing-Key", "a", "Routing-Key", "b"), 400, "2 Routing-Key");
+        expectProblem(gateway.post("/v1/entries", "x", "Content-Range", "bytes 0-0/9"), 400, "Content-Range");
+        expectProblem(postBatch("?key_pointer=/a&key_pointer=/b", "{\"a\":1,\"b\":2}"), 400, "2 values of key_pointer");
+    }
+
+    @Test
+    void refusesForGoodABatchThatExceedsTheSpool() throws Exception {
+        byte[] random = new byte[9 << 20];
+        new Random(1).nextBytes(random);
+        byte[] lines = Base64.getMimeEncoder(200_000, new byte[] {'\n'}).encode(random);
+
+        expectProblem(gateway.post("/v1/batches", lines, "Content-Type", "text/plain"), 413, "8388608");
+    }
+
+    @Test
+    void savesRegroupedAndInvalidRecordsOnce() throws Exception {
+        List<String> records = List.of(
+                "{\"id\":1}",
+                "{\"id\":2",
+                "{\"id\":2",
+                "{}",
+                "{\"id\":1,\"other\":0}",
+                "x".repeat(300_000),
+                "{\"id\":3}");
+        String path = "/v1/batches?id_pointer=/id&on_invalid=save";
+        String[] headers = {"Content-Type", NDJSON, "Routing-Key", "regrouped"};
+
+        gateway.post(path, String.join("\n", records.subList(0, 2)), headers);
+        HttpResponse<String> response =
+                gateway.post(path, String.join("\n", records) + "\n{\"id\":3}\n{\"id\":1}", headers);
+        gateway.post(path, String.join("\n", records.subList(4, 7)), headers);
+
+        assertThat(response.headers().firstValue("Record-Problems").orElseThrow())
+                .startsWith("4; first: line 2: invalid JSON");
+        assertThat(String.join("", readReceiptedEntries(response)))
+                .isEqualTo(String.join("", records) + "{\"id\":3}{\"id\":1}");
+        assertThat(String.join("", gateway.readOwnEntries("regrouped"))).isEqualTo(String.join("", records));
+        expectProblem(postBatch("?id_pointer=/id", "{}"), 400, "line 1: id_pointer /id selects no");
+    }
+
+    @Test
+    void documentedShipperNeitherRepeatsNorBlocks() throws Exception {
+        ExternalPrograms.requireCondition(
+                ExternalPrograms.isOnPath("syslog-ng"), "syslog-ng is not on PATH (.ci/install-syslog-ng)");
+        List<String> lines = IntStream.range(0, 300)
+                .mapToObj(number -> "{\"patient\":\"shipped\",\"n\":" + number / 2 + (number == 5 ? "" : "}"))
+                .toList();
+        Path input = Files.createFile(root.resolve("audit.jsonl"));
+        List<NodeId> half = cluster.selectNodes(node -> node.member() >= 2);
+        try (GatewayProcess target = new GatewayProcess(cluster, 1, "http.timeout_seconds = 1").start()) {
+            Process shipper = startShipper(target, input);
+            try {
+                cluster.pause(half);
+                try {
+                    Files.write(input, lines.subList(0, 10));
+                    // syslog-ng's default for a failed batch is three attempts.
+                    GatewayProcess.waitUntil("the shipper has retried", () -> {
+                        assertThat(shipper.isAlive())
+                                .as(Files.readString(root.resolve("shipper.log")))
+                                .isTrue();
+                        return target.get("monitor", "/metrics").body().contains("status=\"503\"")
+                                && target.readMetric("responses_total{status=\"503\"}") > 3;
+                    });
+                    target.kill();
+                    Files.write(input, lines.subList(10, lines.size()), StandardOpenOption.APPEND);
+                } finally {
+                    cluster.resume(half);
+                }
+                cluster.waitUntilReady(cluster.getNodes(), Duration.ofMinutes(1));
+                try (GatewayProcess restarted = new GatewayProcess(cluster, 1, "http.timeout_seconds = 60").start()) {
+                    GatewayProcess.waitUntil(
+                            "the last line is saved",
+                            () -> Collections.frequency(readShippedLines(restarted, "shipped"), lines.getLast()) >= 2);
+
+                    assertThat(readShippedLines(restarted, "ehr")).containsExactly(lines.get(5));
+                    assertThat(readShippedLines(restarted, "shipped"))
+                            .isEqualTo(lines.stream()
+                                    .filter(line -> line.endsWith("}"))
+                                    .toList());
+                }
+            } finally {
+                shipper.destroyForcibly().waitFor();
+            }
+        }
+    }
+
+    private static Process startShipper(GatewayProcess target, Path input) throws IOException {
+        Path settings = Files.writeString(
+                root.resolve("syslog-ng.conf"),
+                Documentation.readCodeBlock("gateway.md", "use-uniqid")
+                        .replace("/var/log/ehr/audit.jsonl", input.toString())
+                        .replace(
+                                "https://gateway.example.org:8443",
+                                "http://127.0.0.1:"
+                                        + target.readSettings().http().port())
+                        .replace(
+                                "/etc/syslog-ng/authority.crt",
+                                target.getFile("authority.crt").toString())
+                        .replace("/var/lib/syslog-ng", root.toString())
+                        .replace("TOKEN", target.readToken("shipper")));
+        ProcessBuilder builder = new ProcessBuilder(
+                        "syslog-ng",
+                        "--foreground",
+                        "--stderr",
+                        "--no-caps",
+                        "--cfgfile=" + settings,
+                        "--persist-file=" + root.resolve("persist"),
+                        "--pidfile=" + root.resolve("pid"),
+                        "--control=" + root.resolve("control"))
+                .redirectErrorStream(true)
+                .redirectOutput(root.resolve("shipper.log").toFile());
+        builder.environment().put("no_proxy", "127.0.0.1");
+        return builder.start();
+    }
+
+    private static List<String> readShippedLines(GatewayProcess target, String key) throws Exception {
+        return target.readOwnEntries(key).stream()
+                .map(record -> JSON.readTree(record).get("line").asString())
+                .toList();
+    }
+
+    private static HttpResponse<String> postBatch(String query, String body) throws Exception {
+        return gateway.post("/v1/batches" + query, body, "Content-Type", NDJSON);
+    }
+
+    private static HttpResponse<String> postAfterGzipMember(byte[] tail) throws Exception {
+        ByteArrayOutputStream body = new ByteArrayOutputStream();
+        body.write(compress("1\n"));
+        body.write(tail);
+        return gateway.post(
+                "/v1/batches",
+                body.toByteArray(),
+                "Content-Type",
+                NDJSON,
+                "Content-Encoding",
+                "gzip",
+                "Routing-Key",
+                "gzip");
+    }
+
+    private static byte[] compress(String text) throws IOException {
+        ByteArrayOutputStream member = new ByteArrayOutputStream();
+        try (OutputStream gzip = new GZIPOutputStream(member)) {
+            gzip.write(text.getBytes(UTF_8));
+        }
+        return member.toByteArray();
+    }
+
+    /** Returns the entry of each receipt in the response to a batch. */
+    private static List<String> readReceiptedEntries(HttpResponse<String> response) throws Exception {
+        assertThat(response.statusCode()).as(response.body()).isEqualTo(200);
+        List<String> entries = new ArrayList<>();
+        for (JsonNode receipt : response.body().lines().map(JSON::readTree).toList()) {
+            entries.add(gateway.get("reader", "/v1/shards/" + receipt.get("shard") + "/entries/" + receipt.get("index"))
+                    .body());
+        }
+        return entries;
+    }
+
+    private static void expectUnderEachKey(String record, String... keys) throws Exception {
+        for (String key : keys) {
+            assertThat(gateway.readOwnEntries(key)).as(key).containsExactly(record);
+        }
+    }
+}
