@@ -58,3 +58,33 @@ tests:
         exp_alerts:
           - exp_labels: {severity: critical, instance: g, spool: sources}
             exp_annotations: {summary: "Spooled entries get no receipts", runbook: a-shard-has-stopped}
+  - name: a gap from before the first scrape fires, and later stops
+    interval: 1m
+    input_series:
+      - {series: 'auditlog_gateway_source_last_gap_timestamp_seconds{source="a", cause="file_missing"}', values: _x10 600x90}
+      - {series: 'auditlog_gateway_source_last_gap_timestamp_seconds{source="b", cause="not_watching"}', values: _x10 600x90}
+    alert_rule_test:
+      - alertname: AuditlogGatewayGap
+        eval_time: 12m
+        exp_alerts:
+          - exp_labels: {severity: critical, source: a, cause: file_missing}
+            exp_annotations: {summary: "Records of a source may be missing or repeated", runbook: gateway-trouble}
+      - alertname: AuditlogGatewayWasNotWatching
+        eval_time: 12m
+        exp_alerts:
+          - exp_labels: {severity: warning, source: b, cause: not_watching}
+            exp_annotations: {summary: "The gateway did not watch a source for a period", runbook: gateway-trouble}
+      - alertname: AuditlogGatewayGap
+        eval_time: 80m
+        exp_alerts: []
+  - name: a lasting problem fires for as long as it lasts
+    interval: 1m
+    input_series:
+      - {series: 'auditlog_gateway_source_lasting_problems{source="a"}', values: 1x200}
+      - {series: 'auditlog_gateway_source_lasting_problems{source="b"}', values: 1x100 0x100}
+    alert_rule_test:
+      - alertname: AuditlogGatewaySourceBlocked
+        eval_time: 3h
+        exp_alerts:
+          - exp_labels: {severity: critical, source: a}
+            exp_annotations: {summary: "A file is unreadable or a syslog sender is refused", runbook: gateway-trouble}

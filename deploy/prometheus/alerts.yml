@@ -85,6 +85,7 @@ groups:
         expr: >-
           auditlog_tls_expiry_timestamp_seconds - time() < 30 * 86400
           or auditlog_gateway_tls_expiry_timestamp_seconds - time() < 30 * 86400
+          or auditlog_gateway_sender_tls_expiry_timestamp_seconds - time() < 30 * 86400
           or auditlog_gateway_client_tls_expiry_timestamp_seconds - time() < 30 * 86400
         for: 1h
         labels: {severity: warning}
@@ -113,6 +114,22 @@ groups:
           increase(auditlog_gateway_source_problems_total[15m]) > 0
         labels: {severity: warning}
         annotations: {summary: "A source has oversize, malformed or unreadable records", runbook: gateway-trouble}
+      - alert: AuditlogGatewaySourceBlocked
+        expr: >-
+          max_over_time(auditlog_gateway_source_lasting_problems[2m]) > 0
+        for: 3m
+        labels: {severity: critical}
+        annotations: {summary: "A file is unreadable or a syslog sender is refused", runbook: gateway-trouble}
+      - alert: AuditlogGatewayGap
+        expr: >-
+          time() - auditlog_gateway_source_last_gap_timestamp_seconds{cause!="not_watching"} < 3600
+        labels: {severity: critical}
+        annotations: {summary: "Records of a source may be missing or repeated", runbook: gateway-trouble}
+      - alert: AuditlogGatewayWasNotWatching
+        expr: >-
+          time() - auditlog_gateway_source_last_gap_timestamp_seconds{cause="not_watching"} < 900
+        labels: {severity: warning}
+        annotations: {summary: "The gateway did not watch a source for a period", runbook: gateway-trouble}
       - alert: AuditlogGatewayRefusesRequests
         expr: >-
           sum without (status) (rate(auditlog_gateway_responses_total{status=~"4..|5.."}[5m]))

@@ -21,14 +21,10 @@ import org.balvane.auditlog.gateway.http.ReadEndpoints;
 import org.balvane.auditlog.gateway.http.ReceiptWriter;
 import org.balvane.auditlog.gateway.http.Router;
 import org.balvane.auditlog.gateway.http.StatusPage;
-import org.balvane.auditlog.gateway.source.FileFollower;
-import org.balvane.auditlog.gateway.source.Quarantine;
-import org.balvane.auditlog.gateway.source.SourceContext;
-import org.balvane.auditlog.gateway.source.SyslogListener;
+import org.balvane.auditlog.gateway.source.Sources;
 import org.balvane.auditlog.gateway.store.Database;
 import org.balvane.auditlog.gateway.store.ReceiptStore;
 import org.balvane.auditlog.gateway.store.Spool;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -45,9 +41,8 @@ public final class Gateway {
 
     private final Supervisor supervisor = new Supervisor();
     private final Database database;
-    private final Spool sourceSpool;
     private final HttpListener httpListener;
-    private final @Nullable SyslogListener syslogListener;
+    private final Sources sources;
 
     private Gateway(GatewayFiles files) throws IOException, InterruptedException {
         GatewaySettings settings = files.settings();
@@ -79,7 +74,7 @@ public final class Gateway {
                 shardCount,
                 Math.min(REQUEST_SPOOL_BYTES, settings.spoolBytes()),
                 supervisor);
-        sourceSpool = new Spool(
+        Spool sourceSpool = new Spool(
                 database,
                 receipts,
                 SOURCE_SPOOL,
@@ -89,24 +84,19 @@ public final class Gateway {
                 supervisor);
         GatewayMetrics metrics =
                 new GatewayMetrics(files, receipts, Map.of("http", requestSpool, "sources", sourceSpool));
+        sources = new Sources(files, sourceSpool, metrics, supervisor);
 
         ReceiptWriter receiptWriter = new ReceiptWriter(client::getConfigurations);
         Router router = new Router(
                 files.callers(),
                 new AppendEndpoints(new Appender(files, client, requestSpool, receipts), receiptWriter),
                 new ReadEndpoints(client, files.opener(), receipts, receiptWriter),
-                new MonitoringEndpoints(List.of(requestSpool, sourceSpool), metrics, new StatusPage(statusClient)));
-        Quarantine quarantine = new Quarantine(files.getDataDirectory().resolve("rejected"), settings.spoolBytes());
-        SourceContext sources = new SourceContext(sourceSpool, files.sealing(), quarantine, metrics);
-        syslogListener = files.syslogTls() == null
-                ? null
-                : new SyslogListener(settings.syslog(), files.syslogTls(), sources, supervisor);
+                new MonitoringEndpoints(
+                        List.of(requestSpool, sourceSpool),
+                        sources.getProblems(),
+                        metrics,
+                        new StatusPage(statusClient)));
         httpListener = new HttpListener(settings.http(), files.httpTls(), router, metrics);
-        for (GatewaySettings.FileSource source : settings.files()) {
-            supervisor.start(
-                    "files-" + source.name(),
-                    new FileFollower(source, files.file().resolveSibling(source.directory()), sources)::followForever);
-        }
         supervisor.start(
                 "certificates", new CertificateReloader(files, List.of(client, statusClient), metrics)::reloadForever);
         LOG.info(
@@ -136,10 +126,7 @@ public final class Gateway {
         }
         try {
             httpListener.drain();
-            if (syslogListener != null) {
-                syslogListener.drain();
-            }
-            sourceSpool.flush();
+            sources.drain();
             database.prepareExit();
         } catch (IOException | InterruptedException e) {
             LOG.warn("The shutdown is incomplete: {}", e.toString());

@@ -2,6 +2,7 @@ package org.balvane.auditlog.gateway;
 
 import io.prometheus.metrics.core.metrics.Counter;
 import io.prometheus.metrics.core.metrics.CounterWithCallback;
+import io.prometheus.metrics.core.metrics.Gauge;
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
 import io.prometheus.metrics.instrumentation.jvm.JvmMemoryMetrics;
@@ -12,6 +13,7 @@ import java.io.OutputStream;
 import java.util.Map;
 import java.util.function.LongSupplier;
 import java.util.function.ToDoubleFunction;
+import org.balvane.auditlog.format.json.GapNotice;
 import org.balvane.auditlog.gateway.store.ReceiptStore;
 import org.balvane.auditlog.gateway.store.Spool;
 
@@ -25,6 +27,11 @@ public final class GatewayMetrics {
             createCounter("source_records", "Records taken from syslog and files", "source");
     private final Counter sourceProblems =
             createCounter("source_problems", "Oversize, malformed or unreadable input", "source");
+    private final Counter sourceGaps = createCounter("source_gaps", "Gap entries appended", "source");
+    private final Gauge lastGapTimes =
+            createGauge("source_last_gap_timestamp_seconds", "When the newest gap ended", "source", "cause");
+    private final Gauge lastingProblems =
+            createGauge("source_lasting_problems", "Unreadable files and refused senders at present", "source");
 
     GatewayMetrics(GatewayFiles files, ReceiptStore receipts, Map<String, Spool> spools) {
         CounterWithCallback.builder()
@@ -60,6 +67,8 @@ public final class GatewayMetrics {
     public void addSource(String source) {
         sourceRecords.initLabelValues(source);
         sourceProblems.initLabelValues(source);
+        sourceGaps.initLabelValues(source);
+        lastingProblems.initLabelValues(source);
     }
 
     public void recordResponse(int status) {
@@ -74,6 +83,19 @@ public final class GatewayMetrics {
         sourceProblems.labelValues(source).inc();
     }
 
+    public void recordGap(GapNotice gap) {
+        sourceGaps.labelValues(gap.source()).inc();
+        setLastGap(gap);
+    }
+
+    public void setLastGap(GapNotice gap) {
+        lastGapTimes.labelValues(gap.source(), gap.cause().getLabel()).set(gap.toMillis() / 1000.0);
+    }
+
+    public void setLastingProblemCount(String source, int count) {
+        lastingProblems.labelValues(source).set(count);
+    }
+
     public void writeText(OutputStream output) throws IOException {
         PrometheusTextFormatWriter.create().write(output, registry.scrape());
     }
@@ -83,6 +105,15 @@ public final class GatewayMetrics {
                 .name(PREFIX + name)
                 .help(help)
                 .labelNames(label)
+                .withoutExemplars()
+                .register(registry);
+    }
+
+    private Gauge createGauge(String name, String help, String... labels) {
+        return Gauge.builder()
+                .name(PREFIX + name)
+                .help(help)
+                .labelNames(labels)
                 .withoutExemplars()
                 .register(registry);
     }

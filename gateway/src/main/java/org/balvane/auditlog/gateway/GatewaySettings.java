@@ -7,16 +7,19 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.regex.Pattern;
 import org.balvane.auditlog.client.ProducerStream;
 import org.balvane.auditlog.format.FormatException;
+import org.balvane.auditlog.format.json.GapNotice;
 import org.balvane.auditlog.format.json.Json;
 import org.balvane.auditlog.format.json.Toml;
+import org.balvane.auditlog.gateway.GatewaySettings.FileSource;
+import org.balvane.auditlog.gateway.GatewaySettings.LogFormat;
 
 /**
  * The content of gateway.toml, which docs/gateway.md describes. Paths are relative to that file.
  *
  * @param stream the first of the two producer streams that the spools use
+ * @param newlineTimeoutSeconds how long the last record of a file that does not grow waits for its newline
  */
 public record GatewaySettings(
         int version,
@@ -25,18 +28,19 @@ public record GatewaySettings(
         long spoolBytes,
         int stream,
         boolean plaintext,
+        int newlineTimeoutSeconds,
         Http http,
         Syslog syslog,
         Tls tls,
         List<Caller> callers,
         List<FileSource> files) {
     private static final long MIN_SPOOL_BYTES = 8 << 20;
-    private static final Pattern NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0,62}");
     private static final Map<String, ?> DEFAULTS = Map.ofEntries(
             Map.entry("data_directory", "gateway-data"),
             Map.entry("spool_bytes", 4L << 30),
             Map.entry("stream", ProducerStream.FIRST_RESERVED_STREAM),
             Map.entry("plaintext", false),
+            Map.entry("newline_timeout_seconds", 60),
             Map.entry("http", new Http("127.0.0.1", 8443, true, 16_384, 15)),
             Map.entry("syslog", new Syslog("127.0.0.1", 0)),
             Map.entry("tls", new Tls("gateway.pem", "gateway.pem", "authority.crt")),
@@ -87,6 +91,7 @@ public record GatewaySettings(
     public GatewaySettings {
         Json.checkVersion(version);
         FormatException.checkRange("stream", stream, ProducerStream.FIRST_RESERVED_STREAM, 0xfffe);
+        FormatException.checkRange("newline_timeout_seconds", newlineTimeoutSeconds, 1, 86_400);
         if (spoolBytes < MIN_SPOOL_BYTES) {
             throw new FormatException("spool_bytes is " + spoolBytes + "; expected at least " + MIN_SPOOL_BYTES);
         }
@@ -101,8 +106,9 @@ public record GatewaySettings(
     private static void checkNames(String table, List<String> names) {
         Set<String> seen = new HashSet<>();
         for (String name : names) {
-            if (!NAME.matcher(name).matches() || !seen.add(name)) {
-                throw new FormatException(table + ".name is '" + name + "'; expected a unique match of " + NAME);
+            if (!GapNotice.NAME.matcher(name).matches() || !seen.add(name)) {
+                throw new FormatException(
+                        table + ".name is '" + name + "'; expected a unique match of " + GapNotice.NAME);
             }
         }
     }

@@ -8,6 +8,8 @@ import java.io.StringReader;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.PrivateKey;
+import java.security.cert.CertPath;
+import java.security.cert.Certificate;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
@@ -33,7 +35,7 @@ public final class ServerTls {
 
     private record Contents(Bytes certificates, Bytes key, Bytes authorities) {}
 
-    private record Loaded(Contents contents, SslContext context, Instant expiry) {}
+    private record Loaded(Contents contents, SslContext context, Instant expiry, List<X509Certificate> authorities) {}
 
     private final Path certificateFile;
     private final Path keyFile;
@@ -66,6 +68,20 @@ public final class ServerTls {
         return loaded.expiry();
     }
 
+    /** Returns the subject of {@code path} if its signatures lead to a sender authority, whatever its dates; else null. */
+    public @Nullable String findCertifiedSubject(CertPath path) {
+        List<X509Certificate> issuers = loaded.authorities();
+        String subject = null;
+        for (Certificate certificate : path.getCertificates().reversed()) {
+            if (issuers.stream().noneMatch(issuer -> isSignedBy(certificate, issuer))) {
+                return null;
+            }
+            issuers = List.of((X509Certificate) certificate);
+            subject = issuers.getFirst().getSubjectX500Principal().getName();
+        }
+        return subject;
+    }
+
     /** Loads changed files. If they are invalid, as when only the key is replaced yet, it throws and keeps the context. */
     void reload() throws IOException {
         Contents contents = readContents();
@@ -89,17 +105,27 @@ public final class ServerTls {
             // Neither TLS provider compares them before a handshake.
             new Credentials(chain.getFirst(), key).checkKeyPair();
             SslContextBuilder builder = SslContextBuilder.forServer(key, chain).sslProvider(SslProvider.OPENSSL);
+            List<X509Certificate> authorities = List.of();
             if (authorityFile != null) {
-                builder.sslProvider(SslProvider.JDK)
-                        .trustManager(parseCertificates(contents.authorities(), authorityFile));
+                authorities = parseCertificates(contents.authorities(), authorityFile);
+                builder.sslProvider(SslProvider.JDK).trustManager(authorities);
             }
             return new Loaded(
-                    contents, builder.build(), chain.getFirst().getNotAfter().toInstant());
+                    contents, builder.build(), chain.getFirst().getNotAfter().toInstant(), authorities);
         } catch (IOException | GeneralSecurityException | IllegalArgumentException e) {
             throw new FormatException(
                     "cannot load the TLS certificate " + certificateFile + " with the key " + keyFile + ": "
                             + e.getMessage(),
                     e);
+        }
+    }
+
+    private static boolean isSignedBy(Certificate certificate, X509Certificate issuer) {
+        try {
+            certificate.verify(issuer.getPublicKey());
+            return true;
+        } catch (GeneralSecurityException _) {
+            return false;
         }
     }
 

@@ -4,7 +4,6 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Callable;
 import org.balvane.auditlog.cli.CommandException;
@@ -15,7 +14,6 @@ import org.balvane.auditlog.client.ClientOptions;
 import org.balvane.auditlog.client.ShardStatus;
 import org.balvane.auditlog.format.FormatException;
 import org.balvane.auditlog.gateway.GatewayFiles;
-import org.balvane.auditlog.gateway.ServerTls;
 import org.balvane.auditlog.transport.Sockets;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
@@ -93,28 +91,8 @@ public final class CheckCommand implements Callable<Integer> {
     }
 
     private static void checkGateway(CheckReport report, GatewayFiles files) throws InterruptedException {
-        ClientConfig client = files.client();
-        report.run(
-                "settings",
-                () -> "member " + client.getHomeMember() + " of cluster "
-                        + client.getConfigurations().getGenesisHash() + ", "
-                        + files.settings().callers().size() + " callers, "
-                        + files.settings().files().size() + " file sources");
-        report.run("sealing", () -> {
-            if (files.settings().plaintext()) {
-                throw new CheckReport.Warning("plaintext is true, so every member can read the entries");
-            }
-            return "entries are sealed for " + client.getSealingDirectory().listRecipients();
-        });
-        report.run("certificate", () -> CheckReport.checkExpiry(client.getTlsExpiry()));
-        List<ServerTls> listeners = files.listServerTls();
-        if (!listeners.isEmpty()) {
-            report.run(
-                    "listener",
-                    () -> CheckReport.checkExpiry(listeners.getFirst().getExpiry()));
-        }
-        report.run("disk", () -> CheckReport.checkDisk(files.getDataDirectory()));
-        report.run("clock", () -> checkClock(client, 0));
+        new GatewayChecks(files).run(report);
+        report.run("clock", () -> checkClock(files.client(), 0));
     }
 
     private static String checkClock(ClientConfig config, int shard) throws IOException {

@@ -28,6 +28,7 @@ public record GapNotice(
         FILE_MISSING("a file disappeared before it was known to be read to its end"),
         RECORD_TORN("a writer left a record incomplete"),
         RECORD_CONTINUED("a record was saved without its newline, and again after it grew"),
+        RECORD_TOO_LARGE("only the hash of a record over the entry limit was saved"),
         ASSUMED_DUPLICATE("records that equal saved ones were not saved again"),
         CONNECTION_BROKEN("a connection without acknowledgements broke"),
         SENDER_REFUSED("a sender's certificate was outside its validity period"),

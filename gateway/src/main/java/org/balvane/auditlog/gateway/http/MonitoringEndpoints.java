@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Objects;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.gateway.GatewayMetrics;
+import org.balvane.auditlog.gateway.source.LastingProblems;
 import org.balvane.auditlog.gateway.store.Spool;
 
 /** Health, readiness, metrics, the status page and the API descriptions. */
@@ -17,11 +18,14 @@ public final class MonitoringEndpoints {
     private static final String TEXT = "text/plain; charset=utf-8";
 
     private final List<Spool> spools;
+    private final LastingProblems sourceProblems;
     private final GatewayMetrics metrics;
     private final StatusPage statusPage;
 
-    public MonitoringEndpoints(List<Spool> spools, GatewayMetrics metrics, StatusPage statusPage) {
+    public MonitoringEndpoints(
+            List<Spool> spools, LastingProblems sourceProblems, GatewayMetrics metrics, StatusPage statusPage) {
         this.spools = spools;
+        this.sourceProblems = sourceProblems;
         this.metrics = metrics;
         this.statusPage = statusPage;
     }
@@ -53,7 +57,15 @@ public final class MonitoringEndpoints {
                         "spooled entries have had no receipt for " + stallTime.toSeconds() + " s");
             }
         }
-        return showHealth(call);
+        // A 503 would make a load balancer turn every caller and sender away because of one file or certificate.
+        int problemCount = sourceProblems.listProblems().size();
+        return problemCount == 0
+                ? showHealth(call)
+                : Reply.createText(
+                        HttpResponseStatus.OK,
+                        TEXT,
+                        "degraded: appends work, but files or syslog senders have " + problemCount
+                                + " lasting problems; run 'auditlog check'\n");
     }
 
     Reply showMetrics(Call call) {

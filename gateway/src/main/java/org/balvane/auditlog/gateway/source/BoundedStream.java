@@ -5,19 +5,13 @@ import java.io.IOException;
 import java.io.InputStream;
 
 /** The next {@code length} bytes of a stream. It fails if they do not all arrive, and never closes that stream. */
-final class BoundedStream extends InputStream {
+final class BoundedStream extends BlockStream {
     private final InputStream input;
     private long remainingLength;
 
     BoundedStream(InputStream input, long length) {
         this.input = input;
         this.remainingLength = length;
-    }
-
-    @Override
-    public int read() throws IOException {
-        byte[] single = new byte[1];
-        return read(single, 0, 1) < 0 ? -1 : Byte.toUnsignedInt(single[0]);
     }
 
     @Override

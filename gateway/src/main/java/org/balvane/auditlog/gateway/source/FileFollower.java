@@ -2,155 +2,293 @@ package org.balvane.auditlog.gateway.source;
 
 import java.io.EOFException;
 import java.io.IOException;
-import java.nio.channels.FileChannel;
-import java.nio.file.DirectoryIteratorException;
-import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
-import org.balvane.auditlog.gateway.GatewaySettings;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.balvane.auditlog.gateway.GatewaySettings.FileSource;
 import org.jspecify.annotations.Nullable;
 
-/** Follows the log files of one directory, oldest first. A file is known by its inode, so renaming it changes nothing. */
-public final class FileFollower {
+/**
+ * Follows the log files of one directory, oldest first. Each poll looks at every file before it reads any, so that rotations
+ * and losses are noticed also while the spool has no room.
+ */
+final class FileFollower {
+    private static final String TYPE = "files";
     private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
-    /** How long a file stays open after its last growth, in case its writer continues after a rename or deletion. */
+    private static final int MAX_BATCH_COUNT_PER_POLL = 64;
+    /** The newest files stay open, so that their deletion loses nothing. Older ones are opened when they change. */
+    private static final int MAX_OPEN_FILE_COUNT = 256;
+    /** How long a file that has left the directory must not grow before it is closed. */
     private static final Duration CLOSE_DELAY = Duration.ofSeconds(30);
-    /** Beyond this many, the oldest files are closed as soon as they are read. */
-    private static final int MAX_OPEN_FILE_COUNT = 64;
 
-    private record Listing(Path path, long inode, long size, FileTime modifiedTime) {}
+    private static final Duration RETIRED_CURSOR_LIFETIME = Duration.ofDays(7);
+    private static final Map<FileCursor.State, Integer> MAX_RETIRED_CURSOR_COUNTS =
+            Map.of(FileCursor.State.REWRITTEN, 256, FileCursor.State.MISSING, 16_384);
 
-    private final GatewaySettings.FileSource source;
-    private final Path directory;
+    private interface FileStep {
+        void run() throws IOException, InterruptedException;
+    }
+
+    private final FileSource source;
+    private final SourceDirectory directory;
     private final SourceContext context;
-    private final Map<Long, FollowedFile> openFiles = new LinkedHashMap<>();
-    /** The files that were read to their end and closed, as they were then. */
-    private final Set<Listing> finished = new HashSet<>();
+    private final SourceWatch watch;
+    private final LegacyCursors legacyCursors;
+    private final CopyDetector copyDetector = new CopyDetector();
+    /** One for each stored cursor. */
+    private final List<FollowedFile> files = new ArrayList<>();
 
-    private Set<String> reportedProblems = Set.of();
+    // The state of the current poll.
+    private final Set<String> problems = new HashSet<>();
+    private int batchCount;
+    /** Stays true to the end of the poll, so that no newer file overtakes an older one. */
+    private boolean isSpoolFull;
+    /** A file was rotated during the poll, so the order of the files is out of date. */
+    private boolean isScanStale;
+    /** Of two such polls in a row the second reads all the same, so that one file cannot hold back the others. */
+    private boolean wasScanStale;
 
-    public FileFollower(GatewaySettings.FileSource source, Path directory, SourceContext context) {
+    FileFollower(Path settingsFile, FileSource source, SourceContext context) throws InterruptedException {
         this.source = source;
-        this.directory = directory;
+        this.directory = new SourceDirectory(settingsFile, source);
         this.context = context;
         context.metrics().addSource(source.name());
+        watch = new SourceWatch(context, source.name(), TYPE);
+        legacyCursors = new LegacyCursors(context.spool(), source.name());
+        CursorKind.FILE.scanRows(
+                context.spool(), source.name(), (name, value) -> addFile(new FileCursor(name.readI64(), value)));
+        if (watch.getFirstMillis() == 0) {
+            watch.recordWatching();
+        }
     }
 
-    public void followForever() throws InterruptedException {
+    void followForever() throws InterruptedException {
         while (true) {
-            Set<String> problems = new HashSet<>();
-            try {
-                pollDirectory(problems);
-            } catch (IOException | DirectoryIteratorException e) {
-                problems.add("cannot read " + directory + ": " + e);
-            }
-            problems.stream()
-                    .filter(problem -> !reportedProblems.contains(problem))
-                    .forEach(problem -> context.reportProblem(source.name(), problem));
-            reportedProblems = problems;
-            Thread.sleep(POLL_INTERVAL);
-        }
-    }
-
-    private void pollDirectory(Set<String> problems) throws IOException, InterruptedException {
-        List<Listing> listings = listFiles();
-        finished.retainAll(new HashSet<>(listings));
-        Set<Long> unlisted = new LinkedHashSet<>(openFiles.keySet());
-        listings.forEach(listing -> unlisted.remove(listing.inode()));
-        for (long inode : unlisted) {
-            drainFile(inode, true, CLOSE_DELAY);
-        }
-        for (int i = 0; i < listings.size(); i++) {
-            Listing listing = listings.get(i);
-            int newerCount = listings.size() - 1 - i;
-            try {
-                if (!finished.contains(listing)
-                        && openFile(listing)
-                        && drainFile(
-                                listing.inode(),
-                                newerCount > 0,
-                                newerCount < MAX_OPEN_FILE_COUNT ? CLOSE_DELAY : Duration.ZERO)) {
-                    finished.add(listing);
-                }
-            } catch (NoSuchFileException | EOFException e) {
-                // The file was rotated during this pass, so the order of the remaining files is out of date.
-                return;
-            } catch (IOException e) {
-                problems.add("cannot read " + listing.path() + ": " + e);
-            }
-        }
-    }
-
-    /** Spools the rest of an open file, and returns whether it then closed the file. */
-    private boolean drainFile(long inode, boolean isRotated, Duration closeDelay)
-            throws IOException, InterruptedException {
-        FollowedFile file = Objects.requireNonNull(openFiles.get(inode));
-        do {
-            // A backlog of files, which are durable where they are, leaves half of the spool to syslog.
-            while (context.spool().getByteCount() > context.spool().getMaxBytes() / 2) {
+            problems.clear();
+            batchCount = 0;
+            isSpoolFull = false;
+            wasScanStale = isScanStale;
+            isScanStale = false;
+            pollDirectory();
+            context.problems().setProblems(source.name(), TYPE, problems);
+            if (batchCount < MAX_BATCH_COUNT_PER_POLL) {
                 Thread.sleep(POLL_INTERVAL);
             }
-        } while (file.spoolNextBatch(isRotated));
-        if (!file.isIdleFor(closeDelay)) {
-            return false;
         }
-        openFiles.remove(inode);
-        file.close();
-        return true;
     }
 
-    /** Returns false if the path names another file by now. */
-    private boolean openFile(Listing listing) throws IOException {
-        if (openFiles.containsKey(listing.inode())) {
-            return true;
+    private void pollDirectory() throws InterruptedException {
+        SourceDirectory.Scan scan = scanDirectory();
+        List<FollowedFile> listed = matchListings(scan == null ? List.of() : scan.files());
+        if (scan != null && !isScanStale) {
+            retireUnlisted(scan, listed);
         }
-        FileChannel channel = FileChannel.open(listing.path());
-        Listing current = findListing(listing.path());
-        if (current == null || current.inode() != listing.inode()) {
-            channel.close();
-            return false;
+        Set<FollowedFile> oldFiles = Set.copyOf(listed.subList(0, Math.max(0, listed.size() - MAX_OPEN_FILE_COUNT)));
+        List<FollowedFile> ordered = Stream.concat(
+                        files.stream().filter(file -> file.isOpen() && !file.isListed()), listed.stream())
+                .sorted(Comparator.comparing(FollowedFile::getModifiedTime))
+                .toList();
+        // Each file that was observed without an error, and whether it stays open.
+        Map<FollowedFile, Boolean> observed = new LinkedHashMap<>();
+        for (FollowedFile file : ordered) {
+            boolean staysOpen = !oldFiles.contains(file);
+            // A descriptor that fails, as a stale one of NFS does, is replaced at the next poll.
+            closeUnless(
+                    runStep(file.getPath(), () -> observed.put(observeFile(file, staysOpen), staysOpen)) && staysOpen,
+                    file);
         }
-        openFiles.put(listing.inode(), new FollowedFile(source, context, listing.path(), listing.inode(), channel));
-        return true;
-    }
-
-    private List<Listing> listFiles() throws IOException {
-        List<Listing> listings = new ArrayList<>();
-        try (DirectoryStream<Path> paths = Files.newDirectoryStream(directory, source.pattern())) {
-            for (Path path : paths) {
-                Listing listing = findListing(path);
-                if (listing != null) {
-                    listings.add(listing);
-                }
+        for (Map.Entry<FollowedFile, Boolean> entry : observed.entrySet()) {
+            FollowedFile file = entry.getKey();
+            if (!file.getSpooler().isFinished() && (!isScanStale || wasScanStale) && hasRoom()) {
+                closeUnless(runStep(file.getPath(), () -> readFile(file)) && entry.getValue(), file);
             }
         }
-        listings.sort(Comparator.comparing(Listing::modifiedTime).thenComparing(Listing::path));
-        return listings;
+        deleteExpiredCursors();
     }
 
-    private static @Nullable Listing findListing(Path path) throws IOException {
+    /** Returns null if the directory cannot be listed. */
+    private SourceDirectory.@Nullable Scan scanDirectory() throws InterruptedException {
+        Set<String> names = new HashSet<>();
+        Set<Long> inodes = new HashSet<>(legacyCursors.getInodes());
+        for (FollowedFile file : selectFiles(FileCursor.State.PRESENT)) {
+            names.add(file.getCursor().name);
+            inodes.add(file.getCursor().inode);
+        }
         try {
-            Map<String, Object> attributes = Files.readAttributes(path, "unix:ino,size,lastModifiedTime,isRegularFile");
-            return Boolean.TRUE.equals(attributes.get("isRegularFile"))
-                            && attributes.get("ino") instanceof Long inode
-                            && attributes.get("size") instanceof Long size
-                            && attributes.get("lastModifiedTime") instanceof FileTime time
-                    ? new Listing(path, inode, size, time)
-                    : null;
-        } catch (NoSuchFileException e) {
+            SourceDirectory.Scan scan = directory.scanFiles(watch.getFirstMillis(), names::contains);
+            scan.files().forEach(listing -> inodes.remove(listing.identity().inode()));
+            if (!inodes.isEmpty()) {
+                // A known file may have any name by now.
+                scan = directory.scanFiles(watch.getFirstMillis(), _ -> true);
+            }
+            problems.addAll(scan.problemsByName().values());
+            watch.recordWatching();
+            return scan;
+        } catch (IOException e) {
+            problems.add(SourceDirectory.describeError(directory.getPath(), e));
             return null;
         }
+    }
+
+    /** Gives each listing of the source to its file or to a new one, and returns those files in the same order. */
+    private List<FollowedFile> matchListings(List<FileListing> listings) throws InterruptedException {
+        files.forEach(file -> file.setListing(null));
+        Map<Long, List<FollowedFile>> filesByInode = Stream.concat(
+                        selectFiles(FileCursor.State.PRESENT).stream(), selectFiles(FileCursor.State.MISSING).stream())
+                .collect(Collectors.groupingBy(file -> file.getCursor().inode));
+        List<FollowedFile> listed = new ArrayList<>();
+        for (FileListing listing : listings) {
+            runStep(listing.path(), () -> {
+                for (FollowedFile known :
+                        filesByInode.getOrDefault(listing.identity().inode(), List.of())) {
+                    if (!known.isListed() && known.isSameFile(listing)) {
+                        known.setListing(listing);
+                        listed.add(known);
+                        return;
+                    }
+                }
+                if (listing.isSelected() || hasLegacyCursor(listing)) {
+                    FollowedFile file =
+                            addFile(new FileCursor(listing.identity().inode()));
+                    file.setListing(listing);
+                    file.storeCursor(file.createBatch()).submit();
+                    listed.add(file);
+                }
+            });
+        }
+        return listed;
+    }
+
+    private boolean hasLegacyCursor(FileListing listing) throws IOException {
+        if (!legacyCursors.getInodes().contains(listing.identity().inode()) || !Files.isReadable(listing.path())) {
+            return false;
+        }
+        try (FileContent content = new FileContent(listing, source.format())) {
+            return legacyCursors.hasCursor(content);
+        }
+    }
+
+    private void retireUnlisted(SourceDirectory.Scan scan, List<FollowedFile> listed) throws InterruptedException {
+        for (FollowedFile file : selectFiles(FileCursor.State.PRESENT)) {
+            if (!file.isListed()
+                    && !scan.problemsByName().containsKey(file.getCursor().name)
+                    && !mayHaveRecords(file, listed)) {
+                runStep(file.getPath(), file::markMissing);
+            }
+        }
+        // An empty directory may be a file system that is not mounted yet.
+        if (!legacyCursors.getInodes().isEmpty()
+                && !listed.isEmpty()
+                && scan.problemsByName().isEmpty()) {
+            Set<Long> unusedInodes = new HashSet<>(legacyCursors.getInodes());
+            listed.forEach(file -> unusedInodes.remove(file.getCursor().inode));
+            SourceBatch batch = new SourceBatch(context, source.name());
+            unusedInodes.forEach(inode -> legacyCursors.deleteCursor(batch, inode));
+            batch.submit();
+        }
+    }
+
+    /** The writer of a deleted or moved file may continue it for as long as it has written to no other file. */
+    private static boolean mayHaveRecords(FollowedFile unlisted, List<FollowedFile> listed) {
+        return unlisted.isOpen()
+                && (!unlisted.isComplete()
+                        || System.nanoTime() - unlisted.getActiveNanos() < CLOSE_DELAY.toNanos()
+                        || listed.stream().noneMatch(file -> file.hasGrownAfter(unlisted.getActiveNanos())));
+    }
+
+    /** Returns {@code file}, or its successor if it was rewritten. */
+    private FollowedFile observeFile(FollowedFile file, boolean staysOpen) throws IOException, InterruptedException {
+        if (staysOpen) {
+            file.openContent();
+        }
+        FollowedFile current = file;
+        if (!file.observeContent()) {
+            current = file.replaceRewritten();
+            files.add(current);
+            // The next scan finds a copy that was made just before a truncation, whose records come first.
+            isScanStale |= current.getCursor().size < file.getCursor().size;
+        }
+        legacyCursors.migrateCursor(current);
+        return current;
+    }
+
+    private void readFile(FollowedFile file) throws IOException, InterruptedException {
+        RecordSpooler spooler = file.getSpooler();
+        if (spooler.hasBacklog() && file.getCursor().headFingerprints.isEmpty()) {
+            file.openContent().requireUncompressed();
+            if (file.getCursor().isUnread() && !copyDetector.tryInherit(file, files)) {
+                return;
+            }
+        }
+        while (hasRoom() && spooler.spoolNextBatch()) {
+            batchCount++;
+        }
+        String problem = spooler.findLastingProblem();
+        if (problem != null) {
+            problems.add(problem);
+        }
+    }
+
+    /** A backlog of files, which are durable where they are, leaves half of the spool to syslog. */
+    private boolean hasRoom() {
+        isSpoolFull |= context.spool().getByteCount() > context.spool().getMaxBytes() / 2;
+        return !isSpoolFull && batchCount < MAX_BATCH_COUNT_PER_POLL;
+    }
+
+    private void closeUnless(boolean staysOpen, FollowedFile file) throws InterruptedException {
+        if (!staysOpen && file.isOpen()) {
+            runStep(file.getPath(), file::closeContent);
+        }
+    }
+
+    /** Returns whether {@code step} succeeded. Its failure concerns only the file at {@code path}. */
+    private boolean runStep(Path path, FileStep step) throws InterruptedException {
+        try {
+            step.run();
+            return true;
+        } catch (IOException e) {
+            boolean isRotation = e instanceof NoSuchFileException || e instanceof EOFException;
+            isScanStale |= isRotation;
+            if (!isRotation || wasScanStale) {
+                problems.add(SourceDirectory.describeError(path, e));
+            }
+        }
+        return false;
+    }
+
+    private void deleteExpiredCursors() throws InterruptedException {
+        long oldestMillis = System.currentTimeMillis() - RETIRED_CURSOR_LIFETIME.toMillis();
+        Set<FollowedFile> expired = new HashSet<>();
+        files.stream()
+                .filter(file -> file.getCursor().state != FileCursor.State.PRESENT
+                        && (file.getCursor().isUnread() || file.getCursor().timeMillis < oldestMillis))
+                .forEach(expired::add);
+        MAX_RETIRED_CURSOR_COUNTS.forEach((state, maxCount) -> selectFiles(state).stream()
+                .sorted(Comparator.comparingLong(file -> -file.getCursor().timeMillis))
+                .skip(maxCount)
+                .forEach(expired::add));
+        for (FollowedFile file : expired) {
+            file.deleteCursor();
+        }
+        files.removeAll(expired);
+    }
+
+    private List<FollowedFile> selectFiles(FileCursor.State state) {
+        return files.stream().filter(file -> file.getCursor().state == state).toList();
+    }
+
+    private FollowedFile addFile(FileCursor cursor) {
+        files.add(new FollowedFile(source, context, directory.getPath(), cursor));
+        return files.getLast();
     }
 }

@@ -1,177 +1,284 @@
 package org.balvane.auditlog.gateway.source;
 
 import java.io.IOException;
-import java.nio.channels.Channels;
-import java.nio.channels.FileChannel;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.List;
-import org.balvane.auditlog.client.input.InputRecord;
-import org.balvane.auditlog.client.input.RecordFormat;
-import org.balvane.auditlog.client.input.RecordReader;
 import org.balvane.auditlog.format.Bytes;
-import org.balvane.auditlog.format.Decoder;
-import org.balvane.auditlog.format.Encoder;
-import org.balvane.auditlog.format.Entry;
-import org.balvane.auditlog.format.FormatException;
 import org.balvane.auditlog.format.Hash;
-import org.balvane.auditlog.gateway.GatewaySettings;
-import org.balvane.auditlog.gateway.GatewaySettings.LogFormat;
-import org.balvane.auditlog.gateway.JsonRecords;
+import org.balvane.auditlog.format.json.GapNotice.Cause;
+import org.balvane.auditlog.gateway.GatewaySettings.FileSource;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
-/** One open log file. It stays readable after it is renamed or deleted. */
-final class FollowedFile implements AutoCloseable {
-    private static final Logger LOG = LoggerFactory.getLogger(FollowedFile.class);
-    private static final int MAX_BATCH_BYTES = 1 << 20;
-    /** A last record without a newline is taken once the file has not grown for this long. */
-    private static final Duration QUIET_TIME = Duration.ofSeconds(3);
+/** One log file and its cursor. It notices when bytes that were seen before have changed. */
+final class FollowedFile {
+    /** How much of a changed file one poll compares with the fingerprints. */
+    private static final long VERIFIED_BYTES_PER_POLL = 256 << 10;
 
-    private final GatewaySettings.FileSource source;
+    private final FileSource source;
     private final SourceContext context;
-    private final Path path;
-    private final FileChannel channel;
-    private final Bytes cursorName;
-    private FileCursor cursor;
-    private long size = -1;
-    private long growthNanos;
+    private final Path directory;
+    private final FileCursor cursor;
+    private final Fingerprints fingerprints;
+    private final RecordSpooler spooler;
+    /** Null while the file is not in the directory. */
+    private @Nullable FileListing listing;
 
-    FollowedFile(GatewaySettings.FileSource source, SourceContext context, Path path, long inode, FileChannel channel) {
+    private FileTime modifiedTime = FileTime.fromMillis(0);
+    private long listedNanos = System.nanoTime();
+    private @Nullable FileContent content;
+    private boolean wasObserved;
+    private long observedChangeNanos;
+    private long growthNanos = System.nanoTime();
+    // The comparison wraps around the file until it has covered all of it since the last change.
+    private long verifiedOffset;
+    private long unverifiedLength;
+
+    FollowedFile(FileSource source, SourceContext context, Path directory, FileCursor cursor) {
         this.source = source;
         this.context = context;
-        this.path = path;
-        this.channel = channel;
-        this.cursorName =
-                new Encoder().writeString(source.name()).writeI64(inode).toBytes();
-        Bytes stored = context.spool().findCursor(cursorName);
-        this.cursor = stored == null ? FileCursor.START : Decoder.decode(stored, FileCursor::readFrom);
+        this.directory = directory;
+        this.cursor = cursor;
+        fingerprints = new Fingerprints(context.spool(), source.name(), cursor);
+        observedChangeNanos = cursor.verifiedChangeNanos;
+        spooler = new RecordSpooler(source, context, this, cursor);
     }
 
-    /** Returns whether every byte is spooled, and the file has not grown for {@code duration}. */
-    boolean isIdleFor(Duration duration) {
-        return cursor.offset() == size && isQuietFor(duration);
+    FileCursor getCursor() {
+        return cursor;
     }
 
-    /**
-     * Spools the next batch of records, and returns whether there was one.
-     *
-     * @param isRotated whether the writer has moved on, so that an incomplete last record stays incomplete
-     */
-    boolean spoolNextBatch(boolean isRotated) throws IOException, InterruptedException {
-        Bytes head = synchronizeCursor();
-        if (cursor.offset() == size) {
+    Fingerprints getFingerprints() {
+        return fingerprints;
+    }
+
+    RecordSpooler getSpooler() {
+        return spooler;
+    }
+
+    Path getPath() {
+        return directory.resolve(cursor.name);
+    }
+
+    boolean isListed() {
+        return listing != null;
+    }
+
+    boolean isOpen() {
+        return content != null;
+    }
+
+    /** Returns whether this process has seen the file, and has spooled all that it saw. */
+    boolean isComplete() {
+        return wasObserved && spooler.isFinished();
+    }
+
+    Duration getQuietTime() {
+        return Duration.ofNanos(System.nanoTime() - growthNanos);
+    }
+
+    /** Returns the modification time of the last listing. */
+    FileTime getModifiedTime() {
+        return modifiedTime;
+    }
+
+    /** Returns when the file last grew or was in the directory. */
+    long getActiveNanos() {
+        return growthNanos - listedNanos > 0 ? growthNanos : listedNanos;
+    }
+
+    boolean hasGrownAfter(long nanos) {
+        return cursor.size > 0 && growthNanos - nanos > 0;
+    }
+
+    /** Returns whether {@code candidate}, which has this file's inode number, is this file and still belongs to the source. */
+    boolean isSameFile(FileListing candidate) throws IOException {
+        if (content != null) {
+            return content.getIdentity().equals(candidate.identity());
+        }
+        if (!candidate.isSelected() && !cursor.pattern.equals(source.pattern())) {
             return false;
         }
-        RecordReader reader = new RecordReader(
-                new BoundedStream(Channels.newInputStream(channel.position(cursor.offset())), size - cursor.offset()),
-                source.format() == LogFormat.CSVLOG ? RecordFormat.CSV : RecordFormat.LINES,
-                cursor.offset(),
-                cursor.line());
-        List<InputRecord> records = new ArrayList<>();
-        InputRecord record;
-        long byteCount = 0;
-        while (byteCount < MAX_BATCH_BYTES && (record = reader.readTerminated()) != null) {
-            records.add(record);
-            // The constant stands for the envelope, which dominates the size of a short record.
-            byteCount += record.length() + 2048;
+        if (cursor.birthNanos != 0 && candidate.birthNanos() != 0) {
+            return cursor.birthNanos == candidate.birthNanos();
         }
-        if (reader.getOffset() == cursor.offset()) {
-            record = isQuietFor(QUIET_TIME) ? reader.readNext() : null;
-            if (reader.getOffset() == cursor.offset()
-                    || (record != null && !isRotated && findProblem(record) != null)) {
-                return false;
-            }
-            if (record != null) {
-                records.add(record);
-            }
-        }
-        // The file may have been rewritten while it was read.
-        if (!readHead(head.length()).equals(head)) {
+        if (candidate.isSelected()) {
+            // If the inode number was reused, the file counts as rewritten.
             return true;
         }
-        List<Entry> entries = new ArrayList<>();
-        for (InputRecord next : records) {
-            entries.add(context.sealing().apply(new Entry(Bytes.fromUtf8(source.name()), getData(next))));
+        try (FileContent other = new FileContent(candidate, source.format())) {
+            return cursor.size > 0 && hasSameSamples(other);
         }
-        FileCursor next = createCursor(head, reader.getOffset(), reader.getLine());
-        context.spool().put(entries, cursorName, next.encode());
-        context.metrics().recordSourceRecords(source.name(), entries.size());
-        cursor = next;
+    }
+
+    void setListing(@Nullable FileListing newListing) {
+        listing = newListing;
+        if (newListing != null) {
+            modifiedTime = newListing.modifiedTime();
+            listedNanos = System.nanoTime();
+            cursor.state = FileCursor.State.PRESENT;
+            cursor.name = newListing.getName();
+            cursor.pattern = source.pattern();
+            cursor.birthNanos = newListing.birthNanos();
+        }
+    }
+
+    FileContent openContent() throws IOException {
+        if (content == null) {
+            if (listing == null) {
+                throw new NoSuchFileException(getPath().toString());
+            }
+            content = new FileContent(listing, source.format());
+        }
+        return content;
+    }
+
+    void closeContent() throws IOException {
+        FileContent closing = content;
+        content = null;
+        if (closing != null) {
+            closing.close();
+        }
+    }
+
+    /** Takes note of growth. Returns false if bytes that were seen before, read or not, have changed. */
+    boolean observeContent() throws IOException, InterruptedException {
+        long changeNanos = listing == null ? observedChangeNanos : listing.changeNanos();
+        boolean isChanged = changeNanos != observedChangeNanos;
+        boolean isFirstObservation = !wasObserved;
+        wasObserved = false;
+        if (content != null
+                || isChanged
+                || unverifiedLength > 0
+                || (listing != null && listing.size() != cursor.size)) {
+            FileContent current = openContent();
+            long size = current.readSize();
+            if (size > cursor.size) {
+                if (!tryAdvance(cursor.offset, size)) {
+                    return false;
+                }
+                growthNanos = System.nanoTime();
+                storeCursor(createBatch()).submit();
+                isChanged = true;
+            } else if (size < cursor.size || !hasSameSamples(current)) {
+                return false;
+            }
+            if (isChanged) {
+                observedChangeNanos = changeNanos;
+                unverifiedLength = cursor.offset;
+            }
+            if (!verifyRecords(current, isFirstObservation ? Long.MAX_VALUE : VERIFIED_BYTES_PER_POLL)) {
+                return false;
+            }
+        }
+        wasObserved = true;
+        if (spooler.isFinished()) {
+            cursor.timeMillis = System.currentTimeMillis();
+        }
         return true;
     }
 
-    @Override
-    public void close() throws IOException {
-        channel.close();
+    /** Moves the cursor, unless the file has changed since its samples were taken. */
+    boolean tryAdvance(long offset, long size) throws IOException {
+        // In this order, a rewrite at any moment fails this comparison or the next.
+        Hash sampleHash = openContent().computeSampleHash(offset, size);
+        if (!hasSameSamples(openContent())) {
+            return false;
+        }
+        cursor.offset = offset;
+        cursor.size = size;
+        cursor.sampleHash = sampleHash;
+        return true;
     }
 
-    /** Restarts a file that was rewritten, and returns the head of the file. */
-    private Bytes synchronizeCursor() throws IOException, InterruptedException {
-        long newSize = channel.size();
-        if (newSize != size) {
-            size = newSize;
-            growthNanos = System.nanoTime();
-        }
-        Bytes head = readHead(FileCursor.getHeadLength(size));
-        if (head.length() < FileCursor.getHeadLength(cursor.offset())
-                || !createCursor(head, cursor.offset(), cursor.line()).equals(cursor)) {
-            LOG.info("{}: {} has new content; reading it from the start", source.name(), path);
-            cursor = FileCursor.START;
-            context.spool().put(List.of(), cursorName, cursor.encode());
-        } else if (size < cursor.offset()) {
-            context.reportProblem(
-                    source.name(),
-                    path + " shrank from " + cursor.offset() + " to " + size + " bytes; continuing at its end");
-            cursor = createCursor(head, size, cursor.line());
-            context.spool().put(List.of(), cursorName, cursor.encode());
-        }
-        return head;
+    /** Retires this cursor, and returns the file under a new one that inherits the records before the first changed one. */
+    FollowedFile replaceRewritten() throws IOException, InterruptedException {
+        FileContent current = openContent();
+        FollowedFile successor = new FollowedFile(source, context, directory, new FileCursor(cursor.inode));
+        successor.content = current;
+        successor.cursor.name = cursor.name;
+        successor.setListing(listing);
+        var _ = successor.tryAdvance(0, current.readSize());
+        successor.cursor.inheritedEnd =
+                fingerprints.compareAll(current, successor.cursor.size).end();
+        SourceBatch batch = createBatch();
+        addGap(
+                batch,
+                Cause.FILE_REWRITTEN,
+                describeProgress() + "; continuing at byte " + successor.cursor.inheritedEnd);
+        content = null;
+        retireCursor(batch, FileCursor.State.REWRITTEN);
+        successor.storeCursor(batch).submit();
+        return successor;
     }
 
-    /** Returns what to append. A malformed record is still evidence, so it is reported and kept. */
-    private Bytes getData(InputRecord record) throws IOException {
-        Bytes data = record.data();
-        if (data == null) {
-            return context.replaceOversize(
-                    source.name(),
-                    describeLocation(record),
-                    new BoundedStream(Channels.newInputStream(channel.position(record.offset())), record.length()));
+    /** Retires the cursor of a file that has left the directory. */
+    void markMissing() throws IOException, InterruptedException {
+        SourceBatch batch = createBatch();
+        if (!isComplete()) {
+            addGap(batch, Cause.FILE_MISSING, describeProgress());
         }
-        String problem = findProblem(record);
-        if (problem != null) {
-            context.reportProblem(
-                    source.name(), describeLocation(record) + ": " + problem + "; the record is appended as it is");
-        }
-        return data;
+        retireCursor(batch, FileCursor.State.MISSING);
+        batch.submit();
+        closeContent();
     }
 
-    private @Nullable String findProblem(InputRecord record) {
-        if (record.problem() == null && source.format() == LogFormat.JSONLOG) {
-            try {
-                JsonRecords.parse(record.requireData());
-            } catch (FormatException e) {
-                return e.getMessage();
+    void deleteCursor() throws InterruptedException {
+        SourceBatch batch = createBatch();
+        fingerprints.deleteRows(batch);
+        batch.deleteCursor(encodeCursorName()).submit();
+    }
+
+    SourceBatch createBatch() {
+        return new SourceBatch(context, source.name());
+    }
+
+    SourceBatch storeCursor(SourceBatch batch) {
+        return batch.putCursor(encodeCursorName(), cursor.encode());
+    }
+
+    void addGap(SourceBatch batch, Cause cause, String detail) {
+        batch.addGap(cause, cursor.timeMillis, getPath() + ": " + detail);
+    }
+
+    private boolean verifyRecords(FileContent current, long maxLength) throws IOException, InterruptedException {
+        for (long remainingLength = maxLength; unverifiedLength > 0 && remainingLength > 0; ) {
+            Fingerprints.Match match = fingerprints.compareRange(current, cursor.size, verifiedOffset, remainingLength);
+            if (match.outcome() != Fingerprints.Outcome.EQUAL) {
+                return false;
             }
+            boolean isAtEnd = match.end() - verifiedOffset < remainingLength;
+            long length = (isAtEnd ? cursor.offset : match.end()) - verifiedOffset;
+            verifiedOffset = isAtEnd ? 0 : match.end();
+            unverifiedLength -= length;
+            remainingLength -= length;
         }
-        return record.problem();
+        if (unverifiedLength <= 0 && cursor.verifiedChangeNanos != observedChangeNanos) {
+            cursor.verifiedChangeNanos = observedChangeNanos;
+            storeCursor(createBatch()).submit();
+        }
+        return true;
     }
 
-    private String describeLocation(InputRecord record) {
-        return path + ", line " + record.line();
+    private boolean hasSameSamples(FileContent other) throws IOException {
+        return cursor.size == 0
+                || other.computeSampleHash(cursor.offset, cursor.size).equals(cursor.sampleHash);
     }
 
-    private boolean isQuietFor(Duration duration) {
-        return System.nanoTime() - growthNanos >= duration.toNanos();
+    private void retireCursor(SourceBatch batch, FileCursor.State state) {
+        listing = null;
+        wasObserved = false;
+        cursor.state = state;
+        cursor.timeMillis = System.currentTimeMillis();
+        storeCursor(batch);
     }
 
-    private Bytes readHead(int length) throws IOException {
-        return Bytes.wrap(new BoundedStream(Channels.newInputStream(channel.position(0)), length).readAllBytes());
+    private String describeProgress() {
+        return cursor.offset + " of the " + cursor.size + " bytes seen were read";
     }
 
-    private static FileCursor createCursor(Bytes head, long offset, long line) {
-        return new FileCursor(offset, line, Hash.compute(head.slice(0, FileCursor.getHeadLength(offset))));
+    private Bytes encodeCursorName() {
+        return CursorKind.FILE.startName(source.name()).writeI64(cursor.id).toBytes();
     }
 }

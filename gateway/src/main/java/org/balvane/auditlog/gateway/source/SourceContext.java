@@ -2,18 +2,26 @@ package org.balvane.auditlog.gateway.source;
 
 import java.io.IOException;
 import java.io.InputStream;
+import java.time.Duration;
 import java.util.function.UnaryOperator;
 import org.balvane.auditlog.client.input.RecordReader;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.Entry;
+import org.balvane.auditlog.format.json.GapNotice.Cause;
 import org.balvane.auditlog.format.json.Json;
 import org.balvane.auditlog.gateway.GatewayMetrics;
 import org.balvane.auditlog.gateway.store.Spool;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** What the inputs that cannot answer their senders, syslog and files, share. */
-public record SourceContext(Spool spool, UnaryOperator<Entry> sealing, Quarantine quarantine, GatewayMetrics metrics) {
+/** What the syslog listener and the file followers share. */
+record SourceContext(
+        Spool spool,
+        UnaryOperator<Entry> sealing,
+        Quarantine quarantine,
+        GatewayMetrics metrics,
+        LastingProblems problems,
+        Duration newlineTimeout) {
     private static final Logger LOG = LoggerFactory.getLogger(SourceContext.class);
 
     /** Logs and counts {@code problem}, which must not quote the input. */
@@ -23,7 +31,7 @@ public record SourceContext(Spool spool, UnaryOperator<Entry> sealing, Quarantin
     }
 
     /** Quarantines a record that is over the entry limit, and returns the notice to append in its place. */
-    Bytes replaceOversize(String source, String location, InputStream record) throws IOException {
+    Bytes replaceOversize(String source, String location, InputStream record) throws IOException, InterruptedException {
         Quarantine.Notice notice = quarantine.store(location, record);
         reportProblem(
                 source,
@@ -31,6 +39,9 @@ public record SourceContext(Spool spool, UnaryOperator<Entry> sealing, Quarantin
                         + (notice.kept()
                                 ? "it is kept in " + quarantine.getFile(notice.sha256())
                                 : "the quarantine is too full to keep it"));
+        new SourceBatch(this, source)
+                .addGap(Cause.RECORD_TOO_LARGE, System.currentTimeMillis(), location)
+                .submit();
         return Bytes.fromUtf8(Json.format(notice));
     }
 }

@@ -1,9 +1,10 @@
 package org.balvane.auditlog.gateway.source;
 
-import java.io.BufferedInputStream;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,16 +13,37 @@ import org.jspecify.annotations.Nullable;
  */
 final class SyslogFrames {
     private static final int MAX_LENGTH_DIGIT_COUNT = 9;
+    private static final int MAX_LOOKAHEAD_LENGTH = 32;
+    private static final Pattern COUNTED_FRAME_START = Pattern.compile("[1-9]\\d{0,8} <\\d{1,3}>");
 
     private final InputStream input;
+    private boolean isNewlineFramed;
+    private @Nullable IOException lineError;
 
+    /** {@code input} must support {@link InputStream#mark}. */
     SyslogFrames(InputStream input) {
-        this.input = new BufferedInputStream(input, 16 * 1024);
+        this.input = input;
+    }
+
+    /** Returns whether the next bytes match {@code pattern}. It consumes none, and waits for no more than it needs. */
+    @SuppressWarnings("JdkObsolete") // Matching a stream is what hitEnd is for.
+    static boolean startsWith(InputStream input, Pattern pattern) throws IOException {
+        input.mark(MAX_LOOKAHEAD_LENGTH);
+        StringBuilder start = new StringBuilder();
+        Matcher matcher = pattern.matcher(start);
+        for (int next; !matcher.reset().matches() && matcher.hitEnd() && (next = input.read()) >= 0; ) {
+            start.append((char) next);
+        }
+        input.reset();
+        return matcher.matches();
     }
 
     /** Returns the next message, which the caller reads to its end, or null at the end of the connection. */
     @Nullable
     InputStream openNext() throws IOException {
+        if (lineError != null) {
+            throw lineError;
+        }
         int next;
         do {
             input.mark(1);
@@ -31,7 +53,9 @@ final class SyslogFrames {
             return null;
         }
         input.reset();
-        return next == '<' ? new LineStream() : new BoundedStream(input, readLength());
+        // Under newline framing, a line without a header is the rest of a message that had a newline.
+        isNewlineFramed = next == '<' || (isNewlineFramed && !startsWith(input, COUNTED_FRAME_START));
+        return isNewlineFramed ? new LineStream() : new BoundedStream(input, readLength());
     }
 
     private int readLength() throws IOException {
@@ -50,25 +74,31 @@ final class SyslogFrames {
                 "invalid framing; expected a length of 1 to " + MAX_LENGTH_DIGIT_COUNT + " digits and a space, or '<'");
     }
 
+    /** If the connection ends before the newline, the line may still be whole. So it is kept, and the next frame fails. */
     private final class LineStream extends InputStream {
         private boolean hasEnded;
 
         @Override
-        public int read() throws IOException {
+        public int read() {
             if (hasEnded) {
                 return -1;
             }
-            int next = input.read();
-            if (next < 0) {
-                throw new EOFException("the connection ended before the message's newline");
+            try {
+                int next = input.read();
+                if (next < 0) {
+                    throw new EOFException("the connection ended before the newline of the previous message");
+                }
+                hasEnded = next == '\n';
+                return hasEnded ? -1 : next;
+            } catch (IOException e) {
+                lineError = e;
+                hasEnded = true;
+                return -1;
             }
-            hasEnded = next == '\n';
-            return hasEnded ? -1 : next;
         }
 
-        /** Unlike the inherited method, it does not suppress an exception after the first byte. */
         @Override
-        public int read(byte[] array, int offset, int length) throws IOException {
+        public int read(byte[] array, int offset, int length) {
             for (int count = 0; count < length; count++) {
                 int next = read();
                 if (next < 0) {

@@ -1,47 +1,57 @@
 package org.balvane.auditlog.gateway.source;
 
 import io.netty.handler.ssl.JdkSslContext;
-import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.SequenceInputStream;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.security.cert.X509Certificate;
 import java.time.Duration;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLSocket;
-import org.balvane.auditlog.format.Bytes;
-import org.balvane.auditlog.format.Entry;
-import org.balvane.auditlog.format.Limits;
+import org.balvane.auditlog.format.json.GapNotice.Cause;
 import org.balvane.auditlog.gateway.GatewaySettings;
 import org.balvane.auditlog.gateway.ServerTls;
 import org.balvane.auditlog.gateway.Supervisor;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Takes syslog over mutual TLS, with one virtual thread per sender. A full spool stops reading, which holds senders back. */
-public final class SyslogListener {
+/**
+ * Takes RELP and plain syslog over mutual TLS on one port, with one virtual thread per sender. A full spool stops reading, which
+ * holds senders back.
+ */
+final class SyslogListener {
+    static final String SOURCE = "syslog";
+
     private static final Logger LOG = LoggerFactory.getLogger(SyslogListener.class);
-    private static final String SOURCE = "syslog";
     private static final int MAX_CONNECTION_COUNT = 2048;
     private static final int HANDSHAKE_TIMEOUT_MILLIS = 10_000;
     private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(3);
     private static final Duration ACCEPT_RETRY_DELAY = Duration.ofSeconds(1);
+    private static final Duration REPORT_INTERVAL = Duration.ofMillis(500);
 
     private final ServerSocket server = new ServerSocket();
     private final ServerTls tls;
     private final SourceContext context;
     private final Semaphore connectionSlots = new Semaphore(MAX_CONNECTION_COUNT);
     private final Set<SSLSocket> senders = ConcurrentHashMap.newKeySet();
+    private final Map<String, Long> expirySecondsBySubject = new ConcurrentHashMap<>();
+    private final SourceWatch watch;
+    private final RelpWindows relpWindows;
+    private final RefusedSenders refusedSenders;
 
-    public SyslogListener(GatewaySettings.Syslog settings, ServerTls tls, SourceContext context, Supervisor supervisor)
+    SyslogListener(GatewaySettings.Syslog settings, ServerTls tls, SourceContext context, Supervisor supervisor)
             throws IOException {
         this.tls = tls;
         this.context = context;
+        watch = new SourceWatch(context, SOURCE, SOURCE);
+        relpWindows = new RelpWindows(context);
+        refusedSenders = new RefusedSenders(tls, context);
         try {
             server.bind(new InetSocketAddress(settings.host(), settings.port()), MAX_CONNECTION_COUNT);
         } catch (IOException e) {
@@ -49,11 +59,17 @@ public final class SyslogListener {
                     "cannot listen on " + settings.host() + ":" + settings.port() + " (syslog): " + e.getMessage(), e);
         }
         context.metrics().addSource(SOURCE);
+        context.metrics()
+                .addGauge(
+                        "sender_tls_expiry_timestamp_seconds",
+                        "The earliest expiry among the newest certificates of the senders seen since the start",
+                        () -> expirySecondsBySubject.values().stream().reduce(Long.MAX_VALUE, Math::min));
+        supervisor.start("syslog-report", this::reportForever);
         supervisor.start("syslog-accept", this::acceptSenders);
     }
 
     /** Asks the senders to close, and reads what they have sent until they do. */
-    public void drain() throws IOException, InterruptedException {
+    void drain() throws IOException, InterruptedException {
         server.close();
         for (SSLSocket sender : senders) {
             try {
@@ -64,6 +80,25 @@ public final class SyslogListener {
         }
         if (!connectionSlots.tryAcquire(MAX_CONNECTION_COUNT, DRAIN_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)) {
             LOG.info("{} syslog senders are still connected", senders.size());
+        }
+    }
+
+    private void reportForever() throws InterruptedException {
+        while (!server.isClosed()) {
+            // A listener that never had a sender has no gaps.
+            if (watch.getFirstMillis() != 0) {
+                watch.recordWatching();
+            }
+            refusedSenders.reportRefusals();
+            context.problems()
+                    .setProblems(
+                            SOURCE,
+                            "connections",
+                            connectionSlots.hasQueuedThreads() && !server.isClosed()
+                                    ? Set.of("all " + MAX_CONNECTION_COUNT
+                                            + " connections are in use, so further senders wait")
+                                    : Set.of());
+            Thread.sleep(REPORT_INTERVAL);
         }
     }
 
@@ -84,17 +119,16 @@ public final class SyslogListener {
     }
 
     private void serveSender(Socket socket) {
-        String address = String.valueOf(socket.getRemoteSocketAddress());
         try (socket;
                 SSLSocket sender = startTls(socket)) {
             senders.add(sender);
             try {
-                receiveMessages(sender, address);
+                receiveMessages(socket, sender);
             } finally {
                 senders.remove(sender);
             }
         } catch (IOException | InterruptedException e) {
-            LOG.warn("Refused the syslog connection from {}: {}", address, e.getMessage());
+            LOG.debug("The syslog connection from {} failed", socket.getRemoteSocketAddress(), e);
         } finally {
             connectionSlots.release();
         }
@@ -106,32 +140,42 @@ public final class SyslogListener {
         SSLSocket sender = (SSLSocket)
                 ((JdkSslContext) tls.getContext()).context().getSocketFactory().createSocket(socket, null, true);
         sender.setNeedClientAuth(true);
-        sender.startHandshake();
+        try {
+            sender.startHandshake();
+        } catch (IOException e) {
+            refusedSenders.recordFailure(socket.getInetAddress(), e);
+            throw e;
+        }
         socket.setSoTimeout(0);
         return sender;
     }
 
-    private void receiveMessages(SSLSocket sender, String address) throws IOException, InterruptedException {
-        Bytes subject = Bytes.fromUtf8(sender.getSession().getPeerPrincipal().getName());
-        Bytes key = subject.slice(0, Math.min(subject.length(), Limits.MAX_KEY_BYTES));
-        SyslogFrames frames = new SyslogFrames(sender.getInputStream());
-        long number = 1;
+    private void receiveMessages(Socket socket, SSLSocket sender) throws IOException, InterruptedException {
+        SyslogConnection connection = new SyslogConnection(socket, sender, context);
+        X509Certificate certificate = (X509Certificate) sender.getSession().getPeerCertificates()[0];
+        expirySecondsBySubject.merge(
+                connection.getSubject(), certificate.getNotAfter().toInstant().getEpochSecond(), Math::max);
+        refusedSenders.recordSuccess(socket.getInetAddress(), connection.getSubject());
+        watch.recordWatching();
+        // Messages may wait in socket buffers for any time, so the period of a gap starts with the connection.
+        long startMillis = System.currentTimeMillis();
         try {
+            if (RelpReceiver.isSessionStart(connection.getInput())) {
+                new RelpReceiver(connection, context.spool(), relpWindows).receiveMessages();
+                return;
+            }
+            SyslogFrames frames = new SyslogFrames(connection.getInput());
             for (InputStream frame = frames.openNext(); frame != null; frame = frames.openNext()) {
-                byte[] start = frame.readNBytes(Limits.MAX_ENTRY_BYTES + 1);
-                Bytes message = start.length <= Limits.MAX_ENTRY_BYTES
-                        ? Bytes.wrap(start)
-                        : context.replaceOversize(
-                                SOURCE,
-                                address + ", message " + number,
-                                new SequenceInputStream(new ByteArrayInputStream(start), frame));
-                context.spool().put(context.sealing().apply(new Entry(key, message)));
-                context.metrics().recordSourceRecords(SOURCE, 1);
-                number++;
+                new SourceBatch(context, SOURCE)
+                        .addRecord(
+                                connection.getKey(),
+                                connection.readMessage(frame).data())
+                        .submit();
             }
         } catch (IOException e) {
-            context.reportProblem(
-                    SOURCE, address + ", message " + number + ": " + e.getMessage() + "; the connection is closed");
+            new SourceBatch(context, SOURCE)
+                    .addGap(Cause.CONNECTION_BROKEN, startMillis, connection.reportError(e))
+                    .submit();
         }
     }
 }

@@ -37,6 +37,7 @@ final class GatewayProcess implements AutoCloseable {
             HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
     private final int member;
     private final int shardCount;
+    private boolean mayReadAnyFile = true;
     private Process process;
 
     /** {@code settings} are TOML documents that override those that {@code cluster up} wrote. */
@@ -82,8 +83,23 @@ final class GatewayProcess implements AutoCloseable {
         return Files.readString(getFile(caller + ".token")).strip();
     }
 
+    /** Makes file permissions apply to the gateway also if the tests run as root. */
+    GatewayProcess enforcePermissions() {
+        mayReadAnyFile = false;
+        return this;
+    }
+
+    Auditlog.Result runCheck() throws IOException, InterruptedException {
+        return Auditlog.run("check", "--gateway", getSettingsFile());
+    }
+
     GatewayProcess start() throws Exception {
-        process = Auditlog.createProcess("gateway", "--config", getSettingsFile())
+        ProcessBuilder builder = Auditlog.createProcess("gateway", "--config", getSettingsFile());
+        List<String> command = new ArrayList<>(builder.command());
+        if (System.getProperty("user.name").equals("root") && !mayReadAnyFile) {
+            command.addAll(0, List.of("setpriv", "--bounding-set=-dac_override,-dac_read_search", "--inh-caps=-all"));
+        }
+        process = builder.command(command)
                 .redirectErrorStream(true)
                 .redirectOutput(
                         ProcessBuilder.Redirect.appendTo(getFile("gateway.log").toFile()))
@@ -159,6 +175,14 @@ final class GatewayProcess implements AutoCloseable {
                 .filter(entry -> entry.get("member").asInt() == member
                         && decodeField(entry, "key").equals(key))
                 .map(entry -> decodeField(entry, "entry"))
+                .toList();
+    }
+
+    List<String> readGapCauses(String source) throws Exception {
+        return readOwnEntries("auditlog:gap").stream()
+                .map(JSON::readTree)
+                .filter(gap -> gap.get("source").asString().equals(source))
+                .map(gap -> gap.get("cause").asString())
                 .toList();
     }
 

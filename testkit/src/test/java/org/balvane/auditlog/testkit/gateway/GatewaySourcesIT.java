@@ -19,6 +19,7 @@ import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.Callable;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLSocket;
@@ -93,7 +94,7 @@ class GatewaySourcesIT {
         appendText(
                 logs.resolve("a.log"),
                 "\ufeff" + sample + "\r\n\r\n1,\"MRN-1\"x\r\n" + oversize + "\r\n2,\"no\r\nnewline\"");
-        try (GatewayProcess gateway = startFollowing(1, "csvlog")) {
+        try (GatewayProcess gateway = startFollowing(1, "csvlog", "newline_timeout_seconds = 1")) {
             GatewayProcess.waitUntil(
                     "25 entries", () -> gateway.readOwnEntries("csvlog").size() >= 25);
 
@@ -106,6 +107,7 @@ class GatewaySourcesIT {
                     .content()
                     .isEqualTo(oversize);
             assertThat(entries.subList(24, entries.size())).containsExactly("2,\"no\r\nnewline\"");
+            assertThat(gateway.readGapCauses("csvlog")).containsExactly("record_too_large");
             assertThat(gateway.readLog())
                     .contains("line 31: a closing CSV quote", "line 32: the record has 600002 bytes")
                     .doesNotContain("MRN-1");
@@ -152,13 +154,7 @@ class GatewaySourcesIT {
         try (GatewayProcess gateway = new GatewayProcess(cluster, 3).start()) {
             Path stranger = logs.resolve("stranger.pem");
             CertificateAuthority.create("gateway").issueClient(0).write(stranger);
-            assertThatThrownBy(() -> {
-                        try (SSLSocket socket = connectSyslog(gateway, stranger)) {
-                            socket.getOutputStream().write(frame("<13>stranger"));
-                            socket.getInputStream().read();
-                        }
-                    })
-                    .isInstanceOf(IOException.class);
+            expectRefusal(gateway, stranger);
 
             try (SSLSocket socket = connectSyslog(gateway, gateway.getFile("sender.pem"))) {
                 socket.getOutputStream().write(frame(atna));
@@ -187,10 +183,7 @@ class GatewaySourcesIT {
                 .mapToObj(number -> "<13>" + number + "x".repeat(1000))
                 .toList();
         try (GatewayProcess gateway = new GatewayProcess(cluster, 2, "files = []").start()) {
-            Path credentials = logs.resolve("writer.pem");
-            CertificateAuthority.read(gateway.getFile("authority.pem"))
-                    .issueClient(clientNumber)
-                    .write(credentials);
+            Path credentials = issueSender(gateway, clientNumber);
             // Unlike SSLSocket.close and like OpenSSL's clients, this sender closes without reading first.
             try (Socket socket = new Socket(
                     InetAddress.ofLiteral("127.0.0.1"),
@@ -203,6 +196,172 @@ class GatewaySourcesIT {
                 assertThat(socket.getInputStream().available()).isZero();
             }
             gateway.expectEntries("CN=client-" + clientNumber + ",O=gateway", messages);
+        }
+    }
+
+    @Test
+    void savesEachMessageOfRsyslogOnceThroughRestartsAndKills() throws Exception {
+        List<String> messages = FollowedSource.createRecords("relp", 15_000);
+        try (GatewayProcess gateway = new GatewayProcess(cluster, 0, "files = []").start();
+                Rsyslog rsyslog = new Rsyslog(logs, gateway, issueSender(gateway, 4))) {
+            for (int phase = 0; phase < 3; phase++) {
+                rsyslog.sendMessages(messages.subList(phase * 5000, phase * 5000 + 3000));
+                GatewayProcess.waitUntil(
+                        "messages", () -> gateway.readMetric("source_records_total{source=\"syslog\"}") > 0);
+                if (phase == 0) {
+                    gateway.terminate();
+                } else {
+                    gateway.kill();
+                }
+                rsyslog.sendMessages(messages.subList(phase * 5000 + 3000, (phase + 1) * 5000));
+                gateway.start();
+            }
+            Callable<List<String>> saved = () -> gateway.readOwnEntries("CN=client-4,O=gateway").stream()
+                    .filter(entry -> entry.contains("relp record "))
+                    .map(entry -> entry.substring(entry.indexOf("relp record ")).strip())
+                    .toList();
+            GatewayProcess.waitUntil("the last message", () -> saved.call().contains(messages.getLast()));
+
+            assertThat(saved.call()).isEqualTo(messages);
+            assertThat(gateway.readGapCauses("syslog")).containsExactly("not_watching", "not_watching", "not_watching");
+        }
+    }
+
+    @Test
+    void savesAMessageOnceThatARelpSenderRepeats() throws Exception {
+        String first = "<13>1 2027-01-08T00:00:00.000001Z ehr app - - - first";
+        String second = first.replace("first", "second");
+        String third = first.replace("first", "third");
+        try (GatewayProcess gateway = new GatewayProcess(cluster, 1, "files = []").start()) {
+            Path credentials = issueSender(gateway, 5);
+            try (SSLSocket socket = openRelp(gateway, credentials)) {
+                sendRelp(socket, "syslog", first, second);
+                gateway.kill();
+            }
+            try (SSLSocket abandoned = openRelp(gateway.start(), credentials)) {
+                sendRelp(abandoned, "syslog", second, second);
+                try (SSLSocket socket = openRelp(gateway, credentials)) {
+                    sendRelp(socket, "syslog", second, second, third);
+                    sendRelp(abandoned, "syslog", third);
+                    sendRelp(socket, "syslog", "<13>same");
+                    sendRelp(socket, "close", "");
+                }
+            }
+            try (SSLSocket socket = openRelp(gateway, credentials)) {
+                sendRelp(socket, "syslog", "<13>same");
+                socket.getOutputStream().write("9 syslog 3 too long\n".getBytes(StandardCharsets.UTF_8));
+                assertThat(socket.getInputStream().read()).isNegative();
+            }
+            try (SSLSocket socket = openRelp(gateway, credentials)) {
+                sendRelp(socket, "syslog", "<13>same", "<13>last");
+            }
+
+            gateway.expectEntries(
+                    "CN=client-5,O=gateway", List.of(first, second, second, third, "<13>same", "<13>same", "<13>last"));
+            assertThat(gateway.readGapCauses("syslog")).containsOnlyOnce("assumed_duplicate");
+        }
+    }
+
+    @Test
+    void keepsEveryLineOfPlainSyslogAndReportsACutMessage() throws Exception {
+        try (GatewayProcess gateway = new GatewayProcess(cluster, 1, "files = []").start()) {
+            try (SSLSocket socket = connectSyslog(gateway, issueSender(gateway, 6))) {
+                socket.getOutputStream()
+                        .write("<13>first line\n2 more lines\nfollow\n5 <13>a<13>cut".getBytes(StandardCharsets.UTF_8));
+            }
+
+            gateway.expectEntries(
+                    "CN=client-6,O=gateway", List.of("<13>first line", "2 more lines", "follow", "<13>a", "<13>cut"));
+            GatewayProcess.waitUntil(
+                    "the gap entry", () -> gateway.readGapCauses("syslog").contains("connection_broken"));
+        }
+    }
+
+    @Test
+    void reportsASenderWithAnExpiredCertificateUntilItIsRenewed() throws Exception {
+        String gauge = "source_lasting_problems{source=\"syslog\"}";
+        try (GatewayProcess gateway = new GatewayProcess(cluster, 1, "files = []").start()) {
+            Path expired = logs.resolve("expired.pem");
+            CertificateAuthority.read(gateway.getFile("authority.pem"))
+                    .withValidity(Duration.ofDays(-1))
+                    .issueClient(7)
+                    .write(expired);
+            new Socket(
+                            InetAddress.getLoopbackAddress(),
+                            gateway.readSettings().syslog().port())
+                    .close();
+            expectRefusal(gateway, expired);
+
+            GatewayProcess.waitUntil(
+                    "the gap entry", () -> gateway.readGapCauses("syslog").contains("sender_refused"));
+            assertThat(gateway.readMetric(gauge)).isEqualTo(1);
+            assertThat(gateway.runCheck().expectExitCode(2).output()).contains("CN=client-7,O=gateway");
+
+            connectSyslog(gateway, issueSender(gateway, 7)).close();
+            GatewayProcess.waitUntil("no problem", () -> gateway.readMetric(gauge) == 0);
+        }
+    }
+
+    @Test
+    void offersTheMandatoryCipherSuiteAlsoAfterARenewal() throws Exception {
+        String suite = "TLS_ECDHE_RSA_WITH_AES_128_GCM_SHA256";
+        try (GatewayProcess gateway = new GatewayProcess(cluster, 1, "files = []").start()) {
+            Path file = gateway.getFile("gateway.pem");
+            Credentials initial = Credentials.read(file);
+            for (Credentials credentials : List.of(
+                    initial,
+                    CertificateAuthority.read(gateway.getFile("authority.pem")).renew(initial))) {
+                credentials.write(file);
+                GatewayProcess.waitUntil("the certificate", () -> {
+                    try (SSLSocket socket = startTls(
+                            gateway,
+                            gateway.getFile("sender.pem"),
+                            new Socket(
+                                    InetAddress.getLoopbackAddress(),
+                                    gateway.readSettings().syslog().port()),
+                            "TLSv1.2",
+                            suite)) {
+                        assertThat(socket.getSession().getCipherSuite()).isEqualTo(suite);
+                        return socket.getSession().getPeerCertificates()[0].equals(credentials.certificate());
+                    }
+                });
+            }
+        }
+    }
+
+    private Path issueSender(GatewayProcess gateway, int clientNumber) throws IOException {
+        Path file = logs.resolve("sender-" + clientNumber + ".pem");
+        CertificateAuthority.read(gateway.getFile("authority.pem"))
+                .issueClient(clientNumber)
+                .write(file);
+        return file;
+    }
+
+    private static void expectRefusal(GatewayProcess gateway, Path credentials) {
+        assertThatThrownBy(() -> {
+                    try (SSLSocket socket = connectSyslog(gateway, credentials)) {
+                        socket.getOutputStream().write(frame("<13>refused"));
+                        socket.getInputStream().read();
+                    }
+                })
+                .isInstanceOf(IOException.class);
+    }
+
+    private static SSLSocket openRelp(GatewayProcess gateway, Path credentials) throws IOException {
+        SSLSocket socket = connectSyslog(gateway, credentials);
+        sendRelp(socket, "open", "relp_version=0\ncommands=syslog");
+        return socket;
+    }
+
+    /** Sends one frame for each of {@code payloads}, and expects it to be acknowledged. */
+    private static void sendRelp(SSLSocket socket, String command, String... payloads) throws IOException {
+        for (String payload : payloads) {
+            socket.getOutputStream()
+                    .write(("1 " + command + " " + (payload.length() + " " + payload).strip() + "\n")
+                            .getBytes(StandardCharsets.UTF_8));
+            byte[] response = new byte[1024];
+            int length = Math.max(0, socket.getInputStream().read(response));
+            assertThat(new String(response, 0, length, StandardCharsets.UTF_8)).matches("(?s)1 rsp \\d+ 200 OK.*\n");
         }
     }
 
@@ -229,7 +388,8 @@ class GatewaySourcesIT {
                 "TLSv1.3");
     }
 
-    private static SSLSocket startTls(GatewayProcess gateway, Path credentials, Socket connection, String protocol)
+    private static SSLSocket startTls(
+            GatewayProcess gateway, Path credentials, Socket connection, String protocol, String... suites)
             throws IOException {
         JdkSslContext context = (JdkSslContext) SslContextBuilder.forClient()
                 .sslProvider(SslProvider.JDK)
@@ -239,6 +399,9 @@ class GatewaySourcesIT {
         SSLSocket socket = (SSLSocket)
                 context.context().getSocketFactory().createSocket(connection, "127.0.0.1", connection.getPort(), true);
         socket.setEnabledProtocols(new String[] {protocol});
+        if (suites.length > 0) {
+            socket.setEnabledCipherSuites(suites);
+        }
         socket.startHandshake();
         return socket;
     }

@@ -203,7 +203,9 @@ class HospitalIT {
         assertThat(foreignView)
                 .hasSizeGreaterThan(2 * PHASE_COUNT * PHASE_LENGTH)
                 .allSatisfy(entry -> {
-                    assertThat(entry.get("seal").asString()).isEqualTo("closed");
+                    boolean isGapEntry =
+                            GatewayProcess.decodeField(entry, "key").equals("auditlog:gap");
+                    assertThat(entry.get("seal").asString().equals("closed")).isEqualTo(!isGapEntry);
                     assertThat(GatewayProcess.decodeField(entry, "key") + GatewayProcess.decodeField(entry, "entry"))
                             .doesNotContain(IDENTIFIER);
                 });

@@ -22,7 +22,8 @@ final class Postgres implements AutoCloseable {
     private final Path programs = findPrograms();
     private final Path directory;
 
-    Postgres() throws IOException, InterruptedException {
+    /** Uses the settings of docs/sources.md, and then {@code overrides}. */
+    Postgres(String... overrides) throws IOException, InterruptedException {
         directory = Files.createTempDirectory("auditlog-postgres");
         if (IS_ROOT) {
             Files.setOwner(
@@ -31,18 +32,25 @@ final class Postgres implements AutoCloseable {
         }
         runProgram("", "initdb", "--pgdata=data", "--encoding=UTF8", "--no-locale", "--no-sync");
         Files.writeString(
-                directory.resolve("data/postgresql.conf"), """
+                directory.resolve("data/postgresql.conf"),
+                Documentation.readCodeBlock("sources.md", "logging_collector")
+                        + """
                 listen_addresses = ''
                 unix_socket_directories = '%s'
                 fsync = off
                 shared_preload_libraries = 'pgaudit'
                 pgaudit.log = 'read, write, ddl'
                 pgaudit.log_parameter = on
-                logging_collector = on
+                log_directory = 'log'
                 log_destination = 'jsonlog, csvlog'
-                log_filename = 'postgresql-%%Y%%m%%d-%%H%%M%%S.log'
                 log_rotation_size = 64kB
-                """.formatted(directory), StandardOpenOption.APPEND);
+                """.formatted(directory)
+                        + String.join("\n", overrides),
+                StandardOpenOption.APPEND);
+        start();
+    }
+
+    void start() throws IOException, InterruptedException {
         runProgram("", "pg_ctl", "start", "--pgdata=data", "--log=server.log");
     }
 

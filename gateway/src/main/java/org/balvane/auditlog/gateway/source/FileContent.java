@@ -1,0 +1,119 @@
+package org.balvane.auditlog.gateway.source;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.NoSuchFileException;
+import java.security.DigestOutputStream;
+import java.security.MessageDigest;
+import java.util.regex.Pattern;
+import org.balvane.auditlog.client.input.InputRecord;
+import org.balvane.auditlog.client.input.RecordFormat;
+import org.balvane.auditlog.client.input.RecordReader;
+import org.balvane.auditlog.format.Bytes;
+import org.balvane.auditlog.format.Encoder;
+import org.balvane.auditlog.format.Hash;
+import org.balvane.auditlog.gateway.GatewaySettings.LogFormat;
+
+/** The bytes of one open log file. They stay readable after the file is renamed or deleted. */
+final class FileContent implements AutoCloseable {
+    static final int SAMPLE_LENGTH = 4096;
+
+    /** In hexadecimal, how gzip, zstd, xz, bzip2, LZ4 and ZIP files start. */
+    private static final Pattern COMPRESSED_START =
+            Pattern.compile("1f8b|28b52ffd|fd377a585a00|425a683.314159|04224d18|504b0304");
+
+    private final FileChannel channel;
+    private final FileListing.Identity identity;
+    private final LogFormat format;
+
+    /** Throws {@link NoSuchFileException} if the listed path names another file by now. */
+    FileContent(FileListing listing, LogFormat format) throws IOException {
+        this.identity = listing.identity();
+        this.format = format;
+        channel = FileChannel.open(listing.path());
+        try {
+            if (!FileListing.Identity.read(listing.path()).equals(identity)) {
+                throw new NoSuchFileException(listing.path().toString());
+            }
+        } catch (IOException e) {
+            channel.close();
+            throw e;
+        }
+    }
+
+    FileListing.Identity getIdentity() {
+        return identity;
+    }
+
+    long readSize() throws IOException {
+        return channel.size();
+    }
+
+    void requireUncompressed() throws IOException {
+        if (COMPRESSED_START.matcher(readRange(0, 8).toHex()).lookingAt()) {
+            throw new IOException("it is compressed; decompress it, or exclude it from files.pattern");
+        }
+    }
+
+    /** Returns the bytes from {@code start} up to {@code end}, or up to the end of a shorter file. */
+    InputStream openRange(long start, long end) {
+        return new BlockStream() {
+            private long position = start;
+
+            @Override
+            public int read(byte[] array, int offset, int length) throws IOException {
+                if (position >= end) {
+                    return -1;
+                }
+                int count =
+                        channel.read(ByteBuffer.wrap(array, offset, (int) Math.min(length, end - position)), position);
+                position += Math.max(count, 0);
+                return count;
+            }
+        };
+    }
+
+    Bytes readRange(long start, long end) throws IOException {
+        return Bytes.wrap(openRange(start, end).readAllBytes());
+    }
+
+    InputStream openRecord(InputRecord record) {
+        return new BoundedStream(openRange(record.offset(), Long.MAX_VALUE), record.length());
+    }
+
+    RecordReader openRecords(long offset, long line, long end) {
+        return new RecordReader(
+                openRange(offset, end),
+                format == LogFormat.CSVLOG ? RecordFormat.CSV : RecordFormat.LINES,
+                offset,
+                line);
+    }
+
+    /** Hashes the first bytes of the file, those before {@code offset} and those before {@code size}. */
+    Hash computeSampleHash(long offset, long size) throws IOException {
+        Encoder samples = new Encoder(4 * SAMPLE_LENGTH);
+        for (long end : new long[] {Math.min(size, SAMPLE_LENGTH), offset, size}) {
+            samples.write(readRange(Math.max(0, end - SAMPLE_LENGTH), end));
+        }
+        return Hash.compute(samples.toBytes());
+    }
+
+    /** Returns 64 bits that depend on the bytes and the offset of {@code record}. */
+    long computeFingerprint(InputRecord record) throws IOException {
+        Bytes data = record.data();
+        if (data == null) {
+            MessageDigest digest = Hash.createDigest();
+            openRecord(record).transferTo(new DigestOutputStream(OutputStream.nullOutputStream(), digest));
+            data = Bytes.wrap(digest.digest());
+        }
+        return Hash.compute(data).word0() + record.offset();
+    }
+
+    @Override
+    public void close() throws IOException {
+        channel.close();
+    }
+}

@@ -1,0 +1,193 @@
+package org.balvane.auditlog.gateway.source;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import org.balvane.auditlog.client.input.InputRecord;
+import org.balvane.auditlog.client.input.RecordReader;
+import org.balvane.auditlog.format.Bytes;
+import org.balvane.auditlog.format.FormatException;
+import org.balvane.auditlog.format.Limits;
+import org.balvane.auditlog.format.json.GapNotice.Cause;
+import org.balvane.auditlog.gateway.GatewaySettings.FileSource;
+import org.balvane.auditlog.gateway.GatewaySettings.LogFormat;
+import org.balvane.auditlog.gateway.JsonRecords;
+import org.jspecify.annotations.Nullable;
+
+/** Moves the records of one file into the spool, each batch atomically with the cursor and the fingerprints. */
+final class RecordSpooler {
+    private static final int MAX_BATCH_BYTES = 1 << 20;
+    /** Stands for the envelope, which dominates the size of a short record. */
+    private static final int RECORD_OVERHEAD_BYTES = 2048;
+    /** A whole JSON object cannot continue, so it waits only this long for its newline. */
+    private static final Duration JSON_OBJECT_TIMEOUT = Duration.ofSeconds(3);
+
+    private final FileSource source;
+    private final SourceContext context;
+    private final FollowedFile file;
+    private final FileCursor cursor;
+    /** The size at which the file had no further terminated record. */
+    private long scannedSize;
+    /** The unterminated record that ends at {@code scannedSize}, until it is in the spool. */
+    private @Nullable InputRecord tail;
+
+    RecordSpooler(FileSource source, SourceContext context, FollowedFile file, FileCursor cursor) {
+        this.source = source;
+        this.context = context;
+        this.file = file;
+        this.cursor = cursor;
+        this.scannedSize = cursor.offset;
+    }
+
+    /** Returns whether the file may have terminated records that are not in the spool. */
+    boolean hasBacklog() {
+        return scannedSize != cursor.size;
+    }
+
+    boolean isFinished() {
+        return !hasBacklog() && tail == null;
+    }
+
+    /** Returns why a file that keeps growing yields no record, or null. */
+    @Nullable
+    String findLastingProblem() {
+        return tail == null || tail.data() != null
+                ? null
+                : describeLocation(tail) + ": no record ends within " + Limits.MAX_ENTRY_BYTES
+                        + " bytes; expected LF or CRLF outside CSV quotes";
+    }
+
+    /** Spools the next batch, and returns whether there was one. */
+    boolean spoolNextBatch() throws IOException, InterruptedException {
+        if (hasBacklog()) {
+            return spoolTerminated(file.openContent());
+        }
+        return tail != null
+                && file.getQuietTime().compareTo(getTimeout(tail)) >= 0
+                && spoolTail(file.openContent(), tail);
+    }
+
+    private boolean spoolTerminated(FileContent content) throws IOException, InterruptedException {
+        RecordReader reader = content.openRecords(cursor.offset, cursor.line, cursor.size);
+        SourceBatch batch = file.createBatch();
+        List<Long> fingerprints = new ArrayList<>();
+        long unterminatedFingerprint = cursor.unterminatedFingerprint;
+        long recordsEnd = 0;
+        long byteCount = 0;
+        for (InputRecord record; byteCount < MAX_BATCH_BYTES && (record = reader.readTerminated()) != null; ) {
+            fingerprints.add(content.computeFingerprint(record));
+            recordsEnd = reader.getOffset();
+            int entryCount = 1;
+            if (!isInherited(record)) {
+                if (fingerprints.getLast() != unterminatedFingerprint) {
+                    entryCount = addRecord(batch, content, record, unterminatedFingerprint != 0);
+                }
+                unterminatedFingerprint = 0;
+            }
+            byteCount += record.length() + (long) entryCount * RECORD_OVERHEAD_BYTES;
+        }
+        long offset = reader.getOffset();
+        long line = reader.getLine();
+        boolean isAtEnd = byteCount < MAX_BATCH_BYTES;
+        InputRecord last = isAtEnd ? reader.readNext() : null;
+        boolean isLastSaved =
+                last == null || isInherited(last) || content.computeFingerprint(last) == unterminatedFingerprint;
+        if (!file.tryAdvance(offset, cursor.size)) {
+            return false;
+        }
+        cursor.line = line;
+        cursor.unterminatedFingerprint = unterminatedFingerprint;
+        scannedSize = isAtEnd ? cursor.size : offset;
+        tail = isLastSaved ? null : last;
+        if (!fingerprints.isEmpty()) {
+            int headCount =
+                    Math.min(fingerprints.size(), FileCursor.MAX_HEAD_RECORD_COUNT - cursor.headFingerprints.size());
+            cursor.headFingerprints.addAll(fingerprints.subList(0, headCount));
+            file.getFingerprints().addRow(batch, recordsEnd, fingerprints);
+        }
+        file.storeCursor(batch).submit();
+        return true;
+    }
+
+    /** The cursor stays before {@code record}, so that it is saved whole if its writer does continue. */
+    private boolean spoolTail(FileContent content, InputRecord record) throws IOException, InterruptedException {
+        SourceBatch batch = file.createBatch();
+        long fingerprint = content.computeFingerprint(record);
+        addRecord(batch, content, record, cursor.unterminatedFingerprint != 0);
+        if (!file.tryAdvance(cursor.offset, cursor.size)) {
+            return false;
+        }
+        cursor.unterminatedFingerprint = fingerprint;
+        tail = null;
+        file.storeCursor(batch).submit();
+        return true;
+    }
+
+    /** Returns the number of entries. A malformed record is still evidence, so it is reported and kept. */
+    private int addRecord(SourceBatch batch, FileContent content, InputRecord record, boolean isStartSaved)
+            throws IOException, InterruptedException {
+        if (isStartSaved || record.offset() < cursor.inheritedEnd) {
+            file.addGap(batch, Cause.RECORD_CONTINUED, "line " + record.line());
+        }
+        Bytes data = record.data();
+        List<Bytes> parts;
+        if (data == null || TornRecords.hasHole(data)) {
+            parts = TornRecords.splitAtHoles(content.openRecord(record));
+        } else {
+            parts = splitMalformed(record, data);
+        }
+        if (parts == null) {
+            parts = List.of(
+                    context.replaceOversize(source.name(), describeLocation(record), content.openRecord(record)));
+        } else if (parts.size() != 1 || parts.getFirst().length() != record.length()) {
+            file.addGap(batch, Cause.RECORD_TORN, "line " + record.line());
+        }
+        Bytes key = Bytes.fromUtf8(source.name());
+        parts.forEach(part -> batch.addRecord(key, part));
+        return parts.size();
+    }
+
+    private List<Bytes> splitMalformed(InputRecord record, Bytes data) {
+        String problem = findProblem(record);
+        if (problem != null) {
+            context.reportProblem(
+                    source.name(), describeLocation(record) + ": " + problem + "; all its bytes are appended");
+        }
+        // A CSV record that was torn outside quotes is still well-formed together with its successor.
+        boolean mayBeTorn = problem != null
+                || (source.format() == LogFormat.CSVLOG
+                        && record.offset() == cursor.inheritedEnd
+                        && record.offset() > 0);
+        return mayBeTorn ? TornRecords.splitAtRecordStart(data, source.format()) : List.of(data);
+    }
+
+    private boolean isInherited(InputRecord record) {
+        return record.offset() + record.length() <= cursor.inheritedEnd;
+    }
+
+    private Duration getTimeout(InputRecord record) {
+        boolean isJsonObject = source.format() == LogFormat.JSONLOG
+                && findProblem(record) == null
+                && record.requireData().toUtf8().endsWith("}");
+        return isJsonObject
+                ? Collections.min(List.of(JSON_OBJECT_TIMEOUT, context.newlineTimeout()))
+                : context.newlineTimeout();
+    }
+
+    private @Nullable String findProblem(InputRecord record) {
+        if (record.problem() == null && source.format() == LogFormat.JSONLOG) {
+            try {
+                JsonRecords.parse(record.requireData());
+            } catch (FormatException e) {
+                return e.getMessage();
+            }
+        }
+        return record.problem();
+    }
+
+    private String describeLocation(InputRecord record) {
+        return file.getPath() + ", line " + record.line();
+    }
+}

@@ -1,0 +1,146 @@
+package org.balvane.auditlog.gateway.source;
+
+import java.io.IOException;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.DirectoryIteratorException;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.PathMatcher;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.nio.file.attribute.FileTime;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.balvane.auditlog.gateway.GatewaySettings.FileSource;
+import org.jspecify.annotations.Nullable;
+
+/** Lists the files of one source. A bad entry is a problem of its own, and hides no other. */
+public final class SourceDirectory {
+    /** A name with a rotation number or date appended, such as app.log.1 or app.log-20270108. */
+    private static final Pattern ROTATED_NAME = Pattern.compile("(.*[^0-9._-][0-9]*)[._-][0-9][0-9._-]*");
+
+    /**
+     * @param files oldest first, with one name per file
+     * @param problemsByName the entries whose attributes are unreadable or unusable
+     */
+    record Scan(List<FileListing> files, Map<String, String> problemsByName) {}
+
+    private final Path directory;
+    private final FileSource source;
+    private final PathMatcher pattern;
+
+    public SourceDirectory(Path settingsFile, FileSource source) {
+        this.directory = settingsFile.resolveSibling(source.directory());
+        this.source = source;
+        this.pattern = directory.getFileSystem().getPathMatcher("glob:" + source.pattern());
+    }
+
+    /** Opens every matching file under this process's account and returns their count, or throws with the first problem. */
+    public int checkFiles() throws IOException {
+        Scan scan = scanFiles(Long.MAX_VALUE, _ -> false);
+        List<String> problems = new ArrayList<>(scan.problemsByName().values());
+        for (FileListing listing : scan.files()) {
+            try (FileContent content = new FileContent(listing, source.format())) {
+                content.requireUncompressed();
+            } catch (NoSuchFileException _) {
+                // It was rotated since the scan.
+            } catch (IOException e) {
+                problems.add(describeError(listing.path(), e));
+            }
+        }
+        if (!problems.isEmpty()) {
+            throw new IOException(source.name() + ": " + summarizeProblems(problems));
+        }
+        return scan.files().size();
+    }
+
+    public static String summarizeProblems(List<String> problems) {
+        return problems.getFirst() + (problems.size() == 1 ? "" : " (and " + (problems.size() - 1) + " more)");
+    }
+
+    static String describeError(Path path, IOException error) {
+        return "cannot read " + path + ": " + (error instanceof AccessDeniedException ? "permission denied" : error);
+    }
+
+    Path getPath() {
+        return directory;
+    }
+
+    /**
+     * Lists the selected files, and those whose names pass {@code extraNames}. A file is selected if its name matches the
+     * pattern, or is a rotated form of such a name and the file was modified after {@code sinceMillis}.
+     */
+    Scan scanFiles(long sinceMillis, Predicate<String> extraNames) throws IOException {
+        // Without creation times, Java reports the modification time as both.
+        BasicFileAttributes own = Files.readAttributes(directory, BasicFileAttributes.class);
+        boolean hasBirthTimes = !own.creationTime().equals(own.lastModifiedTime());
+        Map<FileListing.Identity, FileListing> files = new HashMap<>();
+        Map<String, String> problemsByName = new TreeMap<>();
+        try (DirectoryStream<Path> paths = Files.newDirectoryStream(directory)) {
+            for (Path path : paths) {
+                String name = String.valueOf(path.getFileName());
+                boolean matches = pattern.matches(path.getFileName());
+                Matcher rotated = ROTATED_NAME.matcher(name);
+                boolean isRotated = rotated.matches() && pattern.matches(Path.of(rotated.group(1)));
+                if (!matches && !isRotated && !extraNames.test(name)) {
+                    continue;
+                }
+                try {
+                    FileListing listing = findListing(
+                            path, hasBirthTimes, matches ? Long.MIN_VALUE : isRotated ? sinceMillis : Long.MAX_VALUE);
+                    if (listing != null) {
+                        files.merge(
+                                listing.identity(), listing, (first, second) -> first.isSelected() ? first : second);
+                    }
+                } catch (IOException e) {
+                    if (matches || isRotated) {
+                        problemsByName.put(name, describeError(path, e));
+                    }
+                }
+            }
+        } catch (DirectoryIteratorException e) {
+            throw new IOException(e.getMessage(), e);
+        }
+        return new Scan(files.values().stream().sorted(FileListing.OLDEST_FIRST).toList(), problemsByName);
+    }
+
+    /** Returns null for a directory or a name that no longer exists. */
+    private static @Nullable FileListing findListing(Path path, boolean hasBirthTimes, long selectedSinceMillis)
+            throws IOException {
+        Map<String, Object> attributes;
+        try {
+            attributes = Files.readAttributes(
+                    path, "unix:dev,ino,size,ctime,creationTime,lastModifiedTime,isDirectory,isOther");
+        } catch (NoSuchFileException e) {
+            if (Files.isSymbolicLink(path)) {
+                throw new IOException("the target of the symbolic link is missing", e);
+            }
+            return null;
+        }
+        if (Boolean.TRUE.equals(attributes.get("isOther"))) {
+            throw new IOException("it is a pipe, socket or device; expected a regular file");
+        }
+        return Boolean.FALSE.equals(attributes.get("isDirectory"))
+                        && attributes.get("creationTime") instanceof FileTime birthTime
+                        && attributes.get("ctime") instanceof FileTime changeTime
+                        && attributes.get("lastModifiedTime") instanceof FileTime modifiedTime
+                        && attributes.get("size") instanceof Long size
+                ? new FileListing(
+                        path,
+                        FileListing.Identity.fromAttributes(attributes),
+                        hasBirthTimes || !birthTime.equals(modifiedTime) ? birthTime.to(TimeUnit.NANOSECONDS) : 0,
+                        changeTime.to(TimeUnit.NANOSECONDS),
+                        modifiedTime,
+                        size,
+                        modifiedTime.toMillis() >= selectedSinceMillis)
+                : null;
+    }
+}

@@ -1,0 +1,55 @@
+package org.balvane.auditlog.gateway.source;
+
+import java.time.Duration;
+import org.balvane.auditlog.format.Bytes;
+import org.balvane.auditlog.format.Encoder;
+import org.balvane.auditlog.format.json.GapNotice.Cause;
+
+/** Stores when a source was last watched, and appends a gap entry for each period in which it was not. Thread-safe. */
+final class SourceWatch {
+    private static final Duration STORE_INTERVAL = Duration.ofSeconds(5);
+    /** A running gateway that has not looked at a source for this long was paused, or could not list the directory. */
+    private static final Duration MAX_INTERVAL = Duration.ofSeconds(30);
+
+    private final SourceContext context;
+    private final String source;
+    private final Bytes cursorName;
+    private long firstMillis;
+    private long lastMillis;
+    private boolean isAfterStartup = true;
+
+    /** {@code type} tells the syslog listener from a file source of the same name. */
+    SourceWatch(SourceContext context, String source, String type) {
+        this.context = context;
+        this.source = source;
+        cursorName = CursorKind.WATCH.startName(source).writeString(type).toBytes();
+        CursorKind.scanPrefix(context.spool(), cursorName, (_, value) -> {
+            firstMillis = value.readI64();
+            lastMillis = value.readI64();
+        });
+    }
+
+    /** Returns when this data directory first watched the source, or 0 if it never did. */
+    synchronized long getFirstMillis() {
+        return firstMillis;
+    }
+
+    synchronized void recordWatching() throws InterruptedException {
+        long nowMillis = System.currentTimeMillis();
+        if (!isAfterStartup && Math.abs(nowMillis - lastMillis) < STORE_INTERVAL.toMillis()) {
+            return;
+        }
+        SourceBatch batch = new SourceBatch(context, source);
+        if (firstMillis == 0) {
+            firstMillis = nowMillis;
+        } else if (isAfterStartup || nowMillis - lastMillis > MAX_INTERVAL.toMillis()) {
+            batch.addGap(Cause.NOT_WATCHING, lastMillis, isAfterStartup ? "a restart" : "an interruption");
+        }
+        isAfterStartup = false;
+        lastMillis = nowMillis;
+        batch.putCursor(
+                        cursorName,
+                        new Encoder().writeI64(firstMillis).writeI64(lastMillis).toBytes())
+                .submit();
+    }
+}

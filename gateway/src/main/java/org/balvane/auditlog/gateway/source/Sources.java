@@ -1,0 +1,57 @@
+package org.balvane.auditlog.gateway.source;
+
+import java.io.IOException;
+import java.time.Duration;
+import org.balvane.auditlog.format.json.GapNotice;
+import org.balvane.auditlog.format.json.Json;
+import org.balvane.auditlog.gateway.GatewayFiles;
+import org.balvane.auditlog.gateway.GatewayMetrics;
+import org.balvane.auditlog.gateway.GatewaySettings;
+import org.balvane.auditlog.gateway.GatewaySettings.FileSource;
+import org.balvane.auditlog.gateway.Supervisor;
+import org.balvane.auditlog.gateway.store.Spool;
+import org.jspecify.annotations.Nullable;
+
+/** Starts and stops the syslog listener and the file followers. */
+public final class Sources {
+    private final SourceContext context;
+    private final @Nullable SyslogListener syslogListener;
+
+    public Sources(GatewayFiles files, Spool spool, GatewayMetrics metrics, Supervisor supervisor)
+            throws IOException, InterruptedException {
+        GatewaySettings settings = files.settings();
+        context = new SourceContext(
+                spool,
+                files.sealing(),
+                new Quarantine(files.getDataDirectory().resolve("rejected"), settings.spoolBytes()),
+                metrics,
+                new LastingProblems(files.getDataDirectory(), metrics),
+                Duration.ofSeconds(settings.newlineTimeoutSeconds()));
+        // An alert must also see a gap that was appended just before a crash.
+        CursorKind.LAST_GAP.scanRows(
+                spool,
+                (_, value) ->
+                        metrics.setLastGap(Json.parse(value.readRaw(value.getRemainingLength()), GapNotice.class)));
+        syslogListener = files.syslogTls() == null
+                ? null
+                : new SyslogListener(settings.syslog(), files.syslogTls(), context, supervisor);
+        for (FileSource source : settings.files()) {
+            supervisor.start("files-" + source.name(), new FileFollower(files.file(), source, context)::followForever);
+        }
+        // From here on, a crash is a period in which the sources were not watched.
+        spool.flush();
+        supervisor.start("source-problems", context.problems()::reportForever);
+    }
+
+    public LastingProblems getProblems() {
+        return context.problems();
+    }
+
+    /** Makes durable what syslog senders have sent. */
+    public void drain() throws IOException, InterruptedException {
+        if (syslogListener != null) {
+            syslogListener.drain();
+        }
+        context.spool().flush();
+    }
+}

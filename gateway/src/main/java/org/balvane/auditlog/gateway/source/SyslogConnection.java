@@ -1,0 +1,88 @@
+package org.balvane.auditlog.gateway.source;
+
+import java.io.BufferedInputStream;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.SequenceInputStream;
+import java.net.Socket;
+import java.nio.charset.StandardCharsets;
+import java.security.DigestInputStream;
+import javax.net.ssl.SSLSocket;
+import org.balvane.auditlog.format.Bytes;
+import org.balvane.auditlog.format.Hash;
+import org.balvane.auditlog.format.Limits;
+
+/** One authenticated sender's connection, in either protocol. */
+final class SyslogConnection {
+    /** {@code hash} covers the bytes that were sent, also if {@code data} is the notice of an oversize message. */
+    record Message(Bytes data, Hash hash) {}
+
+    private final Socket transport;
+    private final SSLSocket socket;
+    private final SourceContext context;
+    private final InputStream input;
+    private final String subject;
+    private final Bytes key;
+    private long messageNumber = 1;
+
+    SyslogConnection(Socket transport, SSLSocket socket, SourceContext context) throws IOException {
+        this.transport = transport;
+        this.socket = socket;
+        this.context = context;
+        input = new BufferedInputStream(socket.getInputStream(), 16 * 1024);
+        subject = socket.getSession().getPeerPrincipal().getName();
+        Bytes encoded = Bytes.fromUtf8(subject);
+        key = encoded.slice(0, Math.min(encoded.length(), Limits.MAX_KEY_BYTES));
+    }
+
+    /** Returns a stream that supports {@link InputStream#mark}. */
+    InputStream getInput() {
+        return input;
+    }
+
+    String getSubject() {
+        return subject;
+    }
+
+    Bytes getKey() {
+        return key;
+    }
+
+    /** Returns whether unread bytes have arrived, decrypted or not. */
+    boolean hasInput() throws IOException {
+        return input.available() > 0 || transport.getInputStream().available() > 0;
+    }
+
+    void writeText(String text) throws IOException {
+        socket.getOutputStream().write(text.getBytes(StandardCharsets.US_ASCII));
+    }
+
+    /** Reads {@code frame} to its end. */
+    Message readMessage(InputStream frame) throws IOException, InterruptedException {
+        byte[] start = frame.readNBytes(Limits.MAX_ENTRY_BYTES + 1);
+        Message message;
+        if (start.length <= Limits.MAX_ENTRY_BYTES) {
+            message = new Message(Bytes.wrap(start), Hash.compute(Bytes.wrap(start)));
+        } else {
+            DigestInputStream whole = new DigestInputStream(
+                    new SequenceInputStream(new ByteArrayInputStream(start), frame), Hash.createDigest());
+            Bytes notice = context.replaceOversize(SyslogListener.SOURCE, describeLocation(), whole);
+            message = new Message(
+                    notice, Hash.fromBytes(Bytes.wrap(whole.getMessageDigest().digest())));
+        }
+        messageNumber++;
+        return message;
+    }
+
+    /** Logs and counts the error that ends the connection, and returns its description. */
+    String reportError(IOException error) {
+        String problem = describeLocation() + ": " + error.getMessage() + "; the connection is closed";
+        context.reportProblem(SyslogListener.SOURCE, problem);
+        return problem;
+    }
+
+    private String describeLocation() {
+        return transport.getRemoteSocketAddress() + ", message " + messageNumber;
+    }
+}

@@ -1,0 +1,82 @@
+package org.balvane.auditlog.gateway.source;
+
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.balvane.auditlog.format.Bytes;
+import org.balvane.auditlog.format.Limits;
+import org.balvane.auditlog.gateway.GatewaySettings.LogFormat;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Separates the records that share a line after a writer's crash: the start of one record, perhaps a hole of zero bytes, and
+ * then the first record of the restarted writer.
+ */
+final class TornRecords {
+    /** A shorter run of zero bytes is data. */
+    private static final int MIN_HOLE_LENGTH = 64;
+    /** How PostgreSQL starts a record. A JSON string cannot hold this, because its quotes are escaped. */
+    private static final Pattern JSONLOG_START = Pattern.compile("\\{\"timestamp\":\"");
+    /** The time, user, database, process, host and session. Inside a CSV field, the quotes would be doubled. */
+    private static final Pattern CSVLOG_START = Pattern.compile(
+            "\\d{4}-\\d\\d-\\d\\d \\d\\d:\\d\\d:\\d\\d\\.\\d{3} [^ ,]{1,16},Q,Q,\\d{1,10},Q,[0-9a-f]{1,16}\\.[0-9a-f]{1,8},"
+                    .replace("Q", "(?:\"[^\"]{1,300}\")?"));
+
+    private TornRecords() {}
+
+    static boolean hasHole(Bytes record) {
+        int zeroCount = 0;
+        for (int i = 0; i < record.length() && zeroCount < MIN_HOLE_LENGTH; i++) {
+            zeroCount = record.array()[record.offset() + i] == 0 ? zeroCount + 1 : 0;
+        }
+        return zeroCount == MIN_HOLE_LENGTH;
+    }
+
+    /** Returns the parts of {@code record} around its holes, or null if together they are over the entry limit. */
+    static @Nullable List<Bytes> splitAtHoles(InputStream record) throws IOException {
+        List<Bytes> parts = new ArrayList<>();
+        ByteArrayOutputStream part = new ByteArrayOutputStream();
+        byte[] buffer = new byte[64 * 1024];
+        long keptLength = 0;
+        long zeroCount = 0;
+        for (int length = record.read(buffer); length >= 0; length = record.read(buffer)) {
+            for (int i = 0; i < length; i++) {
+                zeroCount = buffer[i] == 0 ? zeroCount + 1 : 0;
+                if (zeroCount <= MIN_HOLE_LENGTH) {
+                    part.write(buffer[i]);
+                }
+                if (zeroCount == MIN_HOLE_LENGTH) {
+                    if (part.size() > MIN_HOLE_LENGTH) {
+                        parts.add(Bytes.wrap(part.toByteArray(), 0, part.size() - MIN_HOLE_LENGTH));
+                    }
+                    keptLength += part.size() - MIN_HOLE_LENGTH;
+                    part.reset();
+                }
+            }
+            if (keptLength + part.size() > Limits.MAX_ENTRY_BYTES) {
+                return null;
+            }
+        }
+        if (part.size() > 0) {
+            parts.add(Bytes.wrap(part.toByteArray()));
+        }
+        return parts;
+    }
+
+    /** Splits {@code record} before the first start of a PostgreSQL record inside it. No byte is dropped. */
+    static List<Bytes> splitAtRecordStart(Bytes record, LogFormat format) {
+        if (format == LogFormat.LINES) {
+            return List.of(record);
+        }
+        Matcher start = (format == LogFormat.JSONLOG ? JSONLOG_START : CSVLOG_START)
+                .matcher(new String(record.array(), record.offset(), record.length(), StandardCharsets.ISO_8859_1));
+        return start.find(1)
+                ? List.of(record.slice(0, start.start()), record.slice(start.start(), record.length() - start.start()))
+                : List.of(record);
+    }
+}
