@@ -33,6 +33,11 @@ public record Block(SignedHeader signedHeader, Payload payload, Bytes encodedPay
         return readAt(index, Bundle::getLeaf);
     }
 
+    /** Returns the heap that the parsed and the encoded payload occupy. */
+    public long estimateRetainedBytes() {
+        return payload.estimateRetainedBytes(encodedPayload.length());
+    }
+
     /** Hashes every entry and compares the result with the header. */
     public boolean isPayloadIntact() {
         return encodedPayload.length() == header().payload().length()

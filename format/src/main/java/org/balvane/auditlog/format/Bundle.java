@@ -14,6 +14,12 @@ public final class Bundle implements Encodable {
     private static final int FIXED_LENGTH = 8 + 8 + Hash.LENGTH + 4 + Signature.LENGTH;
     private static final int TYPICAL_ENTRY_COUNT = 8;
 
+    /** The bundle's own objects, and the two frontiers of its tree extension. */
+    private static final int BUNDLE_HEAP_BYTES = 1024;
+
+    /** An {@link Entry}, its two slices, its leaf hash and its share of the tree extension. */
+    private static final int ENTRY_HEAP_BYTES = 128;
+
     private final ProducerId producer;
     private final ProducerState start;
     private final List<Entry> entries;
@@ -130,6 +136,11 @@ public final class Bundle implements Encodable {
 
     public int getEncodedLength() {
         return encodedLength;
+    }
+
+    /** Returns the heap that this bundle occupies once it is hashed: up to 19 times its encoded length. */
+    public long estimateRetainedBytes() {
+        return BUNDLE_HEAP_BYTES + encodedLength + (long) ENTRY_HEAP_BYTES * entries.size();
     }
 
     /** Returns the leaf hashes of all entries, concatenated. */

@@ -7,6 +7,9 @@ import java.util.function.Function;
 public record Payload(List<ControlRecord> records, List<Bundle> bundles) implements Encodable {
     public static final Payload EMPTY = new Payload(List.of(), List.of());
 
+    /** Heap bytes per encoded byte of a control record. The worst case is a configuration of short addresses. */
+    private static final int MAX_RECORD_EXPANSION = 8;
+
     public Payload {
         records = List.copyOf(records);
         bundles = List.copyOf(bundles);
@@ -36,6 +39,17 @@ public record Payload(List<ControlRecord> records, List<Bundle> bundles) impleme
 
     public int getEntryCount() {
         return bundles.stream().mapToInt(bundle -> bundle.getEntries().size()).sum();
+    }
+
+    /** Returns the heap that this payload occupies together with its encoding of {@code encodedLength} bytes. */
+    public long estimateRetainedBytes(int encodedLength) {
+        long retainedBytes = 0;
+        long recordLength = encodedLength;
+        for (Bundle bundle : bundles) {
+            retainedBytes += bundle.estimateRetainedBytes();
+            recordLength -= bundle.getEncodedLength();
+        }
+        return retainedBytes + (1 + MAX_RECORD_EXPANSION) * recordLength;
     }
 
     /**

@@ -8,6 +8,7 @@ import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.ConfigurationChain;
 import org.balvane.auditlog.format.ControlRecord;
 import org.balvane.auditlog.format.Evidence;
+import org.balvane.auditlog.node.intake.BackgroundDecoder;
 import org.balvane.auditlog.node.relay.CrossShardRelay;
 import org.balvane.auditlog.node.relay.SiblingMessage;
 import org.balvane.auditlog.transport.Acceptor;
@@ -16,6 +17,7 @@ import org.balvane.auditlog.transport.ConnectionHandler;
 import org.balvane.auditlog.transport.mesh.Mesh;
 import org.balvane.auditlog.transport.mesh.MeshListener;
 import org.balvane.auditlog.transport.mesh.MeshSettings;
+import org.balvane.auditlog.transport.tls.Identity;
 import org.jspecify.annotations.Nullable;
 
 /** Routes network events to the relay and to the running replica, if there is one. Events run on the event loop. */
@@ -25,6 +27,7 @@ final class Dispatcher implements MeshListener, Acceptor, CrossShardRelay.Host {
     private final NodeContext context;
     private final Mesh mesh;
     private final CrossShardRelay relay;
+    private final BackgroundDecoder decoder;
     private volatile @Nullable ReplicaSession session;
     private volatile Outage outage = Outage.STARTING;
 
@@ -32,10 +35,19 @@ final class Dispatcher implements MeshListener, Acceptor, CrossShardRelay.Host {
         this.context = context;
         this.mesh = new Mesh(context.endpoint(), meshSettings, this);
         this.relay = new CrossShardRelay(mesh.getSelf().member(), mesh.getSelf().shard(), this);
+        this.decoder = new BackgroundDecoder(
+                context.threads().getEventLoop(),
+                context.threads().getDecodingExecutor(),
+                context.endpoint().getLoopBudget()::getAccount,
+                context.endpoint().getCounters());
     }
 
     Mesh getMesh() {
         return mesh;
+    }
+
+    BackgroundDecoder getDecoder() {
+        return decoder;
     }
 
     CrossShardRelay getRelay() {
@@ -62,6 +74,18 @@ final class Dispatcher implements MeshListener, Acceptor, CrossShardRelay.Host {
     }
 
     @Override
+    public boolean admitMessage(int member, int channel, int tag, int length) {
+        ReplicaSession current = findRunningSession();
+        return current != null && current.admitMessage(member, channel, tag, length);
+    }
+
+    @Override
+    public boolean admitSiblingMessage(int tag, int length) {
+        SiblingMessage.CODEC.checkType(tag, length);
+        return true;
+    }
+
+    @Override
     public void onMessage(int member, int channel, Bytes message) {
         ReplicaSession current = findRunningSession();
         if (current != null) {
@@ -81,7 +105,11 @@ final class Dispatcher implements MeshListener, Acceptor, CrossShardRelay.Host {
 
     @Override
     public void onSiblingMessage(int shard, int channel, Bytes message) {
-        relay.onSiblingMessage(shard, SiblingMessage.CODEC.decode(message));
+        decoder.decode(
+                new Identity.Node(mesh.getSelf().member(), shard),
+                message,
+                SiblingMessage.CODEC,
+                decoded -> relay.onSiblingMessage(shard, decoded));
     }
 
     @Override

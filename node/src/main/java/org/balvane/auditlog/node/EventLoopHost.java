@@ -8,6 +8,7 @@ import java.util.function.Supplier;
 import org.balvane.auditlog.consensus.ReplicaHost;
 import org.balvane.auditlog.consensus.message.Message;
 import org.balvane.auditlog.format.MemberSet;
+import org.balvane.auditlog.node.intake.MessageFilter;
 import org.balvane.auditlog.transport.mesh.Mesh;
 import org.balvane.auditlog.transport.mesh.TrafficClass;
 
@@ -21,16 +22,18 @@ final class EventLoopHost implements ReplicaHost, Executor {
     private final EventLoop eventLoop;
     private final Executor computeExecutor;
     private final Mesh mesh;
+    private final MessageFilter filter;
     private final Consumer<Throwable> onFailure;
     private final int timerScale;
     private final long startNanos = System.nanoTime();
     private volatile boolean isActive = true;
 
-    EventLoopHost(NodeThreads threads, Mesh mesh, int timerScale, Consumer<Throwable> onFailure) {
+    EventLoopHost(NodeThreads threads, Mesh mesh, MessageFilter filter, int timerScale, Consumer<Throwable> onFailure) {
         this.timerScale = timerScale;
         this.eventLoop = threads.getEventLoop();
         this.computeExecutor = threads.getComputeExecutor();
         this.mesh = mesh;
+        this.filter = filter;
         this.onFailure = onFailure;
     }
 
@@ -54,6 +57,7 @@ final class EventLoopHost implements ReplicaHost, Executor {
             case FORWARD -> TrafficClass.FORWARD;
         };
         if (isActive) {
+            filter.recordSentMessage(recipients, message);
             mesh.send(recipients, trafficClass, CHANNEL, Message.CODEC.encode(message));
         }
     }
@@ -82,6 +86,10 @@ final class EventLoopHost implements ReplicaHost, Executor {
         if (isActive) {
             eventLoop.execute(() -> runGuarded(task));
         }
+    }
+
+    MessageFilter getFilter() {
+        return filter;
     }
 
     void runGuarded(Runnable task) {

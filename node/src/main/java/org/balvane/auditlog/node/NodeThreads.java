@@ -25,6 +25,7 @@ final class NodeThreads implements AutoCloseable {
     private final EventLoop eventLoop = eventLoops.next();
     private final Executor computeExecutor;
     private final Executor blockingExecutor;
+    private final Executor decodingExecutor = createPool("decode-", 1, Thread.NORM_PRIORITY);
 
     NodeThreads() {
         int coreCount = Runtime.getRuntime().availableProcessors();
@@ -49,6 +50,11 @@ final class NodeThreads implements AutoCloseable {
     /** Returns the executor of tasks that wait for the disk. */
     Executor getBlockingExecutor() {
         return blockingExecutor;
+    }
+
+    /** Returns the executor that decodes long messages. It is never the event loop, even on one core. */
+    Executor getDecodingExecutor() {
+        return decodingExecutor;
     }
 
     /** Runs {@code query} on the event loop and waits for its result. */

@@ -24,6 +24,7 @@ import org.balvane.auditlog.ledger.LedgerState;
 import org.balvane.auditlog.node.history.DiskReplicaStore;
 import org.balvane.auditlog.node.history.HistoryNetwork;
 import org.balvane.auditlog.node.history.HistoryService;
+import org.balvane.auditlog.node.intake.MessageFilter;
 import org.balvane.auditlog.node.monitoring.MeasuredStore;
 import org.balvane.auditlog.node.monitoring.NodeMetrics;
 import org.balvane.auditlog.node.service.ClientService;
@@ -33,6 +34,7 @@ import org.balvane.auditlog.storage.LogStore;
 import org.balvane.auditlog.storage.StoreListener;
 import org.balvane.auditlog.transport.Connection;
 import org.balvane.auditlog.transport.ConnectionHandler;
+import org.balvane.auditlog.transport.tls.Identity;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -98,6 +100,7 @@ final class ReplicaSession implements AutoCloseable {
         EventLoopHost host = new EventLoopHost(
                 context.threads(),
                 dispatcher.getMesh(),
+                new MessageFilter(context.endpoint().getConfigurations().getNewest(), dispatcher::getLeader),
                 context.files().getSettings().timerScale(),
                 onFailure);
         LogStore store = openStore(context, host);
@@ -138,13 +141,32 @@ final class ReplicaSession implements AutoCloseable {
         host.runGuarded(task);
     }
 
+    /** @throws FormatException if {@code channel} or {@code tag} is unknown, or {@code length} is over the type's limit */
+    boolean admitMessage(int sender, int channel, int tag, int length) {
+        return FormatException.checkRange("channel", channel, EventLoopHost.CHANNEL, HISTORY_CHANNEL) == HISTORY_CHANNEL
+                ? history.admitMessage(sender, tag, length)
+                : host.getFilter().admitMessage(sender, tag, length);
+    }
+
     /** @throws FormatException if the message is malformed; the mesh counts it */
     void deliverMessage(int sender, int channel, Bytes encoded) {
-        if (FormatException.checkRange("channel", channel, EventLoopHost.CHANNEL, HISTORY_CHANNEL) == HISTORY_CHANNEL) {
+        if (channel == HISTORY_CHANNEL) {
             history.onMessage(sender, encoded);
-            return;
+        } else if (MessageFilter.isDecodedInBackground(Message.CODEC.checkType(encoded))) {
+            dispatcher
+                    .getDecoder()
+                    .decode(
+                            new Identity.Node(
+                                    sender, dispatcher.getMesh().getSelf().shard()),
+                            encoded,
+                            Message.CODEC,
+                            message -> deliverToReplica(sender, message));
+        } else {
+            deliverToReplica(sender, Message.CODEC.decode(encoded));
         }
-        Message message = Message.CODEC.decode(encoded);
+    }
+
+    private void deliverToReplica(int sender, Message message) {
         host.runGuarded(() -> {
             if (context.decorator().shouldDeliver(sender, message)) {
                 replica.onMessage(sender, message);

@@ -57,12 +57,14 @@ public final class Connection {
     private final Channel channel;
     private final Handshake handshake;
     private final FrameWriter writer = new FrameWriter();
-    private final FrameReader reader = new FrameReader();
+    private final FrameReader reader = new FrameReader(this::admitFrame);
     private final Liveness liveness = new Liveness();
     private final Queue<ByteBuf> unreadBuffers = new ArrayDeque<>(4);
     private final Runnable flushTask = this::flushFrames;
+    private final Runnable readTask = this::readFrame;
     private @Nullable ConnectionHandler handler;
     private @Nullable ReassemblyBudget budget;
+    private LoopBudget.@Nullable Account account;
     private int maxFrameLength = MAX_HANDSHAKE_FRAME_BYTES;
     private int maxFramesPerTick = 20_000 * Endpoint.TICK_MILLIS / 1000;
     private int tickFrameCount;
@@ -70,6 +72,7 @@ public final class Connection {
     private boolean isFlushScheduled;
     private boolean isWritableSignalDue;
     private boolean isPaused;
+    private boolean isDeferred;
     private boolean isOpen = true;
 
     Connection(Endpoint endpoint, Channel channel, Handshake handshake) {
@@ -227,6 +230,7 @@ public final class Connection {
         handler = newHandler;
         maxFrameLength = maxInboundLength;
         budget = newBudget;
+        account = endpoint.getLoopBudget().getAccount(getPeer());
         Sockets.setAcknowledgementTimeout(channel, 0);
     }
 
@@ -287,19 +291,19 @@ public final class Connection {
     }
 
     private boolean canRead() {
-        return isOpen && !isPaused && tickFrameCount < maxFramesPerTick;
+        return isOpen && !isPaused && !isDeferred && tickFrameCount < maxFramesPerTick;
     }
 
     private void readFrames() {
         try {
-            for (ByteBuf input = unreadBuffers.peek(); input != null && canRead(); input = unreadBuffers.peek()) {
-                Bytes body = reader.readFrame(input, maxFrameLength);
-                if (!input.isReadable()) {
-                    unreadBuffers.remove().release();
-                }
-                chargeBudget();
-                if (body != null) {
-                    dispatchFrame(reader.getType(), body);
+            while (!unreadBuffers.isEmpty() && canRead()) {
+                if (account == null) {
+                    readFrame();
+                } else if (account.isOverdrawn()) {
+                    isDeferred = true;
+                    account.defer(this::resumeDeferredReading);
+                } else {
+                    account.runCharged(readTask);
                 }
             }
         } catch (FormatException e) {
@@ -312,6 +316,31 @@ public final class Connection {
         if (isOpen && channel.config().isAutoRead() != canRead()) {
             channel.config().setAutoRead(canRead());
         }
+    }
+
+    private void resumeDeferredReading() {
+        isDeferred = false;
+        readFrames();
+    }
+
+    private void readFrame() {
+        ByteBuf input = unreadBuffers.element();
+        Bytes body = reader.readFrame(input, maxFrameLength);
+        if (!input.isReadable()) {
+            unreadBuffers.remove().release();
+        }
+        chargeBudget();
+        if (body != null) {
+            dispatchFrame(reader.getType(), body);
+        }
+    }
+
+    private boolean admitFrame(int type, int firstByte, int length) {
+        if (handler == null || type >= CHANNEL_COUNT) {
+            FormatException.checkRange("frame length", length, 0, MAX_HANDSHAKE_FRAME_BYTES);
+            return true;
+        }
+        return handler.admitMessage(type, firstByte, length);
     }
 
     private void chargeBudget() {
@@ -330,9 +359,7 @@ public final class Connection {
             endpoint.getCounters().add(Counter.THROTTLED_READS, 1);
         }
         if (type == CLOSE || type == REJECT) {
-            String reason = "closed by the peer: "
-                    + sanitizeText(body.slice(0, Math.min(body.length(), MAX_HANDSHAKE_FRAME_BYTES))
-                            .toUtf8());
+            String reason = "closed by the peer: " + sanitizeText(body.toUtf8());
             abort(type == REJECT ? new RejectedConnectionException(reason) : new IOException(reason));
         } else if (handler == null) {
             FormatException.checkRange("type of the first frame", type, HELLO, HELLO);

@@ -5,6 +5,14 @@ import org.balvane.auditlog.format.Bytes;
 /** The events of one established connection. Every method runs on the endpoint's event loop. */
 public interface ConnectionHandler {
     /**
+     * Is called once when the first byte of a message, its {@code tag}, arrives. If it returns false, the message is
+     * skipped and takes no memory.
+     */
+    default boolean admitMessage(int channel, int tag, int length) {
+        return true;
+    }
+
+    /**
      * Receives a message, which the handler may keep. If this throws {@code FormatException}, the connection closes and
      * the peer is told why.
      */

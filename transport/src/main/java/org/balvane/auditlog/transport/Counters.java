@@ -14,6 +14,9 @@ public final class Counters {
         REJECTED_CONNECTIONS("Incoming connections that failed authentication or exceeded a limit"),
         REPLACED_CONNECTIONS("Connections to peers that were replaced while still open"),
         THROTTLED_READS("Times that reading was paused because a peer exceeded its frame rate"),
+        DEFERRED_MESSAGES(
+                "Times that a message waited for a later turn because its sender had used its share of loop time"),
+        FILTERED_MESSAGES("Received messages that were discarded undecoded because this node did not expect them"),
         DATAGRAM_SENT_BYTES("UDP payload bytes sent, parity included"),
         DATAGRAM_RECEIVED_BYTES("UDP payload bytes received"),
         PARITY_SENT_BYTES("UDP payload bytes sent as parity"),

@@ -39,6 +39,7 @@ public final class Endpoint implements AutoCloseable {
     private final List<Runnable> tickListeners = new CopyOnWriteArrayList<>();
     private final List<Runnable> closeListeners = new CopyOnWriteArrayList<>();
     private final ReassemblyBudget nodeBudget = new ReassemblyBudget(2L * Connection.MAX_MESSAGE_BYTES + (24 << 20));
+    private final LoopBudget loopBudget;
     private final Future<?> ticker;
     private final int timerScale;
     private long tickCount;
@@ -69,12 +70,20 @@ public final class Endpoint implements AutoCloseable {
         this.configurations = configurations;
         this.bootId = bootId;
         this.tls = new TlsContext(credentials, new TrustStore(configurations.getNewest()));
+        // Unlike execute, schedule lets the loop read its sockets between a task and the task that it submits.
+        this.loopBudget =
+                new LoopBudget(System::nanoTime, task -> eventLoop.schedule(task, 0, TimeUnit.NANOSECONDS), counters);
         this.ticker =
                 eventLoop.scheduleWithFixedDelay(this::advanceTick, TICK_MILLIS, TICK_MILLIS, TimeUnit.MILLISECONDS);
     }
 
     public EventLoop getEventLoop() {
         return eventLoop;
+    }
+
+    /** Returns an object that only the event loop may use once the endpoint has connections. */
+    public LoopBudget getLoopBudget() {
+        return loopBudget;
     }
 
     public Counters getCounters() {

@@ -13,12 +13,23 @@ final class FrameReader {
 
     private static final byte[] NO_BODY = new byte[0];
 
+    /** Decides from the first byte of a frame's body whether the body is buffered or skipped. */
+    interface Filter {
+        boolean shouldRead(int type, int firstByte, int length);
+    }
+
+    private final Filter filter;
     private long header;
     private int headerOffset;
     private byte[] body = NO_BODY;
     private int bodyOffset;
+    private boolean isSkipping;
 
-    /** Consumes {@code input} up to the end of a frame and returns its body, or returns null if the input ends first. */
+    FrameReader(Filter filter) {
+        this.filter = filter;
+    }
+
+    /** Consumes {@code input} up to the end of a frame. Returns its body, or null if it is skipped or the input ends first. */
     @Nullable
     Bytes readFrame(ByteBuf input, int maxLength) {
         for (; headerOffset < FrameWriter.HEADER_LENGTH; headerOffset++) {
@@ -27,17 +38,26 @@ final class FrameReader {
             }
             header = (headerOffset == 0 ? 0 : header << 8) | input.readUnsignedByte();
         }
+
         int length = FormatException.checkRange("frame length", header >>> 8, 0, maxLength);
         int count = Math.min(length - bodyOffset, input.readableBytes());
-        if (bodyOffset + count > body.length) {
-            body = Arrays.copyOf(body, Math.min(length, Math.max(MAX_INITIAL_CAPACITY, 4 * (bodyOffset + count))));
+        if (bodyOffset == 0 && count > 0) {
+            isSkipping = !filter.shouldRead(getType(), input.getUnsignedByte(input.readerIndex()), length);
         }
-        input.readBytes(body, bodyOffset, count);
+        if (isSkipping) {
+            input.skipBytes(count);
+        } else {
+            if (bodyOffset + count > body.length) {
+                body = Arrays.copyOf(body, Math.min(length, Math.max(MAX_INITIAL_CAPACITY, 4 * (bodyOffset + count))));
+            }
+            input.readBytes(body, bodyOffset, count);
+        }
         bodyOffset += count;
         if (bodyOffset < length) {
             return null;
         }
-        Bytes frame = Bytes.wrap(body);
+
+        Bytes frame = isSkipping ? null : Bytes.wrap(body);
         clear();
         return frame;
     }
@@ -56,5 +76,6 @@ final class FrameReader {
         headerOffset = 0;
         body = NO_BODY;
         bodyOffset = 0;
+        isSkipping = false;
     }
 }

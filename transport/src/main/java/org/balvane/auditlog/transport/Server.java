@@ -93,14 +93,11 @@ final class Server {
     }
 
     private ClientGroup findClientGroup(Identity peer) throws RejectedConnectionException {
-        Object owner = switch (peer) {
-            case Identity.Client client -> client.id().member();
-            case Identity.Operator operator -> operator.member();
-            case Identity.Auditor auditor -> auditor.name();
-            case Identity.Node node -> throw new RejectedConnectionException(node + " cannot connect as a client");
-        };
+        if (peer instanceof Identity.Node) {
+            throw new RejectedConnectionException(peer + " cannot connect as a client");
+        }
         ClientGroup group = clientGroups.computeIfAbsent(
-                owner,
+                peer.getLimitKey(),
                 key -> key.equals(self.member())
                         ? new ClientGroup(
                                 new HashSet<>(),

@@ -23,7 +23,7 @@ class FrameReaderTest {
                 lengths.stream().map(TestNetwork::createRandomBytes).toList();
         FrameWriter writer = new FrameWriter();
         expected.forEach(body -> writer.add(body.length() % 256, body, Scheduling.RELIABLE));
-        FrameReader reader = new FrameReader();
+        FrameReader reader = new FrameReader((_, _, _) -> true);
         Random random = new Random(seed);
         List<Bytes> actual = new ArrayList<>();
         while (writer.getQueuedBytes() > 0) {
@@ -44,8 +44,24 @@ class FrameReaderTest {
     }
 
     @Test
+    void skipsAFilteredFrameWithoutBufferingIt() {
+        FrameReader reader = new FrameReader((_, firstByte, _) -> firstByte != 7);
+        int length = 1 << 20;
+
+        assertThat(reader.readFrame(
+                        Unpooled.buffer().writeInt(length).writeByte(0).writeByte(7), length))
+                .isNull();
+        assertThat(reader.getCapacity()).isZero();
+
+        ByteBuf remainder =
+                Unpooled.buffer().writeZero(length - 1).writeInt(1).writeByte(0).writeByte(8);
+        assertThat(reader.readFrame(remainder, length)).isNull();
+        assertThat(reader.readFrame(remainder, length)).isEqualTo(Bytes.wrap(new byte[] {8}));
+    }
+
+    @Test
     void doesNotAllocateTheDeclaredLength() {
-        FrameReader reader = new FrameReader();
+        FrameReader reader = new FrameReader((_, _, _) -> true);
         reader.readFrame(
                 Unpooled.buffer().writeInt(Connection.MAX_MESSAGE_BYTES).writeShort(0), Connection.MAX_MESSAGE_BYTES);
         assertThat(reader.getCapacity()).isLessThanOrEqualTo(1 << 20);

@@ -49,7 +49,7 @@ class FrameWriterTest {
         while (writer.getQueuedBytes() > 0) {
             writeBatch(stream);
         }
-        FrameReader reader = new FrameReader();
+        FrameReader reader = new FrameReader((_, _, _) -> true);
         List<Integer> types = new ArrayList<>();
         while (stream.isReadable()) {
             assertThat(reader.readFrame(stream, BODY.length())).isEqualTo(BODY);

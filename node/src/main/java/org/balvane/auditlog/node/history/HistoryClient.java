@@ -13,16 +13,21 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.LongFunction;
+import org.balvane.auditlog.format.Bytes;
+import org.balvane.auditlog.format.FormatException;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** Sends one history request at a time and waits for its response. */
+/** Sends one history request at a time and waits for its response, which the waiting thread decodes. */
 final class HistoryClient {
+    private static final Logger LOG = LoggerFactory.getLogger(HistoryClient.class);
     private static final Duration TIMEOUT = Duration.ofSeconds(10);
 
     private final HistoryNetwork network;
     private volatile @Nullable Call call;
 
-    private record Call(int member, long id, BlockingQueue<HistoryMessage> responses) {}
+    private record Call(int member, long id, BlockingQueue<Bytes> responses) {}
 
     HistoryClient(HistoryNetwork network) {
         this.network = network;
@@ -42,22 +47,31 @@ final class HistoryClient {
         return new ArrayDeque<>(peers);
     }
 
-    /** Returns the response to the request that {@code createRequest} makes from an id, or null after a timeout. */
+    /** Returns the response to the request that {@code createRequest} makes from an id, or null if it is late or malformed. */
     @Nullable
     HistoryMessage request(int member, LongFunction<HistoryMessage.Request> createRequest) throws InterruptedException {
         Call current = new Call(member, ThreadLocalRandom.current().nextLong(), new ArrayBlockingQueue<>(1));
         call = current;
         try {
             network.send(member, HistoryMessage.CODEC.encode(createRequest.apply(current.id())));
-            return current.responses().poll(TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
+            Bytes response = current.responses().poll(TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
+            return response == null ? null : HistoryMessage.CODEC.decode(response);
+        } catch (FormatException e) {
+            LOG.warn("Member {} sent a malformed history response", member);
+            return null;
         } finally {
             call = null;
         }
     }
 
-    void onResponse(int member, HistoryMessage response) {
+    boolean isWaitingFor(int member) {
         Call current = call;
-        if (current != null && current.member() == member && current.id() == response.id()) {
+        return current != null && current.member() == member;
+    }
+
+    void onResponse(int member, Bytes response) {
+        Call current = call;
+        if (current != null && current.member() == member && current.id() == HistoryMessage.readId(response)) {
             current.responses().offer(response);
         }
     }

@@ -2,24 +2,37 @@ package org.balvane.auditlog.node.history;
 
 import java.util.List;
 import org.balvane.auditlog.format.Block;
+import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.CertifiedHeader;
 import org.balvane.auditlog.format.Decoder;
 import org.balvane.auditlog.format.Encodable;
 import org.balvane.auditlog.format.Encoder;
+import org.balvane.auditlog.format.Limits;
 import org.balvane.auditlog.format.Snapshot;
 import org.balvane.auditlog.format.TaggedCodec;
+import org.balvane.auditlog.transport.Connection;
 import org.jspecify.annotations.Nullable;
 
 /** The messages with which nodes fetch old history from each other. A response repeats its request's id. */
 sealed interface HistoryMessage extends Encodable {
-    TaggedCodec<HistoryMessage> CODEC = new TaggedCodec<HistoryMessage>("history message")
+    /** Covers every type but {@link Start} and {@link Blocks}. */
+    int BASE_LENGTH = 64;
+
+    /** A full batch, one more block, and their headers and checkpoints. */
+    int MAX_BLOCKS_LENGTH = Limits.MAX_PAYLOAD_BYTES + 4 * 1024 * 1024;
+
+    TaggedCodec<HistoryMessage> CODEC = new TaggedCodec<HistoryMessage>("history message", BASE_LENGTH)
             .register(0, GetStart.class, decoder -> new GetStart(decoder.readI64(), decoder.readU64()))
-            .register(1, Start.class, decoder -> new Start(decoder.readI64(), decoder.readNullable(Snapshot::readFrom)))
+            .register(
+                    1,
+                    Start.class,
+                    decoder -> new Start(decoder.readI64(), decoder.readNullable(Snapshot::readFrom)),
+                    Connection.MAX_MESSAGE_BYTES)
             .register(
                     2,
                     GetBlocks.class,
                     decoder -> new GetBlocks(decoder.readI64(), decoder.readU64(), decoder.readU64()))
-            .register(3, Blocks.class, Blocks::readFrom)
+            .register(3, Blocks.class, Blocks::readFrom, MAX_BLOCKS_LENGTH)
             .register(4, Unavailable.class, decoder -> new Unavailable(decoder.readI64()));
 
     int MAX_BLOCK_COUNT = 1024;
@@ -28,6 +41,13 @@ sealed interface HistoryMessage extends Encodable {
     int TARGET_BATCH_BYTES = 1024 * 1024;
 
     long id();
+
+    /** Returns the id of an encoded message without decoding the rest. */
+    static long readId(Bytes encoded) {
+        Decoder decoder = new Decoder(encoded);
+        decoder.readU8();
+        return decoder.readI64();
+    }
 
     sealed interface Request extends HistoryMessage {}
 

@@ -47,13 +47,18 @@ public final class HistoryService implements AutoCloseable {
                 startLoop("history-scrubber", new Scrubber(store, scrubBytesPerSecond)::scrubNextSegment));
     }
 
+    /** Returns whether a message is a request or may answer one; throws {@link FormatException} if it is too long. */
+    public boolean admitMessage(int member, int tag, int length) {
+        return HistoryMessage.Request.class.isAssignableFrom(HistoryMessage.CODEC.checkType(tag, length))
+                || client.isWaitingFor(member);
+    }
+
     /** Does not block; throws {@link FormatException} for a malformed message. */
     public void onMessage(int member, Bytes encoded) {
-        HistoryMessage message = HistoryMessage.CODEC.decode(encoded);
-        if (message instanceof HistoryMessage.Request request) {
-            server.onRequest(member, request);
+        if (HistoryMessage.Request.class.isAssignableFrom(HistoryMessage.CODEC.checkType(encoded))) {
+            server.onRequest(member, (HistoryMessage.Request) HistoryMessage.CODEC.decode(encoded));
         } else {
-            client.onResponse(member, message);
+            client.onResponse(member, encoded);
         }
     }
 

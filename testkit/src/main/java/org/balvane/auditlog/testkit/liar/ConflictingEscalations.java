@@ -1,18 +1,10 @@
 package org.balvane.auditlog.testkit.liar;
 
-import java.util.Collections;
-import java.util.List;
 import org.balvane.auditlog.consensus.message.Escalation;
 import org.balvane.auditlog.consensus.message.Forward;
 import org.balvane.auditlog.format.BlockHeader;
 import org.balvane.auditlog.format.Bundle;
-import org.balvane.auditlog.format.Bytes;
-import org.balvane.auditlog.format.ClientCertificate;
-import org.balvane.auditlog.format.ClientId;
-import org.balvane.auditlog.format.Entry;
-import org.balvane.auditlog.format.ProducerId;
 import org.balvane.auditlog.format.ProducerState;
-import org.balvane.auditlog.format.Signer;
 
 /** See {@link Lie#CONFLICTING_ESCALATIONS}. Each attempt uses a new stream, whose first sequence number is known. */
 final class ConflictingEscalations implements Behavior {
@@ -20,16 +12,11 @@ final class ConflictingEscalations implements Behavior {
     private static final int TICKS_PER_ATTEMPT = 10;
 
     private final Liar liar;
-    private final Signer key;
-    private final ClientCertificate certificate;
-    private final Bytes routingKey;
+    private final LyingClient client;
 
     ConflictingEscalations(Liar liar) {
         this.liar = liar;
-        key = liar.adminKey;
-        certificate = ClientCertificate.issue(
-                liar.origin.genesisHash(), new ClientId(liar.self, CLIENT_NUMBER), key.getPublicKey(), key);
-        routingKey = RoutingKeys.findKey(liar.origin.shard(), liar.getGenesis().shardCount());
+        client = new LyingClient(liar, CLIENT_NUMBER);
     }
 
     @Override
@@ -38,15 +25,17 @@ final class ConflictingEscalations implements Behavior {
         if (header == null || liar.random.nextInt(TICKS_PER_ATTEMPT) != 0) {
             return;
         }
-        ProducerId producer = new ProducerId(liar.self, CLIENT_NUMBER, liar.random.nextInt(1 << Short.SIZE));
-        liar.send(liar.others.without(header.leader()), new Escalation(certificate, signBundle(producer)));
-        liar.send(header.leader(), new Forward(header.epoch(), header.term(), certificate, signBundle(producer)));
+
+        int stream = liar.random.nextInt(1 << Short.SIZE);
+        liar.send(liar.others.without(header.leader()), new Escalation(client.certificate, signBundle(stream)));
+        liar.send(header.leader(), new Forward(header.epoch(), header.term(), client.certificate, signBundle(stream)));
     }
 
-    private Bundle signBundle(ProducerId producer) {
-        List<Entry> entries = Collections.nCopies(
+    private Bundle signBundle(int stream) {
+        return client.signBundle(
+                stream,
+                ProducerState.INITIAL,
                 1 + liar.random.nextInt(3),
-                new Entry(routingKey, liar.drawHash().toBytes()));
-        return Bundle.sign(liar.origin, producer, ProducerState.INITIAL, entries, key);
+                liar.drawHash().toBytes());
     }
 }

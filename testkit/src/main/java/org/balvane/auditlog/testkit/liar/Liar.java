@@ -44,6 +44,9 @@ final class Liar {
     /** The real host: what is sent here passes no behavior. */
     final ReplicaHost host;
 
+    /** False in the simulator. */
+    boolean isRealProcess;
+
     private final ReplicaConfig config;
     private Conspiracy conspiracy = Conspiracy.NONE;
     private MemberSet honestMembers;

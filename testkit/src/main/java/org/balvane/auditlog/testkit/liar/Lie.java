@@ -55,6 +55,12 @@ public enum Lie {
     INFLATE_TIMEOUTS,
     /** Sends bursts of expensive requests, votes for unknown blocks and replays of old messages. */
     FLOOD,
+    /** Sends the leader unrequested snapshots of 32 MB that take over a second to decode. */
+    COSTLY_SNAPSHOTS,
+    /** Offers unsigned configurations with the greatest number of addresses. */
+    COSTLY_CONFIGURATIONS,
+    /** Forwards bundles with the greatest number of entries, which the leader can never use. */
+    COSTLY_FORWARDS,
     /** Also sends copies of its messages with random bytes changed and its own signatures renewed. */
     MUTATE;
 
@@ -84,6 +90,9 @@ public enum Lie {
             case DELAY -> new Delaying(liar, 0);
             case INFLATE_TIMEOUTS -> new Delaying(liar, 1);
             case FLOOD -> new Flooding(liar);
+            case COSTLY_SNAPSHOTS -> new CostlyMessages(liar, CostlyMessages.Kind.SNAPSHOT);
+            case COSTLY_CONFIGURATIONS -> new CostlyMessages(liar, CostlyMessages.Kind.CONFIGURATION);
+            case COSTLY_FORWARDS -> new CostlyMessages(liar, CostlyMessages.Kind.FORWARD);
             case MUTATE -> new Mutation(liar);
         };
     }

@@ -4,6 +4,7 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 import org.balvane.auditlog.consensus.ReplicaConfig;
 import org.balvane.auditlog.consensus.ReplicaHost;
@@ -25,6 +26,12 @@ public final class LyingHost extends ForwardingHost {
         liar = new Liar(config, host, adminKey, random);
         outlet = liar::send;
         host.schedule(TICK_MILLIS, this::tick);
+    }
+
+    static LyingHost createForRealProcess(ReplicaConfig config, ReplicaHost host, Signer adminKey) {
+        LyingHost lyingHost = new LyingHost(config, host, adminKey, new SplittableRandom());
+        lyingHost.liar.isRealProcess = true;
+        return lyingHost;
     }
 
     /** Must run on the replica's thread. A lie that stays on keeps its state. */

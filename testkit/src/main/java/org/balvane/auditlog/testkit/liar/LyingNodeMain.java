@@ -5,7 +5,6 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Objects;
-import java.util.SplittableRandom;
 import org.balvane.auditlog.cli.cluster.MemberDirectory;
 import org.balvane.auditlog.consensus.ReplicaConfig;
 import org.balvane.auditlog.consensus.ReplicaHost;
@@ -50,7 +49,7 @@ public final class LyingNodeMain implements NodeDecorator {
 
     @Override
     public ReplicaHost decorateHost(ReplicaConfig config, ReplicaHost host) {
-        lyingHost = new LyingHost(config, host, adminKey, new SplittableRandom());
+        lyingHost = LyingHost.createForRealProcess(config, host, adminKey);
         pollControlFile(lyingHost, Conspiracy.NONE);
         return lyingHost;
     }

@@ -33,6 +33,7 @@ final class FaultScheduleIT {
         "partitions, --wan",
         "restores-and-clones,",
         "equivocation,",
+        "costly-messages,",
     })
     void promisesHold(String name, String option) throws Exception {
         Path file = ScheduleTest.SCHEDULE_DIRECTORY.resolve(name + ".txt");

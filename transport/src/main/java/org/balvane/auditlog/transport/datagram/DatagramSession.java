@@ -168,7 +168,9 @@ public final class DatagramSession {
             return;
         }
         if (reassembler.isFirstFragment(header)) {
-            if (tickMessageCount >= limits.tickMessageCount() || tickBytes >= limits.tickBytes()) {
+            if (tickMessageCount >= limits.tickMessageCount()
+                    || tickBytes >= limits.tickBytes()
+                    || listener.isBacklogged()) {
                 // Uncounted, the fragment looks lost to the sender, whose circuit breaker then moves it to TCP.
                 receivedFragmentCount--;
                 counters.add(Counter.REJECTED_DATAGRAMS, 1);

@@ -7,6 +7,9 @@ public interface SessionListener {
     /** Receives an authenticated message, at most once. */
     void onDatagramMessage(int channel, Bytes body);
 
+    /** Returns whether so many received messages are unprocessed that further batches must be treated as lost. */
+    boolean isBacklogged();
+
     /** Takes back an accepted message that must now travel by another path. The peer may have received it already. */
     void retransmitMessage(DatagramMessage message);
 }

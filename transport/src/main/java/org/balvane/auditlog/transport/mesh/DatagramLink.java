@@ -24,6 +24,8 @@ final class DatagramLink {
     /** Bounds the replies and lookups that a peer can cause. An honest peer sends about one key a day. */
     static final int MAX_KEY_COUNT = 100;
 
+    static final int MAX_KEY_FRAME_BYTES = 1024;
+
     private final Endpoint endpoint;
     private final DatagramTransport transport;
     private final Identity.Node target;

@@ -12,6 +12,29 @@ record GuardedListener(MeshListener delegate, Counters counters) implements Mesh
     private static final Logger LOGGER = LoggerFactory.getLogger(GuardedListener.class);
 
     @Override
+    public boolean admitMessage(int member, int channel, int tag, int length) {
+        try {
+            if (delegate.admitMessage(member, channel, tag, length)) {
+                return true;
+            }
+            counters.add(Counter.FILTERED_MESSAGES, 1);
+        } catch (FormatException e) {
+            recordMalformedMessage("member " + member, e);
+        }
+        return false;
+    }
+
+    @Override
+    public boolean admitSiblingMessage(int tag, int length) {
+        try {
+            return delegate.admitSiblingMessage(tag, length);
+        } catch (FormatException e) {
+            recordMalformedMessage("a sibling", e);
+            return false;
+        }
+    }
+
+    @Override
     public void onMessage(int member, int channel, Bytes message) {
         try {
             delegate.onMessage(member, channel, message);

@@ -179,6 +179,11 @@ public final class Mesh {
         endpoint.getEventLoop().execute(() -> listener.onSiblingConnected(shard));
         return new ConnectionHandler() {
             @Override
+            public boolean admitMessage(int channel, int tag, int length) {
+                return listener.admitSiblingMessage(tag, length);
+            }
+
+            @Override
             public void onMessage(Connection connection, int channel, Bytes message) {
                 listener.onSiblingMessage(shard, channel, message);
             }

@@ -7,6 +7,19 @@ import org.balvane.auditlog.format.Bytes;
  * If it throws {@code FormatException}, the message is counted as malformed and the connection stays open.
  */
 public interface MeshListener {
+    /**
+     * Is called once for each message that is not empty, with its first byte as {@code tag}, before the rest is buffered.
+     * If it returns false, the message is discarded.
+     */
+    default boolean admitMessage(int member, int channel, int tag, int length) {
+        return true;
+    }
+
+    /** Like {@link #admitMessage}, for a message from one of this member's nodes in other shards. */
+    default boolean admitSiblingMessage(int tag, int length) {
+        return true;
+    }
+
     void onMessage(int member, int channel, Bytes message);
 
     /** Signals new connections to {@code member}; earlier messages in either direction may have been lost. */

@@ -4,9 +4,11 @@ import java.io.IOException;
 import java.util.List;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.Decoder;
+import org.balvane.auditlog.format.FormatException;
 import org.balvane.auditlog.transport.Connection;
 import org.balvane.auditlog.transport.ConnectionHandler;
 import org.balvane.auditlog.transport.Endpoint;
+import org.balvane.auditlog.transport.LoopBudget;
 import org.balvane.auditlog.transport.Purpose;
 import org.balvane.auditlog.transport.RejectedConnectionException;
 import org.balvane.auditlog.transport.datagram.DatagramMessage;
@@ -18,13 +20,19 @@ import org.jspecify.annotations.Nullable;
 
 /** Another member's node in this shard: its control and bulk connections and datagram session, which lead to one process. */
 final class Peer implements ConnectionHandler, SessionListener {
-    /** Shared by all peers; bounds the event loop's time that one peer can take. */
+    /** Shared by all peers; bounds the replies that one peer can cause. */
     private static final int TOTAL_FRAMES_PER_SECOND = 200_000;
+
+    /** Above the sender's window, so that only a peer that stays overdrawn is moved to TCP, which can push back. */
+    private static final int MAX_DEFERRED_BYTES = 2 << 20;
+
+    private static final int DEFERRED_MESSAGE_OVERHEAD_BYTES = 128;
 
     private final Endpoint endpoint;
     private final MeshListener listener;
     private final int member;
     private final int peerCount;
+    private final LoopBudget.Account account;
     private final Link control;
     private final Link bulk;
     private final @Nullable DatagramLink datagrams;
@@ -34,11 +42,15 @@ final class Peer implements ConnectionHandler, SessionListener {
 
     private @Nullable Long reportedBootId;
 
+    /** The memory of the datagram messages that wait for {@link #account}. */
+    private int deferredBytes;
+
     Peer(Endpoint endpoint, Identity.Node node, MeshListener listener, @Nullable DatagramTransport transport) {
         this.endpoint = endpoint;
         this.listener = listener;
         this.member = node.member();
         this.peerCount = endpoint.getConfigurations().getNewest().getMemberCount() - 1;
+        this.account = endpoint.getLoopBudget().addPeer(node);
         this.control = new Link(endpoint, node, Purpose.CONTROL, this::admitConnection);
         this.bulk = new Link(endpoint, node, Purpose.BULK, this::admitConnection);
         this.datagrams = transport == null ? null : new DatagramLink(endpoint, transport, node, this);
@@ -87,6 +99,15 @@ final class Peer implements ConnectionHandler, SessionListener {
     }
 
     @Override
+    public boolean admitMessage(int channel, int tag, int length) {
+        if (channel == DatagramLink.KEY_CHANNEL) {
+            FormatException.checkRange("key frame length", length, 0, DatagramLink.MAX_KEY_FRAME_BYTES);
+            return true;
+        }
+        return listener.admitMessage(member, channel, tag, length);
+    }
+
+    @Override
     public void onMessage(Connection connection, int channel, Bytes message) {
         reportDuplicate(connection.getPeerBootId());
         if (channel != DatagramLink.KEY_CHANNEL) {
@@ -101,8 +122,14 @@ final class Peer implements ConnectionHandler, SessionListener {
         Connection connection = control.getConnection();
         if (connection != null) {
             reportDuplicate(connection.getPeerBootId());
-            listener.onMessage(member, channel, body);
+            deferredBytes += DEFERRED_MESSAGE_OVERHEAD_BYTES + body.length();
+            account.execute(() -> deliverDatagramMessage(channel, body));
         }
+    }
+
+    @Override
+    public boolean isBacklogged() {
+        return deferredBytes >= MAX_DEFERRED_BYTES;
     }
 
     @Override
@@ -115,6 +142,13 @@ final class Peer implements ConnectionHandler, SessionListener {
         Mesh.logClosure(connection, reason);
         if (datagrams != null && control.getConnection() == null) {
             datagrams.closeSession();
+        }
+    }
+
+    private void deliverDatagramMessage(int channel, Bytes body) {
+        deferredBytes -= DEFERRED_MESSAGE_OVERHEAD_BYTES + body.length();
+        if (body.length() == 0 || listener.admitMessage(member, channel, new Decoder(body).readU8(), body.length())) {
+            listener.onMessage(member, channel, body);
         }
     }
 
