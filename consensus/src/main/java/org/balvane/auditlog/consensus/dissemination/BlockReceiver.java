@@ -17,6 +17,7 @@ import org.balvane.auditlog.consensus.safety.VoteJournal;
 import org.balvane.auditlog.consensus.sync.BlockFetcher;
 import org.balvane.auditlog.consensus.sync.Lookahead;
 import org.balvane.auditlog.consensus.sync.StatusExchange;
+import org.balvane.auditlog.format.Block;
 import org.balvane.auditlog.format.BlockHeader;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.Election;
@@ -26,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Takes in headers, chunks and payloads: relays this node's chunk and rebuilds each block. */
 public final class BlockReceiver implements BlockTree.Observer {
-    /** Twice the leader's largest window. */
+    /** The heap for proposed blocks: twice the leader's largest window. */
     private static final long MAX_PROPOSED_BYTES = 2 * BlockPacer.MAX_WINDOW_BYTES;
 
     /** A term-start block up to this size is always accepted: its checkpoint frees what failed terms left behind. */
@@ -127,7 +128,7 @@ public final class BlockReceiver implements BlockTree.Observer {
                 fetcher.retryNow(block);
                 decodeIfComplete(block);
             } else if (!block.isRemoved()) {
-                tree.setBlock(block, parsed.get());
+                retainParsedBlock(block, parsed.get());
             }
         });
     }
@@ -203,7 +204,6 @@ public final class BlockReceiver implements BlockTree.Observer {
             return block;
         }
         BlockHeader header = registration.signedHeader.header();
-        int length = header.payload().length();
         if (!votes.isCurrent(header.epoch(), header.term())
                 || header.height() <= tree.getRootHeight()
                 || header.height()
@@ -211,8 +211,7 @@ public final class BlockReceiver implements BlockTree.Observer {
                                 + (head.getHeight() > tree.getRootHeight()
                                         ? Lookahead.MIN_BLOCK_COUNT
                                         : BlockTree.MAX_PROPOSAL_DEPTH)
-                || (!(header.isTermStart() && length <= MAX_EXEMPT_TERM_START_BYTES)
-                        && tree.sumPayloadBytes(other -> other.isProposed()) + length > MAX_PROPOSED_BYTES)) {
+                || !hasRoom(header, header.payload().length())) {
             return null;
         }
         block = Objects.requireNonNull(tree.trackProposal(registration.key, registration.signedHeader));
@@ -220,6 +219,22 @@ public final class BlockReceiver implements BlockTree.Observer {
             chunkStates.get(block).chunks = new ChunkSet(registration.signedHeader, context.others.size());
         }
         return block;
+    }
+
+    /** Parsing multiplies the memory of tiny entries. A block that then exceeds the limit is dropped, and pulled later. */
+    private void retainParsedBlock(PendingBlock block, Block parsed) {
+        if (block.isRequired(votes.getTerm())
+                || block.getHeight() == tree.getRootHeight() + 1
+                || hasRoom(parsed.header(), parsed.estimateRetainedBytes() - block.getRetainedBytes())) {
+            tree.setBlock(block, parsed);
+        } else {
+            chunkStates.get(block).chunks = null;
+        }
+    }
+
+    private boolean hasRoom(BlockHeader header, long addedBytes) {
+        return (header.isTermStart() && header.payload().length() <= MAX_EXEMPT_TERM_START_BYTES)
+                || tree.sumProposedBytes() + addedBytes <= MAX_PROPOSED_BYTES;
     }
 
     /** A code with fewer than f + 1 data chunks is never relayed: it would multiply every follower's traffic. */
@@ -248,7 +263,7 @@ public final class BlockReceiver implements BlockTree.Observer {
                 return;
             }
             if (outcome.block() != null) {
-                tree.setBlock(block, outcome.block());
+                retainParsedBlock(block, outcome.block());
             } else if (outcome.unproven().isEmpty()) {
                 // The block itself may be valid: it is pulled whole if others prepare it.
                 chunkStates.get(block).chunks = null;

@@ -1,6 +1,7 @@
 package org.balvane.auditlog.consensus.message;
 
 import org.balvane.auditlog.format.Encodable;
+import org.balvane.auditlog.format.Limits;
 import org.balvane.auditlog.format.TaggedCodec;
 
 /** A message between two nodes of one shard. The transport authenticates its sender and negotiates the version. */
@@ -36,16 +37,16 @@ public sealed interface Message extends Encodable
                 SnapshotReply,
                 VoteRequest {
     @SuppressWarnings("ClassInitializationDeadlock") // Class literals and method references initialize no subclass.
-    TaggedCodec<Message> CODEC = new TaggedCodec<Message>("message")
-            .register(0, Chunk.class, Chunk::readFrom)
-            .register(1, Proposal.class, Proposal::readFrom)
+    TaggedCodec<Message> CODEC = new TaggedCodec<Message>("message", TaggedCodec.SHORT_MESSAGE_BYTES)
+            .register(0, Chunk.class, Chunk::readFrom, Limits.MAX_PAYLOAD_BYTES)
+            .register(1, Proposal.class, Proposal::readFrom, Limits.MAX_PAYLOAD_BYTES)
             .register(2, Prepare.class, Prepare::readFrom)
             .register(3, Commit.class, Commit::readFrom)
             .register(4, CheckpointVote.class, CheckpointVote::readFrom)
-            .register(5, Forward.class, Forward::readFrom)
+            .register(5, Forward.class, Forward::readFrom, 2 * Limits.MAX_SUBMITTED_BUNDLE_BYTES)
             .register(6, ForwardRequest.class, ForwardRequest::readFrom)
-            .register(7, Escalation.class, Escalation::readFrom)
-            .register(8, RecordOffer.class, RecordOffer::readFrom)
+            .register(7, Escalation.class, Escalation::readFrom, 2 * Limits.MAX_SUBMITTED_BUNDLE_BYTES)
+            .register(8, RecordOffer.class, RecordOffer::readFrom, Limits.MAX_CONFIGURATION_BYTES)
             .register(9, Status.class, Status::readFrom)
             .register(10, Suspicion.class, Suspicion::readFrom)
             .register(11, TermAnnouncement.class, TermAnnouncement::readFrom)
@@ -57,13 +58,13 @@ public sealed interface Message extends Encodable
             .register(17, HeaderRequest.class, HeaderRequest::readFrom)
             .register(18, HeaderReply.class, HeaderReply::readFrom)
             .register(19, RangeRequest.class, RangeRequest::readFrom)
-            .register(20, RangeReply.class, RangeReply::readFrom)
+            .register(20, RangeReply.class, RangeReply::readFrom, RangeReply.MAX_HEADER_BYTES)
             .register(21, PayloadRequest.class, PayloadRequest::readFrom)
-            .register(22, PayloadReply.class, PayloadReply::readFrom)
-            .register(23, ChunkReply.class, ChunkReply::readFrom)
+            .register(22, PayloadReply.class, PayloadReply::readFrom, Limits.MAX_PAYLOAD_BYTES)
+            .register(23, ChunkReply.class, ChunkReply::readFrom, Limits.MAX_PAYLOAD_BYTES)
             .register(24, HistoryMissing.class, HistoryMissing::readFrom)
             .register(25, SnapshotRequest.class, SnapshotRequest::readFrom)
-            .register(26, SnapshotReply.class, SnapshotReply::readFrom)
+            .register(26, SnapshotReply.class, SnapshotReply::readFrom, SnapshotReply.MAX_SNAPSHOT_BYTES)
             .register(27, VoteRequest.class, decoder -> new VoteRequest())
             .register(28, TentativeCheckpointVote.class, TentativeCheckpointVote::readFrom)
             .register(29, EarlyPrepare.class, EarlyPrepare::readFrom);

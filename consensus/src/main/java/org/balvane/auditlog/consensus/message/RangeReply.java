@@ -6,6 +6,8 @@ import org.balvane.auditlog.format.Encoder;
 
 /** Committed headers, in answer to a {@link RangeRequest} or to an outdated {@link Status}. */
 public record RangeReply(CertifiedRange range) implements Message {
+    /** A header has fewer than 400 bytes. */
+    static final int MAX_HEADER_BYTES = 400 * CertifiedRange.MAX_ANCESTOR_COUNT;
 
     static RangeReply readFrom(Decoder decoder) {
         return new RangeReply(CertifiedRange.readFrom(decoder));

@@ -6,6 +6,7 @@ import org.balvane.auditlog.format.Snapshot;
 
 /** The answer to a {@link SnapshotRequest}. */
 public record SnapshotReply(Snapshot snapshot) implements Message {
+    static final int MAX_SNAPSHOT_BYTES = 33 * 1024 * 1024;
 
     static SnapshotReply readFrom(Decoder decoder) {
         return new SnapshotReply(Snapshot.readFrom(decoder));

@@ -95,6 +95,14 @@ public final class BlockTree {
         return getNewestState(term, block -> block.committed || block.holders.size() > 2 * faultLimit);
     }
 
+    /** Returns the heap that the blocks which came from a leader occupy. */
+    public long sumProposedBytes() {
+        return getBlocks().stream()
+                .filter(PendingBlock::isProposed)
+                .mapToLong(PendingBlock::getRetainedBytes)
+                .sum();
+    }
+
     public long sumPayloadBytes(Predicate<PendingBlock> filter) {
         return getBlocks().stream()
                 .filter(filter)
@@ -188,6 +196,7 @@ public final class BlockTree {
     public void setBlock(PendingBlock pending, Block block) {
         setSignedHeader(pending, block.signedHeader());
         pending.block = block;
+        pending.parsedBytes = block.estimateRetainedBytes();
         observers.forEach(observer -> observer.onPayload(pending));
         context.markChanged();
     }

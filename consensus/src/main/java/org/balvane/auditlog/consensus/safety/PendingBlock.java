@@ -33,6 +33,9 @@ public final class PendingBlock {
     @Nullable
     Block block;
 
+    /** The heap that {@link #block} occupies. */
+    long parsedBytes;
+
     /** Present once the block is valid. */
     @Nullable
     LedgerState state;
@@ -189,6 +192,11 @@ public final class PendingBlock {
 
     public int getPayloadLength() {
         return header == null ? 0 : header.payload().length();
+    }
+
+    /** Returns the heap that the payload occupies, which is its encoded length until it is parsed. */
+    public long getRetainedBytes() {
+        return Math.max(parsedBytes, getPayloadLength());
     }
 
     public boolean isInTerm(int epoch, long term) {

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.IntSupplier;
 import org.balvane.auditlog.consensus.message.Chunk;
+import org.balvane.auditlog.consensus.message.ChunkReply;
 import org.balvane.auditlog.consensus.message.Message;
 import org.balvane.auditlog.consensus.message.PayloadReply;
 import org.balvane.auditlog.consensus.message.PayloadRequest;
@@ -83,7 +84,7 @@ public final class MessageFilter {
                 return tryCloseRequest(openRequestCounts[index], sender);
             }
         }
-        if (type == Chunk.class) {
+        if (type == Chunk.class || type == ChunkReply.class) {
             return length <= maxChunkLength;
         }
         return length <= MAX_UNREQUESTED_LENGTH || sender == getLeader.getAsInt();
