@@ -11,8 +11,10 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.stream.Stream;
+import org.balvane.auditlog.format.Block;
 import org.balvane.auditlog.format.BlockHeader;
 import org.balvane.auditlog.format.ConfigurationChain;
 import org.balvane.auditlog.format.Decoder;
@@ -20,6 +22,8 @@ import org.balvane.auditlog.format.Encoder;
 import org.balvane.auditlog.format.Evidence;
 import org.balvane.auditlog.format.UnknownEpochException;
 import org.balvane.auditlog.format.VerificationException;
+import org.balvane.auditlog.format.json.TextFiles;
+import org.balvane.auditlog.storage.Expiry;
 import org.balvane.auditlog.storage.SegmentFile;
 import org.balvane.auditlog.storage.SegmentRange;
 
@@ -54,6 +58,7 @@ public final class Audit implements Closeable {
             throws IOException, VerificationException {
         try (Audit audit = new Audit(genesis, options)) {
             audit.addSegments(genesis, inventory, onProgress);
+            audit.addExpiryRecords(inventory.getExpiryRecords());
             audit.checkAnchors();
             for (Path file : options.receiptFiles()) {
                 try {
@@ -76,7 +81,17 @@ public final class Audit implements Closeable {
     /** Verifies one sealed segment of {@code shard} by itself, and that it holds what its file name says. */
     public static VerifiedSegment verifySegment(ConfigurationChain genesis, int shard, SegmentFile file)
             throws VerificationException {
-        SegmentResult result = SegmentVerifier.verify(genesis, file, false);
+        return verifySegment(genesis, shard, file, _ -> {});
+    }
+
+    /**
+     * Also passes each block to {@code onBlock}, in order, and again if a second pass is needed. A block's memory is reused after the call, and
+     * the block is verified only once this method returns.
+     */
+    public static VerifiedSegment verifySegment(
+            ConfigurationChain genesis, int shard, SegmentFile file, Consumer<Block> onBlock)
+            throws VerificationException {
+        SegmentResult result = SegmentVerifier.verify(genesis, file, false, onBlock);
         if (result instanceof SegmentResult.Invalid invalid) {
             throw new VerificationException(invalid.finding().toString());
         }
@@ -90,7 +105,7 @@ public final class Audit implements Closeable {
                         .equals(file.range())) {
             throw new VerificationException(file.path() + " does not hold " + file.range() + " of shard " + shard);
         }
-        return new VerifiedSegment(valid.end().getHeader(), valid.checkpointDigests());
+        return new VerifiedSegment(valid.end().getHeader(), valid.end().getConfigurations(), valid.checkpointDigests());
     }
 
     @Override
@@ -160,6 +175,20 @@ public final class Audit implements Closeable {
             shards.put(shard, audit);
         }
         return audit;
+    }
+
+    private void addExpiryRecords(List<Path> files) throws IOException {
+        for (Path file : files) {
+            try {
+                Expiry expiry = Expiry.verify(TextFiles.read(file), chain);
+                ShardAudit shard = shards.get(expiry.header().origin().shard());
+                if (shard != null) {
+                    shard.addExpiry(expiry);
+                }
+            } catch (VerificationException e) {
+                findings.add(new Finding(Finding.Kind.INVALID_EXPIRY, null, 0, 0, file + ": " + e.getMessage()));
+            }
+        }
     }
 
     private void checkAnchors() throws IOException {

@@ -28,6 +28,8 @@ public record Finding(
         PRUNED,
         /** A receipt or an anchor certifies entries after the last one found. */
         CUT_TAIL,
+        /** An expiry record does not verify, or contradicts the log; the finding has no position. */
+        INVALID_EXPIRY,
         MISSING_SHARD,
         /** Two certified checkpoints cannot lie on one chain. */
         CONFLICTING_CHECKPOINTS,
@@ -45,6 +47,9 @@ public record Finding(
 
     @Override
     public String toString() {
+        if (kind == Kind.INVALID_EXPIRY) {
+            return message;
+        }
         if (kind == Kind.INVALID_RECEIPT) {
             return "invalid receipt: " + message;
         }

@@ -5,11 +5,11 @@ import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 
 /** Ordered parallel mapping with bounded look-ahead. */
-final class Parallel {
+public final class Parallel {
     private Parallel() {}
 
     /** Twice as many tasks as cores are open, so that one long task does not idle the others. */
-    static <T, R> Stream<R> mapInOrder(Stream<T> inputs, Function<T, R> function) {
+    public static <T, R> Stream<R> mapInOrder(Stream<T> inputs, Function<T, R> function) {
         return mapInOrder(inputs, Integer.MAX_VALUE, function);
     }
 

@@ -13,13 +13,15 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.balvane.auditlog.storage.Expiry;
 import org.balvane.auditlog.storage.SegmentFile;
 import org.balvane.auditlog.storage.SegmentFiles;
 
-/** The segment files and prune markers below some paths: any mix of data directories, archives and single segments. */
+/** The segment files, prune markers and expiry records below some paths: any mix of data directories, archives and single segments. */
 public final class SegmentInventory {
     private final List<SegmentFile> files = new ArrayList<>();
     private final Map<Path, Long> prunedHeightsByDirectory = new HashMap<>();
+    private final List<Path> expiryRecords = new ArrayList<>();
     private long byteCount;
 
     private SegmentInventory() {}
@@ -40,6 +42,10 @@ public final class SegmentInventory {
 
     public List<SegmentFile> getFiles() {
         return files;
+    }
+
+    List<Path> getExpiryRecords() {
+        return expiryRecords;
     }
 
     public long getByteCount() {
@@ -64,6 +70,7 @@ public final class SegmentInventory {
                     return FileVisitResult.CONTINUE;
                 }
                 addFiles(directory);
+                expiryRecords.addAll(SegmentFiles.listExpiryRecords(directory));
                 SegmentFiles.listPruned(directory)
                         .forEach(range -> prunedHeightsByDirectory.merge(directory, range.lastHeight(), Math::max));
                 return FileVisitResult.SKIP_SUBTREE;
@@ -72,6 +79,9 @@ public final class SegmentInventory {
             @Override
             public FileVisitResult visitFile(Path file, BasicFileAttributes attributes) throws IOException {
                 addFiles(file);
+                if (Expiry.isRecord(file.toString())) {
+                    expiryRecords.add(file);
+                }
                 return FileVisitResult.CONTINUE;
             }
         });

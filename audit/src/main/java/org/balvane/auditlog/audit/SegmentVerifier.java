@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.balvane.auditlog.format.Anchor;
 import org.balvane.auditlog.format.Block;
 import org.balvane.auditlog.format.BlockHeader;
@@ -49,6 +50,7 @@ final class SegmentVerifier {
     private final ConfigurationChain genesis;
     private final SegmentFile file;
     private final boolean allSignatures;
+    private final Consumer<Block> onBlock;
     private final List<Hash> checkpointDigests = new ArrayList<>();
     private final List<AnchorRow> anchors = new ArrayList<>();
     private final ShardHistory history = new ShardHistory();
@@ -60,7 +62,9 @@ final class SegmentVerifier {
     /** A producer's newest bundle, reduced so that it does not retain its block. */
     private record SignedTip(PublicKey key, Hash lastLeafHash, Signature signature) {}
 
-    private SegmentVerifier(ConfigurationChain genesis, SegmentFile file, boolean allSignatures) {
+    private SegmentVerifier(
+            ConfigurationChain genesis, SegmentFile file, boolean allSignatures, Consumer<Block> onBlock) {
+        this.onBlock = onBlock;
         this.genesis = genesis;
         this.file = file;
         this.allSignatures = allSignatures;
@@ -69,17 +73,25 @@ final class SegmentVerifier {
     }
 
     static SegmentResult verify(ConfigurationChain genesis, SegmentFile file, boolean allSignatures) {
+        return verify(genesis, file, allSignatures, _ -> {});
+    }
+
+    /** {@code onBlock} receives the blocks of each pass. */
+    static SegmentResult verify(
+            ConfigurationChain genesis, SegmentFile file, boolean allSignatures, Consumer<Block> onBlock) {
         try {
-            SegmentResult result = new SegmentVerifier(genesis, file, allSignatures).run();
+            SegmentResult result = new SegmentVerifier(genesis, file, allSignatures, onBlock).run();
             SegmentFile current = SegmentSource.findCurrent(file);
             if (current == null) {
                 return new SegmentResult.Vanished();
             }
             if (file.range() == null && (current.range() != null || current.syncedLength() < file.syncedLength())) {
                 // The node began to seal the file, which rewrites its end and renames it.
-                return verify(genesis, current, allSignatures);
+                return verify(genesis, current, allSignatures, onBlock);
             }
-            return allSignatures || result instanceof SegmentResult.Valid ? result : verify(genesis, current, true);
+            return allSignatures || result instanceof SegmentResult.Valid
+                    ? result
+                    : verify(genesis, current, true, onBlock);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
@@ -120,6 +132,7 @@ final class SegmentVerifier {
                 verifyLeaderSignature(previous.getBlock(), state);
             }
             state = applyBlock(stored, state);
+            onBlock.accept(stored.getBlock());
             previous = stored;
         }
         if (previous != null) {

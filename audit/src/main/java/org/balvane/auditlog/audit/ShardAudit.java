@@ -20,6 +20,7 @@ import org.balvane.auditlog.format.Member;
 import org.balvane.auditlog.format.VerificationException;
 import org.balvane.auditlog.ledger.LedgerState;
 import org.balvane.auditlog.ledger.Standing;
+import org.balvane.auditlog.storage.Expiry;
 import org.balvane.auditlog.storage.SegmentFile;
 import org.jspecify.annotations.Nullable;
 
@@ -34,6 +35,7 @@ final class ShardAudit implements Closeable {
     private LedgerState newest;
     private long segmentCount;
     private long prunedHeight;
+    private @Nullable Expiry expiry;
     private @Nullable Fork firstFork;
     private @Nullable Claim firstConflict;
     private @Nullable Claim longestExtension;
@@ -54,6 +56,20 @@ final class ShardAudit implements Closeable {
     /** Has a missing start up to {@code height} reported as pruned. */
     void addPrunedHeight(long height) {
         prunedHeight = Math.max(prunedHeight, height);
+    }
+
+    /** Lets {@code record} excuse the missing start if the log continues from its checkpoint. Call it after the last segment was added. */
+    void addExpiry(Expiry record) throws IOException, VerificationException {
+        CheckpointTable.Row row = table.findRow(record.header().height());
+        if (row != null && !row.digest().equals(VerifiedSegment.computeDigest(record.header()))) {
+            throw new VerificationException(
+                    "the expiry record and the log certify different blocks at height " + row.height());
+        }
+        if (row != null
+                && table.findRow(0) == null
+                && (expiry == null || row.height() < expiry.header().height())) {
+            expiry = record;
+        }
     }
 
     void addInvalid(Finding finding) {
@@ -160,7 +176,9 @@ final class ShardAudit implements Closeable {
     List<Finding> collectFindings(ConfigurationChain chain) throws IOException, VerificationException {
         List<Finding> findings = new ArrayList<>(invalidSegments);
         for (Coverage.Span gap : coverage.findGaps()) {
-            if (!hasInvalidSegmentAt(gap.start().height() + 1, gap.end().height())) {
+            boolean expired = gap.start().height() == 0 && expiry != null;
+            if (!expired
+                    && !hasInvalidSegmentAt(gap.start().height() + 1, gap.end().height())) {
                 boolean pruned = gap.start().height() == 0 && gap.end().height() <= prunedHeight;
                 findings.add(new Finding(
                         pruned ? Finding.Kind.PRUNED : Finding.Kind.MISSING_SEGMENT,
@@ -204,7 +222,8 @@ final class ShardAudit implements Closeable {
                 header.height(),
                 header.epoch(),
                 header.summary().timeMillis(),
-                complete,
+                complete && expiry == null,
+                expiry == null ? null : expiry.toString(),
                 segmentCount,
                 anchoredSize,
                 matchedCount,

@@ -1,6 +1,7 @@
 package org.balvane.auditlog.audit;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One shard as of its newest verified checkpoint.
@@ -9,6 +10,7 @@ import java.util.List;
  * @param root the tree root in base64, as in a checkpoint
  * @param complete whether every block from genesis verified and nothing contradicts them; then each producer's
  *     sequence numbers from 0 to its {@code entryCount} are present once and in order
+ * @param expiry what a member's signed record says about the missing start of the log, or null
  * @param anchoredSize the entries that an anchor in another shard confirms
  * @param matchedCheckpointCount the checkpoints of receipts and anchors that equal this log's
  * @param members the standings that the replay recomputed
@@ -22,6 +24,7 @@ public record ShardReport(
         int epoch,
         long timeMillis,
         boolean complete,
+        @Nullable String expiry,
         long segmentCount,
         long anchoredSize,
         long matchedCheckpointCount,

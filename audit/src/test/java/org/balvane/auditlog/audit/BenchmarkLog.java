@@ -3,6 +3,7 @@ package org.balvane.auditlog.audit;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BiFunction;
 import java.util.stream.IntStream;
 import org.balvane.auditlog.format.Block;
 import org.balvane.auditlog.format.BlockHeader;
@@ -12,6 +13,7 @@ import org.balvane.auditlog.format.CertifiedCheckpoint;
 import org.balvane.auditlog.format.CertifiedHeader;
 import org.balvane.auditlog.format.ClientId;
 import org.balvane.auditlog.format.Decoder;
+import org.balvane.auditlog.format.Entry;
 import org.balvane.auditlog.format.Handover;
 import org.balvane.auditlog.format.Hash;
 import org.balvane.auditlog.format.Leaf;
@@ -40,26 +42,32 @@ import org.balvane.auditlog.storage.LogStore;
  *
  * <p>Arguments: the output directory and the block count.
  */
-final class BenchmarkLog {
-    private static final int MEMBER_COUNT = 45;
+public final class BenchmarkLog {
+    public static final int MEMBER_COUNT = 45;
+    public static final int SHARD_COUNT = 12;
     private static final int BUNDLE_ENTRY_COUNT = 7;
     private static final int WINDOW_BLOCK_COUNT = 80;
     private static final int MAX_RECEIPT_COUNT = 250_000;
 
-    private final TestCluster cluster = new TestCluster(MEMBER_COUNT, 12);
+    private final TestCluster cluster = new TestCluster(MEMBER_COUNT, SHARD_COUNT);
     private final TestChain signer = new TestChain(cluster, 0);
     private final List<Hash> leafHashes = new ArrayList<>();
     private final List<Leaf> leaves = new ArrayList<>();
     private final List<CertifiedCheckpoint> checkpoints = new ArrayList<>();
     private LedgerState state = signer.getState();
 
-    private BenchmarkLog() {}
+    private final BiFunction<Integer, Entry, Entry> convertEntry;
 
-    static void main(String[] arguments) throws Exception {
-        new BenchmarkLog().write(Path.of(arguments[0]), Integer.parseInt(arguments[1]));
+    /** {@code convertEntry} takes a member and a random entry, and returns the entry to store. */
+    public BenchmarkLog(BiFunction<Integer, Entry, Entry> convertEntry) {
+        this.convertEntry = convertEntry;
     }
 
-    private void write(Path directory, int blockCount) throws Exception {
+    static void main(String[] arguments) throws Exception {
+        new BenchmarkLog((_, entry) -> entry).write(Path.of(arguments[0]), Integer.parseInt(arguments[1]));
+    }
+
+    public void write(Path directory, int blockCount) throws Exception {
         try (LogStore store =
                 TestLogs.openStore(directory.resolve("data"), signer.getOrigin(), LogStore.DEFAULT_SEGMENT_BYTES)) {
             storeBlock(store, signer.startTerm(0));
@@ -109,7 +117,9 @@ final class BenchmarkLog {
                     signer.getOrigin(),
                     producer,
                     state.getProducerState(producer),
-                    signer.createEntries(BUNDLE_ENTRY_COUNT, 1024),
+                    signer.createEntries(BUNDLE_ENTRY_COUNT, 1024).stream()
+                            .map(entry -> convertEntry.apply(producer.member(), entry))
+                            .toList(),
                     signer.getClientKey(producer.getClientId())));
         }
         Draft draft = builder.build(Handover.NONE);

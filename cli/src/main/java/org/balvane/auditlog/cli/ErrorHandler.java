@@ -12,9 +12,11 @@ import java.util.Objects;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeoutException;
+import org.balvane.auditlog.client.PrunedException;
 import org.balvane.auditlog.format.FormatException;
 import org.balvane.auditlog.format.UnknownEpochException;
 import org.balvane.auditlog.format.VerificationException;
+import org.balvane.auditlog.storage.HistoryUnavailableException;
 import picocli.CommandLine;
 import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.ParseResult;
@@ -58,8 +60,8 @@ public final class ErrorHandler
     private static int getExitCode(Throwable error) {
         return switch (error) {
             case CommandException failure -> failure.getExitCode();
-            case UnknownEpochException _ -> ExitCode.BAD_INPUT;
-            case VerificationException _ -> ExitCode.VERIFICATION_FAILED;
+            case UnknownEpochException _, PrunedException _ -> ExitCode.BAD_INPUT;
+            case VerificationException _, HistoryUnavailableException _ -> ExitCode.VERIFICATION_FAILED;
             case FormatException _, FileSystemException _ -> ExitCode.BAD_INPUT;
             case IOException _, TimeoutException _ -> ExitCode.UNAVAILABLE;
             default -> ExitCode.INTERNAL_ERROR;
@@ -72,6 +74,8 @@ public final class ErrorHandler
             case UnknownEpochException e ->
                 "cannot check: " + e.getMessage()
                         + ". Copy it from a client or node, or have 'audit --export' write it";
+            case PrunedException e ->
+                e.getMessage() + ". To read an archive, give --genesis and --archive in place of --client";
             case NoSuchFileException e -> e.getFile() + ": no such file or directory";
             case AccessDeniedException e -> e.getFile() + ": permission denied";
             case FileAlreadyExistsException e -> e.getFile() + ": already exists";

@@ -8,6 +8,7 @@ import java.time.OffsetDateTime;
 import java.time.format.DateTimeParseException;
 import org.balvane.auditlog.cli.archive.ArchiveCommand;
 import org.balvane.auditlog.cli.archive.DownloadCommand;
+import org.balvane.auditlog.cli.archive.ExpireCommand;
 import org.balvane.auditlog.cli.archive.PruneCommand;
 import org.balvane.auditlog.cli.bench.BenchCommand;
 import org.balvane.auditlog.cli.client.AppendCommand;
@@ -57,6 +58,7 @@ import picocli.CommandLine.Command;
             SealingCommand.class,
             ArchiveCommand.class,
             PruneCommand.class,
+            ExpireCommand.class,
             DownloadCommand.class,
             BenchCommand.class,
             CommandLine.HelpCommand.class,

@@ -4,12 +4,16 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Gatherers;
 import org.balvane.auditlog.client.lookup.KeyMatcher;
 import org.balvane.auditlog.client.lookup.LookupFilter;
 import org.balvane.auditlog.client.lookup.LookupVerdict;
+import org.balvane.auditlog.client.lookup.PageSource;
 import org.balvane.auditlog.client.lookup.RangeStart;
 import org.balvane.auditlog.format.BlockHeader;
+import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.CertifiedCheckpoint;
 import org.balvane.auditlog.format.CertifiedRange;
 import org.balvane.auditlog.format.Checkpoint;
@@ -24,10 +28,7 @@ import org.jspecify.annotations.Nullable;
  * only the verdict of {@link #scanRange} can prove that none is missing. Blocking, and not thread-safe.
  */
 public final class KeyLookup {
-    /** Matches at most this far apart are fetched in one page. */
-    private static final int MAX_PAGE_SPAN = 256;
-
-    private static final int TYPICAL_ENTRY_BYTES = 1024;
+    private static final int MAX_KEY_COUNT = 4;
 
     /** Receives matches in index order. */
     public interface Sink {
@@ -47,6 +48,8 @@ public final class KeyLookup {
     private final KeyMatcher matcher;
     private final @Nullable Integer indexMember;
     private final CertifiedCheckpoint head;
+    private long firstIndex;
+    private long searchedSize;
 
     /** {@code indexMember} is the only member that may learn the key and its tags, or null for any. */
     KeyLookup(
@@ -67,11 +70,32 @@ public final class KeyLookup {
         return head.checkpoint();
     }
 
+    /** Returns this lookup with the sealing keys of {@code other}, which may be those of several members. */
+    public KeyLookup withMatcher(KeyMatcher other) {
+        return new KeyLookup(
+                shard,
+                query,
+                other,
+                other.getTagCount() == 0 ? null : shard.getSelector().getHome(),
+                head);
+    }
+
+    /** Limits later searches, and their verdicts, to the entries from {@code index} on. */
+    public void setFirstIndex(long index) {
+        firstIndex = index;
+    }
+
+    /** Returns the index before which the running search has passed every match to its sink, counting a call in progress. */
+    public long getSearchedSize() {
+        return searchedSize;
+    }
+
     /** Asks a node's index. A lying node can omit matches. */
     public LookupVerdict searchIndex(Sink sink) throws IOException, VerificationException, InterruptedException {
         RangeStart start = findRangeStart();
         LookupFilter filter = new LookupFilter(query, matcher, start, getCheckpoint(), LookupVerdict.Method.INDEX);
-        try (QuerySession session = new QuerySession(shard, indexMember)) {
+        try (QuerySession session = new QuerySession(shard, indexMember);
+                QuerySession anyNode = new QuerySession(shard, null)) {
             for (Step step = new Step(List.of(), start.index()); step.nextIndex() < getTreeSize(); ) {
                 boolean dense = step.isDense();
                 Request.FindKey request = new Request.FindKey(
@@ -80,9 +104,10 @@ public final class KeyLookup {
                         matcher.getStoredKeys(),
                         start.minLogTimeMillis(),
                         query.untilMillis());
-                step = session.run(connection -> dense
-                        ? filterPage(session, connection, request.firstIndex(), filter)
-                        : readMatches(session, connection, request, filter));
+                step = dense
+                        ? filterPage(anyNode, request.firstIndex(), filter)
+                        : session.run(connection -> readMatches(session, connection, anyNode, request, filter));
+                searchedSize = step.nextIndex();
                 sink.accept(filter.selectMatches(step.entries()));
             }
         }
@@ -96,6 +121,7 @@ public final class KeyLookup {
         try (LogReader reader =
                 new LogReader(shard, ReadOptions.from(start.index()).withCheckpoint(head))) {
             for (List<LogEntry> page = reader.readNext(); !page.isEmpty(); page = reader.readNext()) {
+                searchedSize = Math.min(page.getLast().getIndex() + 1, getTreeSize());
                 sink.accept(filter.selectMatches(page));
                 if (page.getLast().getTimeMillis() >= query.untilMillis()) {
                     break;
@@ -107,10 +133,11 @@ public final class KeyLookup {
 
     private RangeStart findRangeStart() throws IOException, VerificationException, InterruptedException {
         try (QuerySession session = new QuerySession(shard, null)) {
-            return RangeStart.find(
+            RangeStart start = RangeStart.find(
                     timeMillis -> session.run(connection -> fetchLastHeaderBefore(session, connection, timeMillis))
                             .orElse(null),
                     query.sinceMillis());
+            return new RangeStart(Math.max(start.index(), firstIndex), start.minLogTimeMillis());
         }
     }
 
@@ -120,52 +147,98 @@ public final class KeyLookup {
         CertifiedRange range = session.await(
                         connection.call(new Request.FindTime(getTreeSize(), timeMillis), Response.TimeBoundary.class))
                 .headers();
-        List<BlockHeader> headers = shard.getVerified().verifyHeaders(range, shard.getShard());
-        List<BlockHeader> earlier = headers.stream()
-                .takeWhile(header -> header.summary().timeMillis() < timeMillis)
-                .toList();
-        if (earlier.isEmpty() && headers.getFirst().height() > 1) {
-            throw new VerificationException("the headers start after log time " + timeMillis);
-        }
-        if (earlier.size() == headers.size()
-                && headers.getLast().height() < getCheckpoint().height()) {
-            throw new UnavailableException(
-                    "the node's headers end before height " + getCheckpoint().height());
-        }
-        return earlier.reversed().stream().findFirst();
+        return shard.createPageVerifier().verifyTimeBoundary(range, timeMillis, getCheckpoint());
     }
 
+    /** What the node of {@code connection} lacks is read through {@code anyNode}, which never carries the key. */
     private Step readMatches(
-            QuerySession session, NodeConnection connection, Request.FindKey request, LookupFilter filter)
+            QuerySession session,
+            NodeConnection connection,
+            QuerySession anyNode,
+            Request.FindKey request,
+            LookupFilter filter)
             throws IOException, VerificationException, InterruptedException {
-        long firstIndex = request.firstIndex();
-        Response.KeyMatches matches = session.await(connection.call(request, Response.KeyMatches.class));
-        long nextIndex = Math.min(matches.nextIndex(), getTreeSize());
-        TreeSet<Long> pending = new TreeSet<>(matches.indexes());
-        if (nextIndex <= firstIndex
-                || (!pending.isEmpty() && (pending.first() < firstIndex || pending.last() >= nextIndex))) {
-            throw new VerificationException("the matches do not lie between index " + firstIndex + " and " + nextIndex);
-        }
-        List<LogEntry> entries = new ArrayList<>();
-        while (!pending.isEmpty()) {
-            long index = pending.first();
-            int span = (int) (pending.headSet(index + MAX_PAGE_SPAN).last() - index);
-            for (LogEntry entry : readPage(session, connection, index, span * TYPICAL_ENTRY_BYTES)) {
-                if (pending.remove(entry.getIndex())) {
-                    if (!filter.isIndexMatch(entry)) {
-                        throw new VerificationException("the entry at index " + entry.getIndex() + " does not match");
-                    }
-                    entries.add(entry);
-                }
+        Response.KeyMatches matches;
+        try {
+            matches = fetchMatches(session, connection, request);
+        } catch (RefusedException e) {
+            requireMissingHistory(e);
+            if (indexMember == null) {
+                throw e;
             }
+            return filterPage(anyNode, request.firstIndex(), filter);
         }
+        long nextIndex = Math.min(matches.nextIndex(), getTreeSize());
+        if (nextIndex <= request.firstIndex()
+                || matches.indexes().stream().anyMatch(index -> index < request.firstIndex() || index >= nextIndex)) {
+            throw new VerificationException(
+                    "the matches do not lie between index " + request.firstIndex() + " and " + nextIndex);
+        }
+        Set<Long> indexes = Set.copyOf(matches.indexes());
+        PageSource pages = (index, maxBytes) -> {
+            try {
+                return checkMatches(readPage(session, connection, index, maxBytes), indexes, filter);
+            } catch (RefusedException e) {
+                // Of a pruned entry the node knows only the key's checksum, so a mismatch is no lie.
+                requireMissingHistory(e);
+                return anyNode.run(other -> readPage(anyNode, other, index, maxBytes));
+            }
+        };
+        List<LogEntry> entries = new ArrayList<>();
+        pages.readEntries(indexes, entries::addAll);
         return new Step(entries, nextIndex);
     }
 
-    private Step filterPage(QuerySession session, NodeConnection connection, long firstIndex, LookupFilter filter)
+    /** Splits the keys of {@code request} among as many requests as they need, and merges the answers as far as all reach. */
+    private static Response.KeyMatches fetchMatches(
+            QuerySession session, NodeConnection connection, Request.FindKey request)
             throws IOException, VerificationException, InterruptedException {
-        List<LogEntry> page = readPage(session, connection, firstIndex, LogReader.MAX_PAGE_BYTES);
-        return new Step(page.stream().filter(filter::isIndexMatch).toList(), firstIndex + page.size());
+        TreeSet<Long> indexes = new TreeSet<>();
+        long nextIndex = Long.MAX_VALUE;
+        for (List<Bytes> keys : request.keys().stream()
+                .gather(Gatherers.windowFixed(MAX_KEY_COUNT))
+                .toList()) {
+            Response.KeyMatches matches = session.await(connection.call(
+                    new Request.FindKey(
+                            request.treeSize(),
+                            request.firstIndex(),
+                            keys,
+                            request.sinceMillis(),
+                            request.untilMillis()),
+                    Response.KeyMatches.class));
+            indexes.addAll(matches.indexes());
+            nextIndex = Math.min(nextIndex, matches.nextIndex());
+            if (matches.indexes().stream().anyMatch(index -> index >= matches.nextIndex())) {
+                throw new VerificationException("a match lies at or after the next index " + matches.nextIndex());
+            }
+        }
+        return new Response.KeyMatches(request.firstIndex(), List.copyOf(indexes.headSet(nextIndex)), nextIndex);
+    }
+
+    private static List<LogEntry> checkMatches(List<LogEntry> page, Set<Long> indexes, LookupFilter filter)
+            throws VerificationException {
+        for (LogEntry entry : page) {
+            if (indexes.contains(entry.getIndex()) && !filter.isIndexMatch(entry)) {
+                throw new VerificationException("the entry at index " + entry.getIndex() + " does not match");
+            }
+        }
+        return page;
+    }
+
+    private static void requireMissingHistory(RefusedException refusal) throws RefusedException {
+        if (!refusal.isHistoryMissing()) {
+            throw refusal;
+        }
+    }
+
+    private Step filterPage(QuerySession session, long index, LookupFilter filter)
+            throws IOException, VerificationException, InterruptedException {
+        List<LogEntry> page = session.run(connection -> readPage(session, connection, index, LogReader.MAX_PAGE_BYTES));
+        return new Step(
+                page.stream().filter(filter::isIndexMatch).toList(),
+                page.getLast().getTimeMillis() >= query.untilMillis()
+                        ? getTreeSize()
+                        : Math.min(index + page.size(), getTreeSize()));
     }
 
     /** Returns at least the entry at {@code index}, which is below the tree size. */
@@ -173,8 +246,9 @@ public final class KeyLookup {
             throws IOException, VerificationException, InterruptedException {
         Response.Page page = session.await(connection.call(
                 new Request.Read(new Freshness(getTreeSize(), false), index, maxBytes, false), Response.Page.class));
-        return PageVerifier.verify(
-                shard, shard.getVerified().verifyHead(page.head(), shard.getShard(), head), index, page.excerpt());
+        return shard.createPageVerifier()
+                .verifyEntries(
+                        shard.getVerified().verifyHead(page.head(), shard.getShard(), head), index, page.excerpt());
     }
 
     private long getTreeSize() {

@@ -1,6 +1,9 @@
 package org.balvane.auditlog.client;
 
+import org.balvane.auditlog.format.BlockHeader;
 import org.balvane.auditlog.format.Bytes;
+import org.balvane.auditlog.format.CertifiedRange;
+import org.balvane.auditlog.format.ConfigurationChain;
 import org.balvane.auditlog.format.Leaf;
 import org.balvane.auditlog.format.receipt.Receipt;
 
@@ -10,14 +13,16 @@ public final class LogEntry {
     private final long index;
     private final Leaf leaf;
     private final Bytes data;
-    private final long timeMillis;
+    private final BlockHeader header;
+    private final CertifiedRange headers;
 
-    LogEntry(ProvenRun run, long index, Leaf leaf, Bytes data, long timeMillis) {
+    LogEntry(ProvenRun run, long index, Leaf leaf, Bytes data, BlockHeader header, CertifiedRange headers) {
         this.run = run;
         this.index = index;
         this.leaf = leaf;
         this.data = data;
-        this.timeMillis = timeMillis;
+        this.header = header;
+        this.headers = headers;
     }
 
     public int getShard() {
@@ -39,7 +44,20 @@ public final class LogEntry {
 
     /** Returns the log time of the entry's block, in milliseconds since 1970. */
     public long getTimeMillis() {
-        return timeMillis;
+        return header.summary().timeMillis();
+    }
+
+    /** Returns the name that the producer's member had in the epoch of the entry's block. */
+    public String findMemberName(ConfigurationChain chain) {
+        return chain.getConfiguration(header.epoch())
+                .members()
+                .get(leaf.producer().member())
+                .name();
+    }
+
+    /** Returns the certified headers that prove the log time. The first is of a block before the entry's. */
+    public CertifiedRange getHeaders() {
+        return headers;
     }
 
     public Receipt getReceipt() {

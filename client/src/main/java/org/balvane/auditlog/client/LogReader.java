@@ -60,6 +60,12 @@ public final class LogReader implements AutoCloseable {
         return List.of();
     }
 
+    /** Returns only the next entry, or null at the end of the log. The reader returns nothing after it. */
+    public @Nullable LogEntry readSingleEntry() throws IOException, VerificationException, InterruptedException {
+        endIndex = Math.min(endIndex, nextIndex + 1);
+        return readNext().stream().findFirst().orElse(null);
+    }
+
     /** Returns the newest checkpoint that this reader has verified, or null before the first page. */
     public @Nullable CertifiedCheckpoint getCheckpoint() {
         return known;
@@ -84,7 +90,7 @@ public final class LogReader implements AutoCloseable {
             prefetch = requestPage(connection, page.head().certified(), false, pageEnd);
         }
         CertifiedCheckpoint head = shard.getVerified().verifyHead(page.head(), shard.getShard(), request.base());
-        List<LogEntry> entries = PageVerifier.verify(shard, head, nextIndex, page.excerpt());
+        List<LogEntry> entries = shard.createPageVerifier().verifyEntries(head, nextIndex, page.excerpt());
         if (!follow) {
             endIndex = Math.min(endIndex, treeSize);
             entries = entries.subList(0, Math.clamp(endIndex - nextIndex, 0, entries.size()));
@@ -105,6 +111,9 @@ public final class LogReader implements AutoCloseable {
         return new PageRequest(
                 connection,
                 base,
-                connection.call(new Request.Read(freshness, firstIndex, MAX_PAGE_BYTES, follow), Response.Page.class));
+                connection.call(
+                        new Request.Read(
+                                freshness, firstIndex, firstIndex + 1 == endIndex ? 0 : MAX_PAGE_BYTES, follow),
+                        Response.Page.class));
     }
 }

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
+import org.balvane.auditlog.format.MemberSet;
 import org.balvane.auditlog.format.VerificationException;
 
 /** Chooses the node of one shard to talk to: the home node, unless it failed recently. Thread-safe. */
@@ -85,8 +86,13 @@ final class NodeSelector {
     }
 
     CompletableFuture<NodeConnection> connectToOther(int excludedMember) {
+        return connectToOther(MemberSet.EMPTY.with(excludedMember));
+    }
+
+    /** {@code excluded} must leave a member. */
+    CompletableFuture<NodeConnection> connectToOther(MemberSet excluded) {
         return startRace(listCandidates().stream()
-                .filter(member -> member != excludedMember)
+                .filter(member -> !excluded.contains(member))
                 .toList());
     }
 

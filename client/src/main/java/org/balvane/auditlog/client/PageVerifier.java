@@ -4,9 +4,12 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Optional;
 import org.balvane.auditlog.format.BlockHeader;
 import org.balvane.auditlog.format.CertifiedCheckpoint;
 import org.balvane.auditlog.format.CertifiedRange;
+import org.balvane.auditlog.format.Checkpoint;
+import org.balvane.auditlog.format.ConfigurationChain;
 import org.balvane.auditlog.format.Encoder;
 import org.balvane.auditlog.format.Entry;
 import org.balvane.auditlog.format.Hash;
@@ -16,11 +19,38 @@ import org.balvane.auditlog.transport.api.LogExcerpt;
 import org.jspecify.annotations.Nullable;
 
 /** Verifies the entries of one page against a verified checkpoint, and their times against a certified header chain. */
-final class PageVerifier {
-    private PageVerifier() {}
+public final class PageVerifier {
+    private final VerifiedState verified;
+    private final int shard;
 
-    static List<LogEntry> verify(
-            ShardContext shard, CertifiedCheckpoint head, long firstIndex, @Nullable LogExcerpt excerpt)
+    /** Creates a verifier for pages from another source than a client's nodes, such as an archive. Thread-safe. */
+    public PageVerifier(ConfigurationChain chain, int shard) {
+        this(new VerifiedState(chain, new CheckpointCache(), _ -> {}), shard);
+    }
+
+    PageVerifier(VerifiedState verified, int shard) {
+        this.verified = verified;
+        this.shard = shard;
+    }
+
+    /** Verifies that {@code range} spans the log time {@code timeMillis} or reaches {@code head}, and returns the last header before that time. */
+    public Optional<BlockHeader> verifyTimeBoundary(CertifiedRange range, long timeMillis, Checkpoint head)
+            throws VerificationException, UnavailableException {
+        List<BlockHeader> headers = verified.verifyHeaders(range, shard);
+        List<BlockHeader> earlier = headers.stream()
+                .takeWhile(header -> header.summary().timeMillis() < timeMillis)
+                .toList();
+        if (earlier.isEmpty() && headers.getFirst().height() > 1) {
+            throw new VerificationException("the headers start after log time " + timeMillis);
+        }
+        if (earlier.size() == headers.size() && headers.getLast().height() < head.height()) {
+            throw new UnavailableException("the headers end before height " + head.height());
+        }
+        return earlier.reversed().stream().findFirst();
+    }
+
+    /** Returns the entries of {@code excerpt}. The caller has verified the signatures of {@code head}. */
+    public List<LogEntry> verifyEntries(CertifiedCheckpoint head, long firstIndex, @Nullable LogExcerpt excerpt)
             throws VerificationException {
         if (excerpt == null) {
             if (firstIndex < head.checkpoint().treeSize()) {
@@ -42,7 +72,7 @@ final class PageVerifier {
             }
         }
         ProvenRun proven = ProvenRun.verify(head, firstIndex, leafHashes.toBytes(), excerpt.proof());
-        Iterator<BlockHeader> headers = verifyHeaders(shard, excerpt.headers(), firstIndex, firstIndex + leaves.size())
+        Iterator<BlockHeader> headers = verifyHeaders(excerpt.headers(), firstIndex, firstIndex + leaves.size())
                 .iterator();
         BlockHeader header = headers.next();
         List<LogEntry> entries = new ArrayList<>(leaves.size());
@@ -53,20 +83,16 @@ final class PageVerifier {
                     header = headers.next();
                 }
                 entries.add(new LogEntry(
-                        proven,
-                        index,
-                        leaves.get(entries.size()),
-                        entry.data(),
-                        header.summary().timeMillis()));
+                        proven, index, leaves.get(entries.size()), entry.data(), header, excerpt.headers()));
             }
         }
         return Collections.unmodifiableList(entries);
     }
 
     /** An entry's block is the first whose tree holds it, so the chain must start before {@code firstIndex} was added. */
-    private static List<BlockHeader> verifyHeaders(
-            ShardContext shard, CertifiedRange range, long firstIndex, long endIndex) throws VerificationException {
-        List<BlockHeader> headers = shard.getVerified().verifyHeaders(range, shard.getShard());
+    private List<BlockHeader> verifyHeaders(CertifiedRange range, long firstIndex, long endIndex)
+            throws VerificationException {
+        List<BlockHeader> headers = verified.verifyHeaders(range, shard);
         if (headers.getFirst().treeSize() > firstIndex || headers.getLast().treeSize() < endIndex) {
             throw new VerificationException(
                     "the headers span tree sizes " + headers.getFirst().treeSize() + " to "

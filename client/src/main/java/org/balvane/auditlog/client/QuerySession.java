@@ -39,10 +39,24 @@ final class QuerySession implements AutoCloseable {
         deadlineMillis = Futures.getTimeMillis() + shard.getTimeoutMillis();
         Exception problem = null;
         MemberSet rejectingMembers = MemberSet.EMPTY;
+        HistorySearch search = new HistorySearch(shard);
         for (int failureCount = 0; failureCount == 0 || getRemainingMillis() > 0; failureCount++) {
             try {
-                return attempt.run(connect());
+                return attempt.run(connect(search.getLackingMembers()));
+            } catch (PrunedException e) {
+                throw e;
             } catch (IOException | VerificationException e) {
+                if (onlyMember == null) {
+                    search.recordFailure(connection == null ? null : connection.getMember(), e);
+                    if (e instanceof RefusedException refusal && refusal.isHistoryMissing()) {
+                        // The node is healthy, so appends need not avoid it.
+                        close();
+                        problem = e;
+                        continue;
+                    }
+                } else if (e instanceof RefusedException refusal && refusal.getReason() == RefusalReason.PRUNED) {
+                    throw new PrunedException(refusal.getMessage() + "; another node may hold them");
+                }
                 if (connection != null) {
                     int member = connection.getMember();
                     shard.getSelector().recordFailure(member, NodeSelector.Failure.classify(e));
@@ -93,11 +107,11 @@ final class QuerySession implements AutoCloseable {
         return Math.max(0, deadlineMillis - Futures.getTimeMillis());
     }
 
-    private NodeConnection connect() throws IOException, VerificationException, InterruptedException {
+    private NodeConnection connect(MemberSet excluded) throws IOException, VerificationException, InterruptedException {
         if (connection == null || !connection.isOpen()) {
             connection = null;
             CompletableFuture<NodeConnection> opening =
-                    onlyMember == null ? shard.getSelector().connect() : shard.connect(onlyMember);
+                    onlyMember == null ? shard.getSelector().connectToOther(excluded) : shard.connect(onlyMember);
             try {
                 connection = await(opening);
             } finally {

@@ -18,4 +18,8 @@ public final class RefusedException extends IOException {
     public RefusalReason getReason() {
         return reason;
     }
+
+    boolean isHistoryMissing() {
+        return reason == RefusalReason.HISTORY_MISSING || reason == RefusalReason.PRUNED;
+    }
 }

@@ -70,6 +70,10 @@ final class ShardContext {
         return verified;
     }
 
+    PageVerifier createPageVerifier() {
+        return new PageVerifier(verified, shard);
+    }
+
     NodeSelector getSelector() {
         return selector;
     }

@@ -1,12 +1,15 @@
 package org.balvane.auditlog.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 import org.balvane.auditlog.client.lookup.LookupVerdict;
 import org.balvane.auditlog.client.seal.Sealer;
@@ -14,6 +17,7 @@ import org.balvane.auditlog.client.seal.SealingDirectory;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.Entry;
 import org.balvane.auditlog.format.ProducerId;
+import org.balvane.auditlog.transport.api.RefusalReason;
 import org.balvane.auditlog.transport.api.Response;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -52,6 +56,35 @@ final class LookupTest extends ClientTestBase {
         client.openLookup(QUERY).searchIndex(this::collectIndexes);
 
         assertThat(found).containsExactly(2L, 4L);
+    }
+
+    @Test
+    void aHomeNodeWithoutTheIndexIsReplacedByReadsThatCarryNoKey() throws Exception {
+        client.getConfig().getSealingDirectory().createTagSecret();
+        Set<Integer> askedMembers = ConcurrentHashMap.newKeySet();
+        for (int member : List.of(0, 1, 2, 3)) {
+            setLie(member, Response.KeyMatches.class, _ -> {
+                askedMembers.add(member);
+                return new Response.Refusal(RefusalReason.HISTORY_MISSING, "gap");
+            });
+        }
+
+        client.openLookup(QUERY).searchIndex(this::collectIndexes);
+
+        assertThat(found).containsExactly(2L, 4L);
+        assertThat(askedMembers).containsExactly(0);
+    }
+
+    @Test
+    void aFaultyMemberDoesNotHideThatAllOthersHavePruned() {
+        for (int member = 0; member < 3; member++) {
+            setLie(member, Response.Page.class, _ -> new Response.Refusal(RefusalReason.PRUNED, "its archive is A"));
+        }
+        setLie(3, Response.Page.class, _ -> new Response.Refusal(RefusalReason.OVERLOADED, "busy"));
+
+        assertThatThrownBy(() -> client.openLookup(QUERY).scanRange(this::collectIndexes))
+                .isInstanceOf(PrunedException.class)
+                .hasMessageContainingAll("its archive is A", "gave no valid answer");
     }
 
     @Test

@@ -1,20 +1,26 @@
 package org.balvane.auditlog.storage;
 
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.balvane.auditlog.format.Bytes;
+import org.balvane.auditlog.format.ConfigurationChain;
 import org.balvane.auditlog.format.Hash;
+import org.balvane.auditlog.format.VerificationException;
+import org.balvane.auditlog.format.json.TextFiles;
 import org.jspecify.annotations.Nullable;
 
-/** The files of one shard in an archive, by their names alone. docs/storage.md describes them. */
+/** The files of one shard in an archive. docs/storage.md describes them. */
 public final class ArchiveListing {
     private static final Pattern MARKER_KEY =
             Pattern.compile("(.*\\.[0-9a-f]{16})-([0-9a-f]{16})-([0-9a-f]{16})\\.verified");
@@ -27,6 +33,10 @@ public final class ArchiveListing {
                     .thenComparingLong(SegmentRange::endIndex));
     private final Map<SegmentRange, Archive.StoredFile> indexes = new HashMap<>();
     private final Map<String, Marker> markersByPrefix = new HashMap<>();
+    private final List<String> markerKeys = new ArrayList<>();
+    private final NavigableMap<Long, Archive.StoredFile> expiryRecords = new TreeMap<>();
+    private final Archive archive;
+    private final int shard;
 
     /**
      * The name of an empty file, which records that one version of a segment was read back and verified.
@@ -41,12 +51,15 @@ public final class ArchiveListing {
         }
     }
 
-    private ArchiveListing() {}
+    private ArchiveListing(Archive archive, int shard) {
+        this.archive = archive;
+        this.shard = shard;
+    }
 
     public static ArchiveListing read(Archive archive, int shard) throws IOException {
-        ArchiveListing listing = new ArchiveListing();
+        ArchiveListing listing = new ArchiveListing(archive, shard);
         for (Archive.StoredFile file : archive.listFiles(Archive.getPrefix(shard))) {
-            listing.addFile(shard, file);
+            listing.addFile(file);
         }
         return listing;
     }
@@ -70,7 +83,42 @@ public final class ArchiveListing {
         return segment == null ? null : markersByPrefix.get(getMarkerPrefix(segment));
     }
 
-    private void addFile(int shard, Archive.StoredFile file) {
+    /** Reads and verifies the expiry record that reaches furthest, if there is one. */
+    public @Nullable Expiry readExpiry(ConfigurationChain genesis) throws IOException, VerificationException {
+        if (expiryRecords.isEmpty()) {
+            return null;
+        }
+        String key = expiryRecords.lastEntry().getValue().key();
+        try (TemporaryDirectory directory = TemporaryDirectory.create()) {
+            Expiry expiry = Expiry.verify(
+                    TextFiles.read(archive.fetchFile(key, directory.path().resolve("record"))), genesis);
+            if (expiry.header().origin().shard() != shard) {
+                throw new VerificationException(
+                        "the record is of shard " + expiry.header().origin().shard());
+            }
+            return expiry;
+        } catch (VerificationException e) {
+            throw new VerificationException(key + " in " + archive + ": " + e.getMessage(), e);
+        }
+    }
+
+    /** Returns the segments, indexes and markers that {@code expiry} covers, oldest first. */
+    public List<String> listExpiredKeys(Expiry expiry) {
+        return Stream.concat(
+                        Stream.concat(segments.values().stream(), indexes.values().stream())
+                                .map(Archive.StoredFile::key),
+                        markerKeys.stream())
+                .filter(key -> {
+                    int nameStart = key.lastIndexOf('/') + 1;
+                    SegmentRange range =
+                            SegmentRange.parse(key.substring(nameStart, key.indexOf('.', nameStart)) + ".segment");
+                    return range != null && expiry.covers(range);
+                })
+                .sorted()
+                .toList();
+    }
+
+    private void addFile(Archive.StoredFile file) {
         String key = file.key();
         SegmentRange range = SegmentRange.parse(key.substring(key.lastIndexOf('/') + 1));
         Matcher marker = MARKER_KEY.matcher(key);
@@ -78,7 +126,10 @@ public final class ArchiveListing {
             segments.put(range, file);
         } else if (range != null && key.equals(Archive.getIndexKey(shard, range))) {
             indexes.put(range, file);
+        } else if (range != null && Expiry.isRecord(key)) {
+            expiryRecords.put(range.lastHeight(), file);
         } else if (marker.matches()) {
+            markerKeys.add(key);
             markersByPrefix.put(
                     marker.group(1),
                     new Marker(

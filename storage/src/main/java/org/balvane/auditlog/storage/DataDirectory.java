@@ -8,13 +8,17 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import org.balvane.auditlog.format.BlockHeader;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.CertifiedHeader;
 import org.balvane.auditlog.format.FormatException;
 import org.balvane.auditlog.format.Origin;
+import org.balvane.auditlog.format.VerificationException;
+import org.balvane.auditlog.format.json.AtomicFiles;
 
 /** Operator actions on a data directory from another process. They are safe while its node runs. */
 public final class DataDirectory {
@@ -122,6 +126,51 @@ public final class DataDirectory {
         }
         disk.syncDirectory(Disk.getParent(marker));
         disk.delete(layout.getSegment(range));
+    }
+
+    /** Keeps the record of {@code expiry}, and deletes the segments, indexes and prune markers that it covers. Returns the freed bytes. */
+    public long expire(Expiry expiry) throws IOException, VerificationException {
+        Map<Path, SegmentRange> files = new TreeMap<>();
+        for (Path bucket : Disk.list(layout.getSegmentDirectory())) {
+            for (Path file : Files.isDirectory(bucket) ? Disk.list(bucket) : List.<Path>of()) {
+                SegmentRange range = SegmentRange.parse(file);
+                if (range != null) {
+                    files.put(file, range);
+                }
+            }
+        }
+        if (layout.readExpiredHeight() < expiry.header().height()) {
+            checkHeader(expiry.header(), files.values());
+            AtomicFiles.write(layout.getExpiryRecord(expiry.getRange()), expiry.text());
+        }
+        long byteCount = 0;
+        for (Map.Entry<Path, SegmentRange> file : files.entrySet()) {
+            if (expiry.covers(file.getValue())) {
+                byteCount += Files.size(file.getKey());
+                disk.delete(file.getKey());
+            }
+        }
+        return byteCount;
+    }
+
+    /** Throws unless the sealed log has reached {@code header} and, if it holds that height, has that header. */
+    private void checkHeader(BlockHeader header, Collection<SegmentRange> ranges)
+            throws IOException, VerificationException {
+        String problem = "the expiry record is not of this node's log: ";
+        SegmentRange range = ranges.stream()
+                .filter(candidate -> candidate.lastHeight() >= header.height())
+                .findFirst()
+                .orElseThrow(() ->
+                        new VerificationException(problem + "no sealed segment reaches height " + header.height()));
+        try {
+            if (range.firstHeight() <= header.height()) {
+                IndexFile.open(layout.getIndex(range), origin, range).checkHeader(header.height(), header);
+            }
+        } catch (FormatException e) {
+            throw new VerificationException(problem + e.getMessage(), e);
+        } catch (IndexFile.DamagedIndexException e) {
+            throw createIndexException(range);
+        }
     }
 
     private static boolean holdsEntries(Path openSegment) throws IOException {

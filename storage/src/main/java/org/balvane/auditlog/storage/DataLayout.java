@@ -2,8 +2,10 @@ package org.balvane.auditlog.storage;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Locale;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -60,6 +62,25 @@ record DataLayout(Path directory) {
 
     Path getIndex(SegmentRange range) {
         return getSegmentDirectory().resolve(range.getRelativePath("index"));
+    }
+
+    Path getExpiryRecord(SegmentRange expired) {
+        return getSegmentDirectory().resolve(expired.getFileName(Expiry.EXTENSION));
+    }
+
+    List<Path> listExpiryRecords() throws IOException {
+        return Disk.list(getSegmentDirectory()).stream()
+                .filter(path -> Expiry.isRecord(path.toString()))
+                .toList();
+    }
+
+    long readExpiredHeight() throws IOException {
+        return listExpiryRecords().stream()
+                .map(SegmentRange::parse)
+                .filter(Objects::nonNull)
+                .mapToLong(SegmentRange::lastHeight)
+                .max()
+                .orElse(0);
     }
 
     Path getPruneMarker(SegmentRange range) {

@@ -54,10 +54,10 @@ public final class HistoryMaintenance {
         return gapsChanged.getAndSet(false);
     }
 
-    /** Lists the gaps, oldest first. Pruned segments are not gaps. Reads the name of every segment. */
+    /** Lists the gaps, oldest first. Pruned and expired segments are not gaps. Reads the name of every segment. */
     public List<Gap> findGaps() throws IOException {
         List<Gap> gaps = new ArrayList<>();
-        for (long next = 1; ; ) {
+        for (long next = catalog.reloadExpiredHeight() + 1; ; ) {
             long height = next;
             SegmentCatalog.Segment segment = catalog.query(() -> Optional.ofNullable(catalog.findCeiling(height)))
                     .orElse(null);
@@ -118,7 +118,8 @@ public final class HistoryMaintenance {
             if (Thread.interrupted()) {
                 throw new InterruptedException("interrupted while scrubbing " + range);
             }
-            if (!range.equals(catalog.findSealedCeiling(range.lastHeight()))) {
+            if (range.lastHeight() <= catalog.reloadExpiredHeight()
+                    || !range.equals(catalog.findSealedCeiling(range.lastHeight()))) {
                 return true;
             }
             if (!catalog.isPruned(range)) {
@@ -126,7 +127,7 @@ public final class HistoryMaintenance {
                 return false;
             }
             throttle.acquire(Math.toIntExact((range.endIndex() - range.firstIndex()) * Hash.LENGTH));
-            if (!isIndexIntact(range)) {
+            if (!isIndexIntact(range) && range.lastHeight() > catalog.reloadExpiredHeight()) {
                 listener.onDamage(
                         "the index of the pruned " + range + " is damaged; copy the segment back from the archive");
             }

@@ -23,6 +23,7 @@ final class IndexFile {
     private static final int CACHED_PAGE_COUNT = 16;
 
     private final Path path;
+    private final LruCache.Loader<ReadableFile> opener;
     private final long pagesOffset;
     private final LruCache<Integer, ByteBuffer> pages = new LruCache<>(CACHED_PAGE_COUNT);
 
@@ -35,7 +36,8 @@ final class IndexFile {
         }
     }
 
-    private IndexFile(Path path, long pagesOffset) {
+    private IndexFile(Path path, LruCache.Loader<ReadableFile> opener, long pagesOffset) {
+        this.opener = opener;
         this.path = path;
         this.pagesOffset = pagesOffset;
     }
@@ -67,12 +69,17 @@ final class IndexFile {
 
     /** This method and the tables of its result throw {@link DamagedIndexException}. */
     static SegmentIndex open(Path path, Origin origin, SegmentRange range) {
-        try (ReadableFile input = ReadableFile.open(path)) {
+        return open(path, () -> ReadableFile.open(path), origin, range);
+    }
+
+    /** Reads through {@code opener}; {@code path} only names the file in messages. */
+    static SegmentIndex open(Path path, LruCache.Loader<ReadableFile> opener, Origin origin, SegmentRange range) {
+        try (ReadableFile input = opener.load()) {
             SegmentStart start = SegmentStart.read(input);
             start.checkOrigin(path, origin);
             DiskRecord.Frame frame =
                     DiskRecord.Frame.read(input, DiskRecord.Frame.read(input, 0).getEndOffset());
-            IndexFile file = new IndexFile(path, frame.getEndOffset());
+            IndexFile file = new IndexFile(path, opener, frame.getEndOffset());
             SegmentIndex index = frame.decodeBody(
                     input,
                     DiskRecord.Type.INDEX,
@@ -137,7 +144,7 @@ final class IndexFile {
     }
 
     private ByteBuffer readPage(int pageNumber) throws IOException {
-        try (ReadableFile input = ReadableFile.open(path)) {
+        try (ReadableFile input = opener.load()) {
             ByteBuffer page = input.read(pagesOffset + (long) pageNumber * Disk.PAGE_BYTES, Disk.PAGE_BYTES)
                     .asByteBuffer();
             if (page.getInt(Disk.PAGE_BYTES - 8) != pageNumber

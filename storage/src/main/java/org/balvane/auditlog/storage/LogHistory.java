@@ -143,10 +143,12 @@ public final class LogHistory implements SubtreeSource {
     public Hash getSubtreeRoot(int level, long index) {
         long lastLeaf = ((index + 1) << level) - 1;
         SegmentIndex newest = segments.getNewestIndex();
-        Optional<Hash> root =
-                newest == null || lastLeaf >= newest.end().header().treeSize()
-                        ? Optional.empty()
-                        : newest.findSubtreeRoot(level, index);
+        // A sorted index is in a file, whose failures only queryCeiling handles.
+        Optional<Hash> root = newest == null
+                        || newest.sorted()
+                        || lastLeaf >= newest.end().header().treeSize()
+                ? Optional.empty()
+                : newest.findSubtreeRoot(level, index);
         return root.orElseGet(() -> segments.queryCeiling(
                 findSegmentOfLeaf(lastLeaf),
                 (segment, segmentIndex) ->
@@ -185,8 +187,7 @@ public final class LogHistory implements SubtreeSource {
             height = pivot;
         }
         if (incomplete) {
-            throw new HistoryUnavailableException(
-                    Reason.GAP, "this node does not hold sequence " + sequence + " of producer " + producer);
+            throw segments.createGapException("sequence " + sequence + " of producer " + producer);
         }
         return OptionalLong.empty();
     }
@@ -214,13 +215,13 @@ public final class LogHistory implements SubtreeSource {
                         (segment, index) -> index.end().header().summary().timeMillis() >= timeMillis));
         return segments.queryCeiling(height, (segment, index) -> {
             if (index.start() != null && index.start().header().summary().timeMillis() >= timeMillis) {
-                throw new HistoryUnavailableException(Reason.GAP, "this node does not hold log time " + timeMillis);
+                throw segments.createGapException("log time " + timeMillis);
             }
             return query.applyAsLong(index);
         });
     }
 
-    /** Returns the first {@code maxCount} leaves from {@code firstIndex} to {@code endIndex}, exclusive, with {@code key}. */
+    /** Returns the first {@code maxCount} leaves from {@code firstIndex} to {@code endIndex}, exclusive, with {@code key}. In a pruned segment, only the key's checksum is compared. */
     public List<Long> findKey(Bytes key, long firstIndex, long endIndex, int maxCount) {
         List<Long> matches = new ArrayList<>();
         Block block = null;
@@ -239,15 +240,26 @@ public final class LogHistory implements SubtreeSource {
                     return matches;
                 }
                 if (block == null || leafIndex >= block.header().treeSize()) {
-                    block = readBlockOfLeaf(leafIndex);
+                    block = readUnlessPruned(leafIndex);
                 }
-                if (block.getEntry(leafIndex).key().equals(key)) {
+                if (block == null || block.getEntry(leafIndex).key().equals(key)) {
                     matches.add(leafIndex);
                 }
             }
             next = candidates.getKey();
         }
         return matches;
+    }
+
+    private @Nullable Block readUnlessPruned(long leafIndex) {
+        try {
+            return readBlockOfLeaf(leafIndex);
+        } catch (HistoryUnavailableException e) {
+            if (e.getReason() == Reason.PRUNED) {
+                return null;
+            }
+            throw e;
+        }
     }
 
     private static SequenceProbe probeSequence(SegmentIndex index, ProducerId producer, long sequence) {
@@ -336,13 +348,13 @@ public final class LogHistory implements SubtreeSource {
         return high;
     }
 
-    private static void checkLeafPresent(SegmentRange range, long leafIndex) {
+    private void checkLeafPresent(SegmentRange range, long leafIndex) {
         if (leafIndex < range.firstIndex() || leafIndex >= range.endIndex()) {
             throw createGapException(leafIndex);
         }
     }
 
-    private static HistoryUnavailableException createGapException(long leafIndex) {
-        return new HistoryUnavailableException(Reason.GAP, "this node does not hold index " + leafIndex);
+    private HistoryUnavailableException createGapException(long leafIndex) {
+        return segments.createGapException("index " + leafIndex);
     }
 }

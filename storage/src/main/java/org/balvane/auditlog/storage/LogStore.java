@@ -87,7 +87,7 @@ public final class LogStore implements Closeable {
         }
         voteWriter = new VoteWriter(voteFile, result.slot(), logWriter::getSyncedPosition, health);
         maintenance = new HistoryMaintenance(catalog, listener, this::requestSeal);
-        history = new LogHistory(new SegmentAccess(catalog, logWriter, maintenance), recentBlocks);
+        history = new LogHistory(new LocalSegments(catalog, logWriter, maintenance), recentBlocks);
     }
 
     /** Marks an empty or missing directory as that of a node in a new cluster, which has never voted. */

@@ -40,6 +40,7 @@ final class SegmentCatalog {
 
     private final AtomicLong temporaryFileCount = new AtomicLong();
     private volatile Caches caches = new Caches();
+    private final AtomicLong expiredHeight = new AtomicLong();
 
     /** A segment; {@code openIndex} is null if it is sealed. */
     record Segment(SegmentRange range, @Nullable SegmentIndex openIndex) {}
@@ -64,6 +65,17 @@ final class SegmentCatalog {
                 buckets.add(Long.parseLong(name));
             }
         }
+        reloadExpiredHeight();
+    }
+
+    /** Returns the height up to which sealed segments are ignored: they form a gap that is never filled. */
+    long getExpiredHeight() {
+        return expiredHeight.get();
+    }
+
+    /** Notices a {@link DataDirectory#expire} by another process, and returns {@link #getExpiredHeight}. */
+    long reloadExpiredHeight() throws IOException {
+        return expiredHeight.accumulateAndGet(layout.readExpiredHeight(), Math::max);
     }
 
     Disk getDisk() {
@@ -136,7 +148,8 @@ final class SegmentCatalog {
     }
 
     @Nullable
-    SegmentRange findSealedCeiling(long height) throws IOException {
+    SegmentRange findSealedCeiling(long minHeight) throws IOException {
+        long height = Math.max(minHeight, getExpiredHeight() + 1);
         Caches current = caches;
         for (long bucket : buckets.tailSet(SegmentRange.getBucket(height), true)) {
             Map.Entry<Long, SegmentRange> entry =
@@ -159,6 +172,16 @@ final class SegmentCatalog {
         return segment.openIndex() != null
                 ? layout.getOpenSegment(segment.range().firstHeight() - 1)
                 : layout.getSegment(segment.range());
+    }
+
+    /** Returns the archive that the marker of a pruned segment names. */
+    String readArchiveLocation(SegmentRange range) {
+        try {
+            String marker = Files.readString(layout.getPruneMarker(range));
+            return marker.substring(marker.indexOf(' ') + 1).strip();
+        } catch (IOException _) {
+            return "unknown";
+        }
     }
 
     boolean isPruned(SegmentRange range) {

@@ -72,6 +72,10 @@ public final class SegmentFiles {
                 .toList();
     }
 
+    public static List<Path> listExpiryRecords(Path dataDirectory) throws IOException {
+        return new DataLayout(dataDirectory).listExpiryRecords();
+    }
+
     private static List<Path> findFiles(Path root, String suffix) throws IOException {
         // The rest of a data directory holds temporary files, and damaged ones that were replaced.
         Path searched =

@@ -19,8 +19,8 @@ public record SegmentRange(long firstHeight, long lastHeight, long firstIndex, l
     /** The empty range at genesis. */
     public static final SegmentRange EMPTY = new SegmentRange(1, 0, 0, 0);
 
-    private static final Pattern FILE_NAME =
-            Pattern.compile("([0-9]{12,18})-([0-9]{12,18})-([0-9]{15,18})-([0-9]{15,18})\\.(segment|index|pruned)");
+    private static final Pattern FILE_NAME = Pattern.compile(
+            "([0-9]{12,18})-([0-9]{12,18})-([0-9]{15,18})-([0-9]{15,18})\\.(segment|index|pruned|expired)");
 
     /** Bounds the size of a directory listing. */
     private static final int BUCKET_HEIGHT_BITS = 18;
@@ -87,15 +87,12 @@ public record SegmentRange(long firstHeight, long lastHeight, long firstIndex, l
     }
 
     String getRelativePath(String extension) {
+        return getBucketName(getBucket(lastHeight)) + "/" + getFileName(extension);
+    }
+
+    String getFileName(String extension) {
         return String.format(
-                Locale.ROOT,
-                "%s/%012d-%012d-%015d-%015d.%s",
-                getBucketName(getBucket(lastHeight)),
-                firstHeight,
-                lastHeight,
-                firstIndex,
-                endIndex,
-                extension);
+                Locale.ROOT, "%012d-%012d-%015d-%015d.%s", firstHeight, lastHeight, firstIndex, endIndex, extension);
     }
 
     boolean contains(SegmentRange other) {

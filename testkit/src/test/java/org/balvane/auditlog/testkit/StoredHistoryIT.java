@@ -180,9 +180,21 @@ final class StoredHistoryIT {
             server.writeObject(key, original);
             runOnS3("prune", settings, future, data).expectExitCode(0);
             assertThat(listSegments(SUBJECT)).isEmpty();
+            for (String mode : List.of("--complete", "--format=json")) {
+                assertThat(runOnS3("lookup", settings, "--key=", mode)
+                                .expectExitCode(0)
+                                .output())
+                        .hasLineCount(ENTRY_COUNT);
+            }
+            Path member = cluster.getDirectory().getMember(SUBJECT.member()).path();
+            assertThat(runOnS3("expire", settings, "--directory", member, "--shard=0", "--before-index=700", "--delete")
+                            .expectExitCode(0)
+                            .output())
+                    .contains("expired by member-3");
             runOnS3("download", settings, root.resolve("copy")).expectExitCode(0);
             assertThat(Auditlog.runSuccessfully("verify", "log", "--genesis", genesis, root.resolve("copy")))
-                    .containsPattern("1,?500");
+                    .containsPattern("1,?500")
+                    .contains("expired by member-3");
 
             server.close();
             runOnS3("archive", settings, data).expectExitCode(3);

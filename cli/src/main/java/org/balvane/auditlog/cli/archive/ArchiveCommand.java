@@ -10,6 +10,7 @@ import java.util.concurrent.Callable;
 import org.balvane.auditlog.audit.Audit;
 import org.balvane.auditlog.cli.CommandException;
 import org.balvane.auditlog.cli.ExitCode;
+import org.balvane.auditlog.format.VerificationException;
 import org.balvane.auditlog.storage.DataDirectory;
 import org.balvane.auditlog.storage.SegmentFile;
 import org.balvane.auditlog.storage.SegmentRange;
@@ -39,7 +40,7 @@ public final class ArchiveCommand implements Callable<Integer> {
     private final List<CommandException> failures = new ArrayList<>();
 
     @Override
-    public Integer call() throws IOException, InterruptedException {
+    public Integer call() throws IOException, InterruptedException, VerificationException {
         // A scheduled run must not incur the cost of restoring years of segments.
         try (VerifiedArchive archive = options.open(S3Archive.Settings::withoutRestores)) {
             for (DataDirectory directory : archive.openDataDirectories(paths)) {
@@ -51,7 +52,7 @@ public final class ArchiveCommand implements Callable<Integer> {
     }
 
     private void archiveDirectory(DataDirectory directory, VerifiedArchive archive)
-            throws IOException, InterruptedException {
+            throws IOException, InterruptedException, VerificationException {
         int shard = directory.getOrigin().shard();
         ShardTransfer transfer =
                 new ShardTransfer(archive, shard, spec.commandLine().getErr());
@@ -65,8 +66,10 @@ public final class ArchiveCommand implements Callable<Integer> {
         List<SegmentFile> files = directory.listSealedSegments();
         for (SegmentFile file : files) {
             SegmentRange range = Objects.requireNonNull(file.range());
-            transfer.copySegment(
-                    range, user -> user.accept(file, Audit.verifySegment(archive.getGenesis(), shard, file)));
+            if (!transfer.isExpiredBy(directory.getMember(), range)) {
+                transfer.copySegment(
+                        range, user -> user.accept(file, Audit.verifySegment(archive.getGenesis(), shard, file)));
+            }
             expected = expected.extendTo(List.of(range));
         }
         transfer.verifyExistingSegments();

@@ -8,7 +8,10 @@ import java.util.concurrent.Callable;
 import org.balvane.auditlog.cli.CommandException;
 import org.balvane.auditlog.cli.ExitCode;
 import org.balvane.auditlog.format.FormatException;
+import org.balvane.auditlog.format.VerificationException;
+import org.balvane.auditlog.storage.ArchiveListing;
 import org.balvane.auditlog.storage.DirectoryArchive;
+import org.balvane.auditlog.storage.Expiry;
 import org.balvane.auditlog.storage.SegmentRange;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -37,19 +40,24 @@ public final class DownloadCommand implements Callable<Integer> {
     private Path outputDirectory;
 
     @Override
-    public Integer call() throws IOException {
+    public Integer call() throws IOException, VerificationException {
         List<CommandException> failures = new ArrayList<>();
         try (VerifiedArchive source = options.open();
                 VerifiedArchive target =
                         new VerifiedArchive(source.getGenesis(), new DirectoryArchive(outputDirectory))) {
             boolean foundSegment = false;
             for (int shard : source.selectShards(selectedShard)) {
-                List<SegmentRange> ranges = source.readListing(shard).listSegments();
+                ArchiveListing listing = source.readListing(shard);
+                List<SegmentRange> ranges = listing.listSegments();
                 if (ranges.isEmpty()) {
                     spec.commandLine().getOut().println("shard " + shard + ": " + source + " holds no segment");
                     continue;
                 }
                 foundSegment = true;
+                Expiry expiry = listing.readExpiry(source.getGenesis());
+                if (expiry != null) {
+                    target.uploadExpiry(expiry);
+                }
                 ShardTransfer transfer =
                         new ShardTransfer(target, shard, spec.commandLine().getErr());
                 for (SegmentRange range : ranges) {

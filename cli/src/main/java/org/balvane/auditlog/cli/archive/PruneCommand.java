@@ -2,7 +2,6 @@ package org.balvane.auditlog.cli.archive;
 
 import java.io.IOException;
 import java.nio.file.Path;
-import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Callable;
@@ -10,14 +9,13 @@ import org.balvane.auditlog.cli.ExitCode;
 import org.balvane.auditlog.format.VerificationException;
 import org.balvane.auditlog.storage.ArchiveListing;
 import org.balvane.auditlog.storage.DataDirectory;
+import org.balvane.auditlog.storage.Expiry;
 import org.balvane.auditlog.storage.SegmentFile;
 import org.balvane.auditlog.storage.SegmentRange;
-import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
-import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 
@@ -39,25 +37,6 @@ public final class PruneCommand implements Callable<Integer> {
     @Parameters(arity = "1..*", paramLabel = "DATA_DIRECTORY")
     private List<Path> paths;
 
-    static final class Cutoff {
-        @Option(names = "--before-index", paramLabel = "INDEX", description = "Keep the entries from this index on.")
-        private @Nullable Long index;
-
-        @Option(
-                names = "--before-time",
-                paramLabel = "TIME",
-                description = "Keep the entries from this log time on, such as 2027-01-01T00:00:00Z.")
-        private @Nullable Instant time;
-
-        boolean allowsPruning(DataDirectory directory, SegmentRange range) throws IOException {
-            return index != null
-                    ? range.endIndex() <= index
-                    : Instant.ofEpochMilli(
-                                    directory.readLastHeader(range).summary().timeMillis())
-                            .isBefore(Objects.requireNonNull(time));
-        }
-    }
-
     @Override
     public Integer call() throws IOException, VerificationException {
         try (VerifiedArchive archive = options.open()) {
@@ -74,9 +53,16 @@ public final class PruneCommand implements Callable<Integer> {
         ArchiveListing listing = archive.readListing(shard);
         int prunedCount = 0;
         long byteCount = 0;
+        Expiry expiry = listing.readExpiry(archive.getGenesis());
+        if (expiry != null && expiry.member() == directory.getMember() && cutoff.isAfter(expiry.header())) {
+            byteCount += directory.expire(expiry);
+            spec.commandLine()
+                    .getErr()
+                    .println("shard " + shard + ": " + expiry + ", so the node keeps no index of them");
+        }
         for (SegmentFile file : directory.listSealedSegments()) {
             SegmentRange range = Objects.requireNonNull(file.range());
-            if (!cutoff.allowsPruning(directory, range)) {
+            if (!cutoff.isAfter(directory.readLastHeader(range))) {
                 break;
             }
             if (listing.findSegment(range) == null) {

@@ -17,7 +17,9 @@ import org.balvane.auditlog.format.Hash;
 import org.balvane.auditlog.format.VerificationException;
 import org.balvane.auditlog.storage.ArchiveListing;
 import org.balvane.auditlog.storage.ColdStorageException;
+import org.balvane.auditlog.storage.Expiry;
 import org.balvane.auditlog.storage.SegmentRange;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Adds segments of one shard to an archive, and tracks which of the archive's segments are verified and lie on one chain. A
@@ -28,6 +30,7 @@ final class ShardTransfer {
     private final int shard;
     private final PrintWriter progress;
     private final ArchiveListing listing;
+    private final @Nullable Expiry expiry;
     private final Set<SegmentRange> verifiedRanges = new HashSet<>();
     private final Map<Long, Long> digestsByHeight = new HashMap<>();
     private final List<Exception> failures = new ArrayList<>();
@@ -38,11 +41,12 @@ final class ShardTransfer {
         void supplyCopy(VerifiedArchive.CopyUser user) throws IOException, VerificationException;
     }
 
-    ShardTransfer(VerifiedArchive target, int shard, PrintWriter progress) throws IOException {
+    ShardTransfer(VerifiedArchive target, int shard, PrintWriter progress) throws IOException, VerificationException {
         this.target = target;
         this.shard = shard;
         this.progress = progress;
         listing = target.readListing(shard);
+        expiry = listing.readExpiry(target.getGenesis());
         for (SegmentRange range : listing.listSegments()) {
             ArchiveListing.Marker marker = listing.findMarker(range);
             if (marker != null
@@ -60,6 +64,10 @@ final class ShardTransfer {
             addFailure(new VerificationException(
                     "the node and " + target + " hold different blocks at height " + header.height()));
         }
+    }
+
+    boolean isExpiredBy(int member, SegmentRange range) {
+        return expiry != null && expiry.member() == member && expiry.covers(range);
     }
 
     /** Copies a segment unless the archive has a file of that name, which is never replaced. */
@@ -100,7 +108,11 @@ final class ShardTransfer {
      * @param verb says what happened to the copied segments
      */
     List<SegmentRange> printVerdict(String verb, SegmentRange expected, PrintWriter output) {
-        SegmentRange whole = SegmentRange.EMPTY.extendTo(List.of(expected)).extendTo(listing.listSegments());
+        SegmentRange expired = expiry == null ? SegmentRange.EMPTY : expiry.getRange();
+        SegmentRange whole = new SegmentRange(
+                        expired.lastHeight() + 1, expired.lastHeight(), expired.endIndex(), expired.endIndex())
+                .extendTo(List.of(expected))
+                .extendTo(listing.listSegments());
         List<SegmentRange> gaps = whole.findGaps(verifiedRanges);
         String verdict;
         if (!gaps.isEmpty()) {
@@ -109,7 +121,10 @@ final class ShardTransfer {
         } else if (!failures.isEmpty()) {
             verdict = "is not confirmed: " + failures.size() + " segments failed";
         } else {
-            verdict = "holds every entry before index " + whole.endIndex();
+            verdict = expiry == null
+                    ? "holds every entry before index " + whole.endIndex()
+                    : "holds every entry from index " + whole.firstIndex() + " to before index " + whole.endIndex()
+                            + "; " + expiry;
         }
         output.println("shard " + shard + ": " + verb + " " + copiedCount + " segments; " + target + " " + verdict);
         return gaps;

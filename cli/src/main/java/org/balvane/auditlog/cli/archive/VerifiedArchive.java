@@ -12,12 +12,14 @@ import org.balvane.auditlog.audit.Audit;
 import org.balvane.auditlog.audit.VerifiedSegment;
 import org.balvane.auditlog.cli.CommandException;
 import org.balvane.auditlog.cli.ExitCode;
+import org.balvane.auditlog.cli.source.ArchivedShard;
 import org.balvane.auditlog.format.ConfigurationChain;
 import org.balvane.auditlog.format.FormatException;
 import org.balvane.auditlog.format.VerificationException;
 import org.balvane.auditlog.storage.Archive;
 import org.balvane.auditlog.storage.ArchiveListing;
 import org.balvane.auditlog.storage.DataDirectory;
+import org.balvane.auditlog.storage.Expiry;
 import org.balvane.auditlog.storage.SegmentFile;
 import org.balvane.auditlog.storage.SegmentFiles;
 import org.balvane.auditlog.storage.SegmentRange;
@@ -68,6 +70,23 @@ final class VerifiedArchive implements Closeable {
 
     ArchiveListing readListing(int shard) throws IOException {
         return ArchiveListing.read(archive, shard);
+    }
+
+    ArchivedShard openShard(int shard) throws IOException, VerificationException {
+        return ArchivedShard.open(archive, genesis, shard);
+    }
+
+    void uploadExpiry(Expiry expiry) throws IOException, VerificationException {
+        try (TemporaryDirectory directory = TemporaryDirectory.create()) {
+            uploadAndCompare(
+                    expiry.getArchiveKey(), Files.writeString(directory.path().resolve("record"), expiry.text()));
+        }
+    }
+
+    void deleteExpiredFiles(Expiry expiry) throws IOException {
+        for (String key : readListing(expiry.header().origin().shard()).listExpiredKeys(expiry)) {
+            archive.deleteFile(key);
+        }
     }
 
     void upload(int shard, SegmentFile file) throws IOException {

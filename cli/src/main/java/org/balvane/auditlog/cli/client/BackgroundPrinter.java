@@ -1,11 +1,13 @@
 package org.balvane.auditlog.cli.client;
 
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import org.balvane.auditlog.cli.StandardOutput;
+import org.balvane.auditlog.cli.source.LogSource;
 import org.balvane.auditlog.client.LogEntry;
 import org.balvane.auditlog.client.seal.EntryPrinter;
-import org.balvane.auditlog.client.seal.Opener;
+import org.balvane.auditlog.client.seal.KeyRing;
 import org.balvane.auditlog.format.VerificationException;
 import org.jspecify.annotations.Nullable;
 
@@ -19,15 +21,18 @@ final class BackgroundPrinter {
     private final EntryPrinter printer;
     private @Nullable BackgroundTask<@Nullable Void> pending;
 
-    private BackgroundPrinter(Opener opener) {
-        printer = new EntryPrinter(new StandardOutput(), opener);
+    private BackgroundPrinter(EntryPrinter printer) {
+        this.printer = printer;
     }
 
     /** Returns false if the consumer stopped reading. The pages before a failure of {@code source} are printed. */
-    static boolean printAll(Opener opener, Source source)
+    static boolean printAll(LogSource log, KeyRing keys, OutputFormat format, Source source)
             throws IOException, VerificationException, InterruptedException {
-        BackgroundPrinter printer = new BackgroundPrinter(opener);
+        StandardOutput output = new StandardOutput();
+        BackgroundPrinter printer = new BackgroundPrinter(
+                new EntryPrinter(output, keys.createOpener(), format.createFormat(log::getConfigurations)));
         try {
+            output.write(format.getHeader().getBytes(StandardCharsets.UTF_8));
             try {
                 source.printPages(printer);
             } finally {

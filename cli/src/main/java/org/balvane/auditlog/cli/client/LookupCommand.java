@@ -2,14 +2,21 @@ package org.balvane.auditlog.cli.client;
 
 import java.io.IOException;
 import java.time.Instant;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.balvane.auditlog.cli.ExitCode;
-import org.balvane.auditlog.client.AuditLogClient;
-import org.balvane.auditlog.client.KeyLookup;
+import org.balvane.auditlog.cli.PrintableText;
+import org.balvane.auditlog.cli.source.LogSource;
 import org.balvane.auditlog.client.KeyQuery;
+import org.balvane.auditlog.client.lookup.KeyMatcher;
 import org.balvane.auditlog.client.lookup.LookupVerdict;
+import org.balvane.auditlog.client.seal.KeyRing;
+import org.balvane.auditlog.client.seal.SealingDirectory;
 import org.balvane.auditlog.format.Bytes;
+import org.balvane.auditlog.format.ConfigurationChain;
 import org.balvane.auditlog.format.VerificationException;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -24,7 +31,10 @@ public final class LookupCommand implements Callable<Integer> {
     CommandSpec spec;
 
     @Mixin
-    ClientMixin clientOptions;
+    SourceOptions sourceOptions;
+
+    @Option(names = "--format", paramLabel = "FORMAT", description = OutputFormat.DESCRIPTION)
+    OutputFormat format = OutputFormat.JSON;
 
     @Option(names = "--key", required = true, paramLabel = "K", description = "The routing key.")
     String key;
@@ -42,27 +52,69 @@ public final class LookupCommand implements Callable<Integer> {
     @Option(names = "--complete", description = "Examine every entry of the time range instead of asking an index.")
     boolean complete;
 
-    private @Nullable LookupVerdict verdict;
+    private LogSource.@Nullable LookupResult result;
 
     @Override
     public Integer call() throws IOException, VerificationException, InterruptedException {
         KeyQuery query = new KeyQuery(
                 Bytes.fromUtf8(key), toMillis(since), until == null ? KeyQuery.END_OF_TIME_MILLIS : toMillis(until));
-        try (AuditLogClient client = clientOptions.openClient()) {
-            KeyLookup lookup = client.openLookup(query);
-            if (!BackgroundPrinter.printAll(
-                    client.getConfig().getSealingDirectory().createOpener(),
-                    printer -> printMatches(lookup, printer))) {
-                return ExitCode.SUCCESS;
+        LookupVerdict.Method method = complete ? LookupVerdict.Method.SCAN : LookupVerdict.Method.INDEX;
+        try (LogSource source = sourceOptions.openSource()) {
+            KeyRing keys = sourceOptions.openKeys(source);
+            KeyMatcher matcher = keys.createMatcher(
+                    query.key(), source.getConfigurations().getNewest().shardCount());
+            if (BackgroundPrinter.printAll(
+                    source,
+                    keys,
+                    format,
+                    printer -> result = source.findEntries(query, matcher, method, printer::print))) {
+                printVerdict(Objects.requireNonNull(result), keys, source.getConfigurations());
             }
-            spec.commandLine().getErr().println(Objects.requireNonNull(verdict).formatLine(String::valueOf));
         }
         return ExitCode.SUCCESS;
     }
 
-    private void printMatches(KeyLookup lookup, BackgroundPrinter printer)
-            throws IOException, VerificationException, InterruptedException {
-        verdict = complete ? lookup.scanRange(printer::print) : lookup.searchIndex(printer::print);
+    private void printVerdict(LogSource.LookupResult found, KeyRing keys, ConfigurationChain chain) {
+        String owners = sourceOptions.hasSealingDirectories()
+                ? keys.directories().stream()
+                        .filter(SealingDirectory::hasTagSecret)
+                        .map(directory -> describeOwner(directory, chain))
+                        .distinct()
+                        .collect(Collectors.joining(", "))
+                : "";
+        String verdict = found.verdict()
+                        .formatLine(
+                                member -> member + " (" + String.join(", then ", listNames(member, chain)) + ")",
+                                found.sourceDescription()
+                                        + (owners.isEmpty() ? "" : ", with the tag secrets of " + owners))
+                + found.omissions();
+        if (format == OutputFormat.TEXT) {
+            // A report that is passed on must carry its own scope.
+            spec.commandLine()
+                    .getOut()
+                    .println("Key " + PrintableText.formatQuoted(Bytes.fromUtf8(key))
+                            + (since.equals(Instant.EPOCH) ? "" : " since " + since)
+                            + (until == null ? "" : " until " + until) + ": " + verdict);
+        }
+        spec.commandLine().getErr().println(verdict);
+    }
+
+    /** The log does not say who owns a tag secret, so this is the one member that the directory has a key file of, or else its path. */
+    private static String describeOwner(SealingDirectory directory, ConfigurationChain chain) {
+        List<String> names = IntStream.range(0, chain.getNewest().getMemberCount())
+                .boxed()
+                .flatMap(member -> listNames(member, chain).stream())
+                .filter(directory::hasKeyNamed)
+                .toList();
+        return names.size() == 1 ? names.getFirst() : directory.path().toString();
+    }
+
+    private static List<String> listNames(int member, ConfigurationChain chain) {
+        return IntStream.rangeClosed(0, chain.getEpoch())
+                .mapToObj(epoch ->
+                        chain.getConfiguration(epoch).members().get(member).name())
+                .distinct()
+                .toList();
     }
 
     private static long toMillis(Instant time) {

@@ -6,14 +6,13 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
-import java.util.List;
 import org.balvane.auditlog.audit.ReceiptVerifier;
+import org.balvane.auditlog.cli.source.ArchiveSource;
+import org.balvane.auditlog.cli.source.LogSource;
 import org.balvane.auditlog.cli.verify.GenesisOption;
-import org.balvane.auditlog.client.AuditLogClient;
 import org.balvane.auditlog.client.LogEntry;
-import org.balvane.auditlog.client.LogReader;
-import org.balvane.auditlog.client.ReadOptions;
 import org.balvane.auditlog.client.seal.Disclosure;
+import org.balvane.auditlog.client.seal.Opener;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.ConfigurationChain;
 import org.balvane.auditlog.format.FormatException;
@@ -44,7 +43,7 @@ public final class ProveCommand {
 
     @Command(name = "inclusion", description = "Prints one entry's C2SP tlog-proof under a current checkpoint.")
     void proveInclusion(
-            @Mixin ClientMixin clientOptions,
+            @Mixin SourceOptions sourceOptions,
             @Mixin Subject subject,
             @Option(
                             names = "--receipts",
@@ -53,14 +52,14 @@ public final class ProveCommand {
                     @Nullable
                     Path receiptsFile)
             throws IOException, VerificationException, InterruptedException {
-        try (AuditLogClient client = clientOptions.openClient()) {
+        try (LogSource source = sourceOptions.openSource()) {
             Receipt receipt = receiptsFile == null
-                    ? readEntry(client, subject).getReceipt()
-                    : client.proveInclusion(
+                    ? readEntry(source, subject).getReceipt()
+                    : source.proveInclusion(
                             subject.shard,
                             subject.index,
-                            findReceipt(client, receiptsFile, subject).leaf());
-            printText(TlogProof.format(receipt, client.getConfigurations()));
+                            findReceipt(source, receiptsFile, subject).leaf());
+            printText(TlogProof.format(receipt, source.getConfigurations()));
         }
     }
 
@@ -68,7 +67,7 @@ public final class ProveCommand {
             name = "consistency",
             description = "Prints the proof that a shard's current tree extends the tree of a receipt.")
     void proveConsistency(
-            @Mixin ClientMixin clientOptions,
+            @Mixin SourceOptions sourceOptions,
             @Option(names = "--shard", required = true, paramLabel = "S") int shard,
             @Option(
                             names = "--receipts",
@@ -77,29 +76,26 @@ public final class ProveCommand {
                             description = "The receipt with the largest tree is used.")
                     Path receiptsFile)
             throws IOException, VerificationException, InterruptedException {
-        try (AuditLogClient client = clientOptions.openClient()) {
-            Receipt receipt = ReceiptReader.findLargest(client, receiptsFile, shard, _ -> true);
+        try (LogSource source = sourceOptions.openSource()) {
+            Receipt receipt = ReceiptReader.findLargest(source, receiptsFile, shard, _ -> true);
             if (receipt == null) {
                 throw new FormatException(receiptsFile + " has no receipt of shard " + shard);
             }
-            Response.Head head = client.proveConsistency(receipt.certified());
+            Response.Head head = source.proveConsistency(receipt.certified());
             printText(Json.format(ConsistencyFile.create(
-                    receipt.certified(), head.certified(), head.consistencyProof(), client.getConfigurations())));
+                    receipt.certified(), head.certified(), head.consistencyProof(), source.getConfigurations())));
         }
     }
 
     @Command(
             name = "content",
             description = "Prints a disclosure: one entry with its receipt and a key that opens nothing else.")
-    void proveContent(@Mixin ClientMixin clientOptions, @Mixin Subject subject)
+    void proveContent(@Mixin SourceOptions sourceOptions, @Mixin Subject subject)
             throws IOException, VerificationException, InterruptedException {
-        try (AuditLogClient client = clientOptions.openClient()) {
-            LogEntry entry = readEntry(client, subject);
-            Disclosure disclosure = Disclosure.create(
-                    entry.getReceipt(),
-                    entry.getData(),
-                    client.getConfig().getSealingDirectory().createOpener());
-            printText(disclosure.format(client.getConfigurations()) + "\n");
+        try (LogSource source = sourceOptions.openSource()) {
+            Opener opener = sourceOptions.openKeys(source).createOpener();
+            LogEntry entry = readEntry(source, subject);
+            printText(Disclosure.format(entry, opener, source.getConfigurations()) + "\n");
         }
     }
 
@@ -129,21 +125,20 @@ public final class ProveCommand {
         printText("exported " + receiptCount + " receipts to " + directory + "\n");
     }
 
-    private static LogEntry readEntry(AuditLogClient client, Subject subject)
+    private static LogEntry readEntry(LogSource source, Subject subject)
             throws IOException, VerificationException, InterruptedException {
-        try (LogReader reader = client.read(subject.shard, ReadOptions.from(subject.index))) {
-            List<LogEntry> entries = reader.readNext();
-            if (entries.isEmpty()) {
-                throw new FormatException("shard " + subject.shard + " has no entry at index " + subject.index);
-            }
-            return entries.getFirst();
+        LogEntry entry = source.readEntry(subject.shard, subject.index);
+        if (entry == null) {
+            throw new FormatException("shard " + subject.shard + " has no entry at index " + subject.index
+                    + (source instanceof ArchiveSource ? " in this archive" : ""));
         }
+        return entry;
     }
 
-    private static Receipt findReceipt(AuditLogClient client, Path file, Subject subject)
+    private static Receipt findReceipt(LogSource source, Path file, Subject subject)
             throws IOException, VerificationException, InterruptedException {
         Receipt receipt =
-                ReceiptReader.findLargest(client, file, subject.shard, candidate -> candidate.index() == subject.index);
+                ReceiptReader.findLargest(source, file, subject.shard, candidate -> candidate.index() == subject.index);
         if (receipt == null) {
             throw new FormatException(
                     file + " has no receipt for index " + subject.index + " of shard " + subject.shard);

@@ -5,9 +5,8 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.Callable;
 import org.balvane.auditlog.cli.ExitCode;
-import org.balvane.auditlog.client.AuditLogClient;
+import org.balvane.auditlog.cli.source.LogSource;
 import org.balvane.auditlog.client.LogEntry;
-import org.balvane.auditlog.client.LogReader;
 import org.balvane.auditlog.client.ReadOptions;
 import org.balvane.auditlog.format.FormatException;
 import org.balvane.auditlog.format.VerificationException;
@@ -20,7 +19,10 @@ import picocli.CommandLine.Option;
 @Command(name = "read", description = "Prints the verified entries of a shard as JSON Lines.")
 public final class ReadCommand implements Callable<Integer> {
     @Mixin
-    ClientMixin clientOptions;
+    SourceOptions sourceOptions;
+
+    @Option(names = "--format", paramLabel = "FORMAT", description = OutputFormat.DESCRIPTION)
+    OutputFormat format = OutputFormat.JSON;
 
     @Option(names = "--shard", required = true, paramLabel = "S", description = "The shard to read.")
     int shard;
@@ -44,28 +46,27 @@ public final class ReadCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, VerificationException, InterruptedException {
-        try (AuditLogClient client = clientOptions.openClient()) {
-            FormatException.checkRange("--shard", shard, 0, client.getShardCount() - 1);
+        try (LogSource source = sourceOptions.openSource()) {
+            FormatException.checkRange(
+                    "--shard", shard, 0, source.getConfigurations().getNewest().shardCount() - 1);
             Receipt receipt =
-                    receiptsFile == null ? null : ReceiptReader.findLargest(client, receiptsFile, shard, _ -> true);
-            try (LogReader reader = client.read(
-                    shard, new ReadOptions(firstIndex, follow, member, receipt == null ? null : receipt.certified()))) {
-                BackgroundPrinter.printAll(
-                        client.getConfig().getSealingDirectory().createOpener(),
-                        printer -> printEntries(reader, printer));
-            }
+                    receiptsFile == null ? null : ReceiptReader.findLargest(source, receiptsFile, shard, _ -> true);
+            ReadOptions options =
+                    new ReadOptions(firstIndex, follow, member, receipt == null ? null : receipt.certified());
+            BackgroundPrinter.printAll(
+                    source,
+                    sourceOptions.openKeys(source),
+                    format,
+                    printer -> source.readEntries(shard, options, entries -> printPage(entries, printer)));
         }
         return ExitCode.SUCCESS;
     }
 
-    private void printEntries(LogReader reader, BackgroundPrinter printer)
-            throws IOException, VerificationException, InterruptedException {
-        for (List<LogEntry> entries = reader.readNext(); !entries.isEmpty(); entries = reader.readNext()) {
-            printer.print(entries);
-            // At the end of the log the next page may never come, and would delay the report of a failed write.
-            if (follow) {
-                printer.flush();
-            }
+    private void printPage(List<LogEntry> entries, BackgroundPrinter printer) throws IOException {
+        printer.print(entries);
+        // At the end of the log the next page may never come, and would delay the report of a failed write.
+        if (follow) {
+            printer.flush();
         }
     }
 }

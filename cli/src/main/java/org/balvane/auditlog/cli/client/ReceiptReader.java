@@ -9,7 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.function.Predicate;
-import org.balvane.auditlog.client.AuditLogClient;
+import org.balvane.auditlog.cli.source.LogSource;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.FormatException;
 import org.balvane.auditlog.format.VerificationException;
@@ -17,31 +17,31 @@ import org.balvane.auditlog.format.receipt.Receipt;
 import org.balvane.auditlog.format.receipt.ReceiptJson;
 import org.jspecify.annotations.Nullable;
 
-/** Selects a receipt from a JSON Lines file, and learns newer epochs from the cluster as needed. */
+/** Selects a receipt from a JSON Lines file, and learns newer epochs from the source as needed. */
 final class ReceiptReader {
     private static final int THREAD_COUNT = 8;
     private static final int CHUNK_BYTES = 512 * 1024;
 
     private record Line(long number, Bytes text) {}
 
-    private final AuditLogClient client;
+    private final LogSource source;
     private final Path file;
     private final int shard;
     private final Predicate<Receipt> filter;
 
-    private ReceiptReader(AuditLogClient client, Path file, int shard, Predicate<Receipt> filter) {
-        this.client = client;
+    private ReceiptReader(LogSource source, Path file, int shard, Predicate<Receipt> filter) {
+        this.source = source;
         this.file = file;
         this.shard = shard;
         this.filter = filter;
     }
 
     /** Returns the verified receipt of {@code shard} with the largest tree among those that pass {@code filter}. */
-    static @Nullable Receipt findLargest(AuditLogClient client, Path file, int shard, Predicate<Receipt> filter)
+    static @Nullable Receipt findLargest(LogSource source, Path file, int shard, Predicate<Receipt> filter)
             throws IOException, VerificationException, InterruptedException {
-        Receipt largest = new ReceiptReader(client, file, shard, filter).searchFile();
+        Receipt largest = new ReceiptReader(source, file, shard, filter).searchFile();
         if (largest != null) {
-            largest.verify(client.getConfigurations());
+            largest.verify(source.getConfigurations());
         }
         return largest;
     }
@@ -102,10 +102,10 @@ final class ReceiptReader {
             throws IOException, VerificationException, InterruptedException {
         try {
             try {
-                return json.parse(line.text(), client.getConfigurations());
+                return json.parse(line.text(), source.getConfigurations());
             } catch (VerificationException _) {
-                // The receipt may be of an epoch that this client has not learned yet.
-                return json.parse(line.text(), client.fetchConfigurations(shard));
+                // The receipt may be of an epoch that this source has not learned yet.
+                return json.parse(line.text(), source.fetchConfigurations(shard));
             }
         } catch (FormatException e) {
             throw new FormatException(file + ": line " + line.number() + ": " + e.getMessage(), e);

@@ -12,11 +12,11 @@ import org.balvane.auditlog.format.PublicKey;
 import picocli.CommandLine.Option;
 
 /** The {@code --directory} option of the commands that use a member's private keys. */
-final class MemberOption {
+public final class MemberOption {
     @Option(names = "--directory", required = true, paramLabel = "D", description = "The member's private directory.")
     private Path directory;
 
-    MemberDirectory getDirectory() {
+    public MemberDirectory getDirectory() {
         return new MemberDirectory(directory);
     }
 
@@ -25,7 +25,7 @@ final class MemberOption {
     }
 
     /** Returns the number of the member whose admin key, current or replaced, the directory holds. */
-    int findNumber(Configuration configuration) throws IOException {
+    public int findNumber(Configuration configuration) throws IOException {
         Set<PublicKey> keys = getDirectory().readAdminKeys().keySet();
         return IntStream.range(0, configuration.getMemberCount())
                 .filter(member ->

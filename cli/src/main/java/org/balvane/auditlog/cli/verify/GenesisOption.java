@@ -7,7 +7,7 @@ import org.balvane.auditlog.format.json.GenesisFile;
 import picocli.CommandLine.Option;
 
 /** The {@code --genesis} option. */
-public final class GenesisOption {
+public class GenesisOption {
     @Option(
             names = "--genesis",
             required = true,

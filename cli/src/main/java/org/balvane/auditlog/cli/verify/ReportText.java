@@ -80,6 +80,9 @@ final class ReportText {
     }
 
     private static String appendVerdict(List<String> lines, AuditReport report) {
+        report.shards().stream()
+                .filter(shard -> shard.expiry() != null)
+                .forEach(shard -> lines.add("shard " + shard.shard() + ": " + shard.expiry()));
         report.warnings().forEach(warning -> lines.add("warning: " + warning));
         report.findings().forEach(finding -> lines.add("FAILED: " + finding));
         if (report.findings().isEmpty()) {

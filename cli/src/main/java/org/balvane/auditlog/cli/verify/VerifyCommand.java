@@ -5,10 +5,9 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
 import org.balvane.auditlog.audit.ReceiptVerifier;
+import org.balvane.auditlog.cli.PrintableText;
 import org.balvane.auditlog.client.seal.Disclosure;
 import org.balvane.auditlog.format.BlockHeader;
-import org.balvane.auditlog.format.Bytes;
-import org.balvane.auditlog.format.ConfigurationChain;
 import org.balvane.auditlog.format.Entry;
 import org.balvane.auditlog.format.FormatException;
 import org.balvane.auditlog.format.VerificationException;
@@ -70,10 +69,9 @@ public final class VerifyCommand {
             description = "Checks the output of 'prove content', and writes the entry's original bytes.")
     void verifyContent(@Mixin GenesisOption genesis, @Parameters(paramLabel = "FILE") Path file)
             throws IOException, VerificationException {
-        Bytes json = TextFiles.read(file);
-        ConfigurationChain chain = Disclosure.extendChain(json, genesis.readChain());
-        Disclosure disclosure = Disclosure.parse(json, chain);
-        Entry entry = disclosure.verify(chain);
+        Disclosure disclosure = Disclosure.verify(TextFiles.read(file), genesis.readChain());
+        Entry entry = disclosure.entry();
+        Disclosure.Details details = disclosure.details();
         Receipt receipt = disclosure.receipt();
         System.out.writeBytes(entry.data().toByteArray());
         System.out.flush();
@@ -81,7 +79,9 @@ public final class VerifyCommand {
                 .getErr()
                 .println("OK: these " + entry.data().length() + " bytes are entry " + receipt.index() + " of shard "
                         + receipt.getShard() + ", from member "
-                        + receipt.leaf().producer().member());
+                        + receipt.leaf().producer().member()
+                        + (details == null ? "" : " (" + details.memberName() + "), at log time " + details.time())
+                        + ", with routing key " + PrintableText.formatQuoted(entry.key()));
     }
 
     @Command(name = "evidence", description = "Checks a proof of equivocation, and names the member.")

@@ -36,7 +36,7 @@ public final class LookupFilter {
                 && matcher.getStoredKeys().contains(entry.getLeaf().key());
     }
 
-    /** Returns the matches in {@code entries}, in order. A scan must pass every entry of the range exactly once. */
+    /** Returns the matches in {@code entries}, in order. A scan must pass every match of the range once, and pass or {@link #addUnopened} every entry that it cannot rule out. */
     public List<LogEntry> selectMatches(List<LogEntry> entries) {
         List<LogEntry> candidates = entries.stream()
                 .filter(method == LookupVerdict.Method.SCAN ? this::isInRange : this::isIndexMatch)
@@ -56,15 +56,18 @@ public final class LookupFilter {
                         tagMatchMembers = tagMatchMembers.with(member);
                     }
                 }
-                case UNKNOWN -> {
-                    unopenedCount++;
-                    unopenedMembers = unopenedMembers.with(member);
-                }
+                case UNKNOWN -> addUnopened(1, MemberSet.EMPTY.with(member));
                 case MISMATCH -> {}
             }
         }
         matchCount += matches.size();
         return matches;
+    }
+
+    /** Counts entries of {@code members} that are {@link KeyMatcher.Result#UNKNOWN}. */
+    public void addUnopened(long entryCount, MemberSet members) {
+        unopenedCount += entryCount;
+        unopenedMembers = unopenedMembers.union(members);
     }
 
     public LookupVerdict getVerdict() {

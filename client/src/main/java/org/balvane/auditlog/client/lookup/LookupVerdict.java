@@ -38,7 +38,13 @@ public record LookupVerdict(
 
     /** Returns the verdict as one line, with each member as {@code formatMember} names it. */
     public String formatLine(IntFunction<String> formatMember) {
+        return formatLine(formatMember, "");
+    }
+
+    /** Inserts {@code sourceDescription} after the shard and size. */
+    public String formatLine(IntFunction<String> formatMember, String sourceDescription) {
         return matchCount + " entries in shard " + checkpoint.origin().shard() + " up to size " + checkpoint.treeSize()
+                + sourceDescription
                 + (earlyMatchCount == 0
                         ? ""
                         : " (" + earlyMatchCount

@@ -1,75 +1,115 @@
 package org.balvane.auditlog.client.seal;
 
-import java.nio.charset.StandardCharsets;
+import com.fasterxml.jackson.annotation.JsonUnwrapped;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.balvane.auditlog.client.LogEntry;
+import org.balvane.auditlog.format.BlockHeader;
 import org.balvane.auditlog.format.Bytes;
+import org.balvane.auditlog.format.CertifiedRange;
+import org.balvane.auditlog.format.Committee;
 import org.balvane.auditlog.format.ConfigurationChain;
+import org.balvane.auditlog.format.Decoder;
 import org.balvane.auditlog.format.Domain;
 import org.balvane.auditlog.format.Entry;
+import org.balvane.auditlog.format.FormatException;
 import org.balvane.auditlog.format.Hash;
+import org.balvane.auditlog.format.Member;
 import org.balvane.auditlog.format.VerificationException;
 import org.balvane.auditlog.format.json.Json;
 import org.balvane.auditlog.format.receipt.Receipt;
 import org.balvane.auditlog.format.receipt.ReceiptJson;
 import org.balvane.auditlog.format.receipt.SignedNote;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Proves the content of one entry to anybody who has genesis, and reveals nothing about other entries.
+ * The verified content of a document that proves one entry to anybody who has genesis, and opens no other entry.
  *
- * @param storedData the data as the log holds it
- * @param entryKey opens only {@code storedData}; empty for a plaintext entry
+ * @param entry the original routing key and data
+ * @param details null if the document has no headers to prove them
  */
-public record Disclosure(Receipt receipt, Bytes storedData, Bytes entryKey) {
-    /** {@code receipt} is a line of a receipts file. */
-    record Document(int version, ReceiptJson.Line receipt, String storedEntry, String entryKey) {
-        Document {
-            Json.checkVersion(version);
-        }
-    }
+public record Disclosure(
+        Receipt receipt, Entry entry, @Nullable Details details) {
+    private static final Set<String> DETAIL_FIELDS = Set.of("time", "member_name", "key", "entry", "headers");
 
-    /** Fails if {@code storedData} is not the receipt's entry, or {@code opener} cannot open it. */
-    public static Disclosure create(Receipt receipt, Bytes storedData, Opener opener) throws VerificationException {
-        Bytes entryKey = Entry.isSealed(storedData) ? opener.findEntryKey(SealedData.parse(storedData)) : Bytes.EMPTY;
+    /** The fields that a reader needs no cryptography for, and the {@code headers} that prove the first two. All but those two are base64. */
+    public record Details(String time, String memberName, String key, String entry, String headers) {}
+
+    /** {@code entryKey} opens only {@code storedEntry}, and is empty for a plaintext entry. */
+    record Proof(int version, ReceiptJson.Line receipt, String storedEntry, String entryKey) {}
+
+    record Document(
+            @JsonUnwrapped Details details, @JsonUnwrapped Proof proof) {}
+
+    /** Returns one line of JSON, without a newline; throws {@link FormatException} if {@code opener} cannot open the entry. */
+    public static String format(LogEntry stored, Opener opener, ConfigurationChain chain) throws VerificationException {
+        Bytes data = stored.getData();
+        Bytes entryKey = Entry.isSealed(data) ? opener.findEntryKey(SealedData.parse(data)) : Bytes.EMPTY;
         if (entryKey == null) {
-            throw new VerificationException("shard " + receipt.getShard() + ", index " + receipt.index()
+            throw new FormatException("shard " + stored.getShard() + ", index " + stored.getIndex()
                     + ": the entry is not sealed for any of this client's identities");
         }
-        Disclosure disclosure = new Disclosure(receipt, storedData, entryKey);
-        var _ = disclosure.openContent();
-        return disclosure;
+        Receipt receipt = stored.getReceipt();
+        return Bytes.wrap(Json.formatLine(new Document(
+                        deriveDetails(receipt, openContent(receipt, data, entryKey), stored.getHeaders(), chain),
+                        new Proof(
+                                Domain.FORMAT_VERSION,
+                                ReceiptJson.Line.createWithConfigurations(receipt, chain),
+                                data.toBase64(),
+                                entryKey.toBase64()))))
+                .toUtf8();
     }
 
-    /** Returns {@code genesis}, extended by the verified configurations that one line of {@link #format} carries. */
-    public static ConfigurationChain extendChain(Bytes json, ConfigurationChain genesis) throws VerificationException {
-        return SignedNote.extendChain(Json.parse(json, Document.class).receipt().checkpoint(), genesis);
-    }
-
-    /** Parses one line of {@link #format}, without verifying it. */
-    public static Disclosure parse(Bytes json, ConfigurationChain chain) throws VerificationException {
-        Document document = Json.parse(json, Document.class);
-        return new Disclosure(
-                new ReceiptJson().parse(Bytes.wrap(Json.formatLine(document.receipt())), chain),
-                Bytes.fromBase64(document.storedEntry()),
-                Bytes.fromBase64(document.entryKey()));
-    }
-
-    /** Returns one line of JSON, without a newline. */
-    public String format(ConfigurationChain chain) {
-        return new String(
-                Json.formatLine(new Document(
-                        Domain.FORMAT_VERSION,
-                        ReceiptJson.Line.createWithConfigurations(receipt, chain),
-                        storedData.toBase64(),
-                        entryKey.toBase64())),
-                StandardCharsets.UTF_8);
-    }
-
-    /** Verifies the receipt, and returns the original key and data of its entry. */
-    public Entry verify(ConfigurationChain chain) throws VerificationException {
+    /** Verifies every field of a result of {@link #format}. */
+    public static Disclosure verify(Bytes json, ConfigurationChain genesis) throws VerificationException {
+        Proof proof = Json.parse(json, Proof.class);
+        Json.checkVersion(proof.version());
+        ConfigurationChain chain = SignedNote.extendChain(proof.receipt().checkpoint(), genesis);
+        Receipt receipt = new ReceiptJson().parse(Bytes.wrap(Json.formatLine(proof.receipt())), chain);
         receipt.verify(chain);
-        return openContent();
+        Entry entry = openContent(receipt, Bytes.fromBase64(proof.storedEntry()), Bytes.fromBase64(proof.entryKey()));
+        Map<?, ?> fields = Json.parse(json, Map.class);
+        if (Collections.disjoint(fields.keySet(), DETAIL_FIELDS)) {
+            return new Disclosure(receipt, entry, null);
+        }
+        Details claimed = Json.parse(json, Details.class);
+        if (!claimed.equals(deriveDetails(
+                receipt,
+                entry,
+                Decoder.decode(Bytes.fromBase64(claimed.headers()), CertifiedRange::readFrom),
+                chain))) {
+            throw new VerificationException("time, member_name, key or entry is not what the disclosure proves");
+        }
+        return new Disclosure(receipt, entry, claimed);
     }
 
-    private Entry openContent() throws VerificationException {
+    private static Details deriveDetails(Receipt receipt, Entry entry, CertifiedRange range, ConfigurationChain chain)
+            throws VerificationException {
+        Committee committee = chain.findCommittee(
+                chain.getOrigin(receipt.getShard()), range.last().header().epoch());
+        range.verify(committee);
+        List<BlockHeader> later = range.getHeaders().stream()
+                .dropWhile(header -> header.treeSize() <= receipt.index())
+                .toList();
+        if (later.isEmpty()
+                || later.size() == range.getHeaders().size()
+                || later.getFirst().epoch() != later.getLast().epoch()) {
+            throw new VerificationException("the headers do not certify the block that added index " + receipt.index());
+        }
+        List<Member> members = committee.configuration().members();
+        return new Details(
+                EntryFormat.formatTime(later.getFirst().summary().timeMillis()),
+                members.get(FormatException.checkRange(
+                                "member", receipt.leaf().producer().member(), 0, members.size() - 1))
+                        .name(),
+                entry.key().toBase64(),
+                entry.data().toBase64(),
+                range.encode().toBase64());
+    }
+
+    private static Entry openContent(Receipt receipt, Bytes storedData, Bytes entryKey) throws VerificationException {
         if (!Hash.compute(storedData).equals(receipt.leaf().entryHash())) {
             throw new VerificationException("the stored entry's SHA-256 is not the one in the receipt's leaf");
         }

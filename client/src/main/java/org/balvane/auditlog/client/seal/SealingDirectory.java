@@ -95,8 +95,20 @@ public record SealingDirectory(Path path) {
 
     /** Loads every identity. A missing directory has none. */
     public Opener createOpener() throws IOException {
-        return new Opener(
-                readKeys(IDENTITY).stream().map(SealingDirectory::deriveKeyPair).toList());
+        return new Opener(readKeyPairs());
+    }
+
+    public boolean hasIdentity() throws IOException {
+        return !listFiles(IDENTITY).isEmpty();
+    }
+
+    /** Returns whether the directory has an identity or a recipient called {@code name}. */
+    public boolean hasKeyNamed(String name) {
+        return Files.exists(getFile(name, IDENTITY)) || Files.exists(getRecipientFile(name));
+    }
+
+    List<AsymmetricCipherKeyPair> readKeyPairs() throws IOException {
+        return readKeys(IDENTITY).stream().map(SealingDirectory::deriveKeyPair).toList();
     }
 
     private Path getTagFile() {

@@ -8,7 +8,7 @@ import org.balvane.auditlog.transport.api.Request;
 import org.balvane.auditlog.transport.api.Response;
 
 /** Answers one step of a lookup from the segments' key and time indexes. Blocks on the disk. */
-final class KeySearch {
+public final class KeySearch {
     /** Bounds the segments that one request opens. */
     private static final long MAX_SEARCHED_ENTRY_COUNT = 1 << 20;
 
@@ -28,7 +28,8 @@ final class KeySearch {
         return new Response.KeyMatches(startIndex, indexes, nextIndex >= endIndex ? request.treeSize() : nextIndex);
     }
 
-    static Response.TimeBoundary findTimeBoundary(LogHistory history, CertifiedHeader checkpoint, long timeMillis) {
+    public static Response.TimeBoundary findTimeBoundary(
+            LogHistory history, CertifiedHeader checkpoint, long timeMillis) {
         if (checkpoint.header().summary().timeMillis() < timeMillis) {
             return new Response.TimeBoundary(new CertifiedRange(List.of(), checkpoint));
         }

@@ -18,10 +18,10 @@ import org.balvane.auditlog.transport.api.RefusalReason;
 import org.balvane.auditlog.transport.api.Response;
 
 /** Builds answers to readers from the stored log. Blocks on the disk. */
-final class PageBuilder {
+public final class PageBuilder {
     private PageBuilder() {}
 
-    static Response.Head buildHead(LogHistory history, CertifiedHeader checkpoint, long knownTreeSize) {
+    public static Response.Head buildHead(LogHistory history, CertifiedHeader checkpoint, long knownTreeSize) {
         return new Response.Head(
                 checkpoint.toCertifiedCheckpoint(),
                 knownTreeSize == 0
@@ -57,10 +57,15 @@ final class PageBuilder {
                 firstIndex < treeSize ? buildExcerpt(history, buffer, treeSize, firstIndex, maxBytes) : null);
     }
 
+    /** Returns the entries from {@code firstIndex}, which is below {@code treeSize}: about {@code maxBytes}, and at least one. */
+    public static LogExcerpt buildExcerpt(LogHistory history, long treeSize, long firstIndex, int maxBytes) {
+        return buildExcerpt(history, new BlockBuffer(), treeSize, firstIndex, maxBytes);
+    }
+
     private static LogExcerpt buildExcerpt(
             LogHistory history, BlockBuffer buffer, long treeSize, long firstIndex, int maxBytes) {
         long firstHeight = history.findHeightOfLeaf(firstIndex);
-        CertifiedRange headers = history.readHeaders(firstHeight);
+        CertifiedRange headers = maxBytes == 0 ? history.readHeaders(firstHeight, 1) : history.readHeaders(firstHeight);
         RunCollector collector = new RunCollector(history, buffer, firstIndex, maxBytes);
         for (BlockHeader header : headers.getHeaders()) {
             if (collector.isFull() || collector.usesBuffer || header.treeSize() > treeSize) {

@@ -53,8 +53,11 @@ final class WorkQueue {
         } catch (RefusalException e) {
             return () -> onRefusal.accept(e.toRefusal());
         } catch (HistoryUnavailableException e) {
-            return () -> onRefusal.accept(
-                    new Response.Refusal(RefusalReason.HISTORY_MISSING, String.valueOf(e.getMessage())));
+            return () -> onRefusal.accept(new Response.Refusal(
+                    e.getReason() == HistoryUnavailableException.Reason.PRUNED
+                            ? RefusalReason.PRUNED
+                            : RefusalReason.HISTORY_MISSING,
+                    String.valueOf(e.getMessage())));
         } catch (RuntimeException e) {
             LOG.error("A client's request failed", e);
             return () -> onRefusal.accept(new Response.Refusal(RefusalReason.UNAVAILABLE, "internal error"));

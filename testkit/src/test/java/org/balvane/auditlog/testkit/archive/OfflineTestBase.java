@@ -3,20 +3,35 @@ package org.balvane.auditlog.testkit.archive;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.balvane.auditlog.audit.TestLogs;
+import org.balvane.auditlog.format.BlockHeader;
+import org.balvane.auditlog.format.Bytes;
+import org.balvane.auditlog.format.Entry;
+import org.balvane.auditlog.format.MemberSet;
+import org.balvane.auditlog.format.Observation;
+import org.balvane.auditlog.format.ProducerId;
 import org.balvane.auditlog.format.TestCluster;
 import org.balvane.auditlog.format.json.GenesisFile;
 import org.balvane.auditlog.ledger.TestChain;
+import org.balvane.auditlog.ledger.TestReports;
 import org.balvane.auditlog.storage.SegmentFiles;
 import org.balvane.auditlog.testkit.Auditlog;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.json.JsonMapper;
 
 /** Runs the offline commands on logs that {@link TestChain} builds, so that no node has to start. */
 abstract class OfflineTestBase {
     final TestCluster cluster = new TestCluster(4, 2);
     final TestChain chain = new TestChain(cluster, 0);
+
+    /** A routing key of shard 0 that no other entry has. */
+    final String key =
+            new TestChain(cluster, 0).createEntries(1000, 1).getLast().key().toUtf8();
 
     @TempDir
     Path root;
@@ -82,5 +97,49 @@ abstract class OfflineTestBase {
                                 Stream.of("--archive", "s3://audit", "--s3-config", server.writeSettings(root)),
                                 Stream.of(arguments))
                         .toArray());
+    }
+
+    /** Returns the indexes that a successful {@code read} or {@code lookup} printed. */
+    static List<Long> parseIndexes(Auditlog.Result result) {
+        return result.expectExitCode(0)
+                .output()
+                .lines()
+                .map(line -> JsonMapper.shared().readTree(line).get("index").asLong())
+                .toList();
+    }
+
+    /** Appends 50 other entries and one of {@link #key}, whose index it returns. */
+    long appendMatch(TestChain target, String text) {
+        return appendBlocks(target, 5)
+                .appendEntries(new ProducerId(1, 0, 0), List.of(new Entry(Bytes.fromUtf8(key), Bytes.fromUtf8(text))))
+                .getFirstIndex();
+    }
+
+    /** Has a quorum report, which sets the log time to {@code timeMillis}. */
+    void closeWindow(long timeMillis) {
+        BlockHeader last = chain.getState().getHeader();
+        Observation observation = new Observation(
+                last.epoch(),
+                last.summary().window(),
+                timeMillis,
+                MemberSet.ofAll(4),
+                MemberSet.EMPTY,
+                last.term(),
+                false,
+                false);
+        chain.appendRecords(IntStream.range(0, 3)
+                .mapToObj(member -> new TestReports(cluster, chain).sign(member, observation))
+                .toList());
+    }
+
+    /** Archives a log with one match in each of six scoring windows, at the log times 0 to 5 s, and returns their indexes. */
+    List<Long> archiveSixWindows() throws Exception {
+        List<Long> indexes = new ArrayList<>();
+        for (int window = 1; window <= 6; window++) {
+            indexes.add(appendMatch(chain, "match"));
+            closeWindow(1000L * window);
+        }
+        runOnArchive("archive", writeLog("data", appendBlocks(chain, 12))).expectExitCode(0);
+        return indexes;
     }
 }

@@ -146,7 +146,7 @@ class SealedCommandsIT {
                     .isEmpty();
         }
         assertThat(Auditlog.run("prove", "content", "--client", getClient(1), "--shard", 0, "--index", index)
-                        .expectExitCode(1)
+                        .expectExitCode(2)
                         .errors())
                 .contains("not sealed for");
     }

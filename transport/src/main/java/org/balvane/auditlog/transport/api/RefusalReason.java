@@ -10,14 +10,16 @@ public enum RefusalReason {
     RECOVERING,
     /** The node's log does not cover the reader's receipt or the requested index. */
     BEHIND,
-    /** The node lacks that part of the log: it is not backfilled yet, or is pruned or damaged. */
+    /** The node lacks that part of the log: it is not backfilled yet, or is damaged or expired. */
     HISTORY_MISSING,
     /** The node does not lead the shard. */
     NOT_LEADER,
     /** The request is malformed, exceeds a limit or has an invalid signature. */
     INVALID,
     /** The caller's identity or certificate does not permit the request. */
-    FORBIDDEN;
+    FORBIDDEN,
+    /** An operator moved that part of the log to an archive, so this node will not serve it again. */
+    PRUNED;
 
     /** Returns whether the same request may succeed later or on another honest node. */
     public boolean isRetryable() {

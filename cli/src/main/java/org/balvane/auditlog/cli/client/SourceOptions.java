@@ -1,0 +1,73 @@
+package org.balvane.auditlog.cli.client;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.balvane.auditlog.cli.archive.ArchiveLocation;
+import org.balvane.auditlog.cli.source.ArchiveSource;
+import org.balvane.auditlog.cli.source.ClusterSource;
+import org.balvane.auditlog.cli.source.LogSource;
+import org.balvane.auditlog.cli.verify.GenesisOption;
+import org.balvane.auditlog.client.seal.KeyRing;
+import org.balvane.auditlog.client.seal.SealingDirectory;
+import org.balvane.auditlog.format.FormatException;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ArgGroup;
+import picocli.CommandLine.Option;
+
+/** The options of the commands that read from a cluster or from an archive. */
+final class SourceOptions {
+    @ArgGroup(exclusive = false, heading = "From a cluster:%n")
+    private @Nullable ClientMixin client;
+
+    @ArgGroup(exclusive = false, heading = "From an archive, with no cluster:%n")
+    private @Nullable ArchiveGroup archive;
+
+    @Option(
+            names = "--sealing-directory",
+            paramLabel = "D",
+            description = "A directory with identities or a member's tag.secret, besides the client's own. Repeatable.")
+    private List<Path> sealingPaths = List.of();
+
+    static final class ArchiveGroup extends GenesisOption {
+        @Option(
+                names = "--archive",
+                required = true,
+                paramLabel = "LOCATION",
+                description = "A directory, or s3://BUCKET/PREFIX.")
+        private String location;
+
+        @Option(names = "--s3-config", paramLabel = "FILE", description = ArchiveLocation.S3_CONFIG_DESCRIPTION)
+        private @Nullable Path s3ConfigFile;
+    }
+
+    LogSource openSource() throws IOException {
+        if (client != null && archive == null) {
+            return new ClusterSource(client.openClient());
+        }
+        if (archive != null && client == null) {
+            return new ArchiveSource(
+                    archive.readChain(), new ArchiveLocation(archive.location, archive.s3ConfigFile).openArchive());
+        }
+        throw new FormatException("expected either --client, or --genesis with --archive");
+    }
+
+    /** Refuses a directory without keys, with which a lookup would miss a member's entries. */
+    KeyRing openKeys(LogSource source) throws IOException {
+        List<SealingDirectory> directories = new ArrayList<>(source.listSealingDirectories());
+        for (Path path : sealingPaths) {
+            SealingDirectory directory = new SealingDirectory(path);
+            if (!directory.hasTagSecret() && !directory.hasIdentity()) {
+                throw new FormatException("--sealing-directory is " + path
+                        + "; expected a directory with tag.secret or a *.identity file");
+            }
+            directories.add(directory);
+        }
+        return new KeyRing(directories);
+    }
+
+    boolean hasSealingDirectories() {
+        return !sealingPaths.isEmpty();
+    }
+}

@@ -1,0 +1,126 @@
+package org.balvane.auditlog.cli.source;
+
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.balvane.auditlog.client.KeyLookup;
+import org.balvane.auditlog.client.KeyQuery;
+import org.balvane.auditlog.client.LogEntry;
+import org.balvane.auditlog.client.ReadOptions;
+import org.balvane.auditlog.client.lookup.KeyMatcher;
+import org.balvane.auditlog.client.lookup.LookupVerdict;
+import org.balvane.auditlog.client.seal.SealingDirectory;
+import org.balvane.auditlog.format.CertifiedCheckpoint;
+import org.balvane.auditlog.format.ConfigurationChain;
+import org.balvane.auditlog.format.Entry;
+import org.balvane.auditlog.format.FormatException;
+import org.balvane.auditlog.format.Leaf;
+import org.balvane.auditlog.format.VerificationException;
+import org.balvane.auditlog.format.receipt.Receipt;
+import org.balvane.auditlog.storage.Archive;
+import org.balvane.auditlog.storage.Expiry;
+import org.balvane.auditlog.transport.api.Response;
+import org.jspecify.annotations.Nullable;
+
+/** The log as an archive holds it. */
+public final class ArchiveSource implements LogSource {
+    private static final int PAGE_BYTES = 4 << 20;
+
+    private final Archive archive;
+    private final Map<Integer, ArchivedShard> shards = new HashMap<>();
+    private volatile ConfigurationChain chain;
+
+    public ArchiveSource(ConfigurationChain genesis, Archive archive) {
+        this.chain = genesis;
+        this.archive = archive;
+    }
+
+    @Override
+    public ConfigurationChain getConfigurations() {
+        return chain;
+    }
+
+    @Override
+    public ConfigurationChain fetchConfigurations(int shard) throws IOException, VerificationException {
+        return openShard(shard).getConfigurations();
+    }
+
+    @Override
+    public List<SealingDirectory> listSealingDirectories() {
+        return List.of();
+    }
+
+    @Override
+    public void readEntries(int shard, ReadOptions options, KeyLookup.Sink sink)
+            throws IOException, VerificationException {
+        if (options.follow() || options.member() != null) {
+            throw new FormatException("--follow and --node need --client");
+        }
+        ArchivedShard source = openShard(shard);
+        CertifiedCheckpoint known = options.checkpoint();
+        Expiry expiry = source.getExpiry();
+        if (known != null
+                && (expiry == null
+                        || known.checkpoint().treeSize() > expiry.header().treeSize())) {
+            proveConsistency(known);
+        }
+        for (long index = options.firstIndex(); index < source.getHead().treeSize(); ) {
+            List<LogEntry> page = source.readPage(index, PAGE_BYTES);
+            sink.accept(page);
+            index += page.size();
+        }
+    }
+
+    @Override
+    public @Nullable LogEntry readEntry(int shard, long index) throws IOException, VerificationException {
+        ArchivedShard source = openShard(shard);
+        return index >= 0 && index < source.getHead().treeSize()
+                ? source.readPage(index, 0).getFirst()
+                : null;
+    }
+
+    @Override
+    public LookupResult findEntries(
+            KeyQuery query, KeyMatcher matcher, LookupVerdict.Method method, KeyLookup.Sink sink)
+            throws IOException, VerificationException, InterruptedException {
+        return new ArchiveLookup(
+                        openShard(Entry.computeShard(
+                                query.key(), chain.getNewest().shardCount())),
+                        query,
+                        matcher,
+                        method)
+                .findEntries(sink);
+    }
+
+    @Override
+    public Receipt proveInclusion(int shard, long index, Leaf leaf) throws IOException, VerificationException {
+        return openShard(shard).proveInclusion(index, leaf);
+    }
+
+    @Override
+    public Response.Head proveConsistency(CertifiedCheckpoint older) throws IOException, VerificationException {
+        ArchivedShard source = openShard(older.checkpoint().origin().shard());
+        source.checkNotExpired(older.checkpoint().treeSize());
+        return source.proveConsistency(older.checkpoint());
+    }
+
+    @Override
+    public void close() throws IOException {
+        try (archive) {
+            for (ArchivedShard shard : shards.values()) {
+                shard.close();
+            }
+        }
+    }
+
+    private synchronized ArchivedShard openShard(int shard) throws IOException, VerificationException {
+        ArchivedShard opened = shards.get(shard);
+        if (opened == null) {
+            opened = ArchivedShard.open(archive, chain, shard);
+            shards.put(shard, opened);
+            chain = opened.getConfigurations();
+        }
+        return opened;
+    }
+}

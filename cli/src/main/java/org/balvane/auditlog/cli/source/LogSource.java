@@ -1,0 +1,57 @@
+package org.balvane.auditlog.cli.source;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.util.List;
+import org.balvane.auditlog.client.KeyLookup;
+import org.balvane.auditlog.client.KeyQuery;
+import org.balvane.auditlog.client.LogEntry;
+import org.balvane.auditlog.client.ReadOptions;
+import org.balvane.auditlog.client.lookup.KeyMatcher;
+import org.balvane.auditlog.client.lookup.LookupVerdict;
+import org.balvane.auditlog.client.seal.SealingDirectory;
+import org.balvane.auditlog.format.CertifiedCheckpoint;
+import org.balvane.auditlog.format.ConfigurationChain;
+import org.balvane.auditlog.format.Leaf;
+import org.balvane.auditlog.format.VerificationException;
+import org.balvane.auditlog.format.receipt.Receipt;
+import org.balvane.auditlog.transport.api.Response;
+import org.jspecify.annotations.Nullable;
+
+/** Where {@code read}, {@code lookup} and {@code prove} get a log from. Everything that it returns is verified. */
+public interface LogSource extends Closeable {
+    /**
+     * A verdict, with what only the source knows about its scope.
+     *
+     * @param sourceDescription follows the shard and size in the verdict's line
+     * @param omissions ends that line
+     */
+    record LookupResult(LookupVerdict verdict, String sourceDescription, String omissions) {}
+
+    /** Includes the epoch of everything returned so far. */
+    ConfigurationChain getConfigurations();
+
+    /** Learns the epochs that {@code shard} has reached. Thread-safe. */
+    ConfigurationChain fetchConfigurations(int shard) throws IOException, VerificationException, InterruptedException;
+
+    /** Returns the keys to use besides those of {@code --sealing-directory}. */
+    List<SealingDirectory> listSealingDirectories();
+
+    void readEntries(int shard, ReadOptions options, KeyLookup.Sink sink)
+            throws IOException, VerificationException, InterruptedException;
+
+    /** Returns null if the log ends before {@code index}. */
+    @Nullable
+    LogEntry readEntry(int shard, long index) throws IOException, VerificationException, InterruptedException;
+
+    LookupResult findEntries(KeyQuery query, KeyMatcher matcher, LookupVerdict.Method method, KeyLookup.Sink sink)
+            throws IOException, VerificationException, InterruptedException;
+
+    /** Returns a receipt under the newest checkpoint. */
+    Receipt proveInclusion(int shard, long index, Leaf leaf)
+            throws IOException, VerificationException, InterruptedException;
+
+    /** Returns the newest checkpoint, and the proof that it extends {@code older}. */
+    Response.Head proveConsistency(CertifiedCheckpoint older)
+            throws IOException, VerificationException, InterruptedException;
+}

@@ -1,0 +1,37 @@
+package org.balvane.auditlog.client.seal;
+
+import java.io.ByteArrayOutputStream;
+import java.nio.charset.StandardCharsets;
+import java.time.Instant;
+import java.time.format.DateTimeFormatter;
+import java.time.format.DateTimeFormatterBuilder;
+import java.util.Base64;
+import java.util.Locale;
+import org.balvane.auditlog.client.LogEntry;
+import org.balvane.auditlog.format.Leaf;
+
+/** Turns one verified entry into bytes of output. Thread-safe. */
+public interface EntryFormat {
+    DateTimeFormatter TIME_FORMAT =
+            new DateTimeFormatterBuilder().appendInstant(3).toFormatter(Locale.ROOT);
+
+    /** Every string of a line is a number, a time, a constant or base64, so none needs escaping. */
+    EntryFormat JSON_LINES = (entry, view, output) -> {
+        Leaf leaf = entry.getLeaf();
+        String prefix = "{\"shard\":" + entry.getShard() + ",\"index\":" + entry.getIndex() + ",\"member\":"
+                + leaf.producer().member()
+                + ",\"producer\":\"" + leaf.producer() + "\",\"sequence\":" + leaf.sequence() + ",\"time\":\""
+                + formatTime(entry.getTimeMillis())
+                + "\",\"seal\":\"" + view.seal().name().toLowerCase(Locale.ROOT) + "\",\"key\":\""
+                + view.key().toBase64() + "\",\"entry\":\"";
+        output.writeBytes(prefix.getBytes(StandardCharsets.ISO_8859_1));
+        output.writeBytes(Base64.getEncoder().encode(view.data().toByteArray()));
+        output.writeBytes(new byte[] {'"', '}', '\n'});
+    };
+
+    static String formatTime(long timeMillis) {
+        return TIME_FORMAT.format(Instant.ofEpochMilli(timeMillis));
+    }
+
+    void writeEntry(LogEntry entry, EntryView view, ByteArrayOutputStream output);
+}

@@ -1,0 +1,116 @@
+package org.balvane.auditlog.storage;
+
+import java.time.Instant;
+import java.util.List;
+import org.balvane.auditlog.format.BlockHeader;
+import org.balvane.auditlog.format.Bytes;
+import org.balvane.auditlog.format.CertifiedHeader;
+import org.balvane.auditlog.format.ConfigurationChain;
+import org.balvane.auditlog.format.Decoder;
+import org.balvane.auditlog.format.Domain;
+import org.balvane.auditlog.format.FormatException;
+import org.balvane.auditlog.format.Member;
+import org.balvane.auditlog.format.Signature;
+import org.balvane.auditlog.format.Signer;
+import org.balvane.auditlog.format.VerificationException;
+import org.balvane.auditlog.format.json.Json;
+import org.balvane.auditlog.format.json.SignedConfigurationJson;
+
+/**
+ * A member's verified statement that it deleted its copy of a shard up to a certified block on purpose. The member's admin key
+ * signs it, so write access to an archive is not enough to excuse a deletion.
+ *
+ * @param header of the last expired block
+ * @param text the content of the record's file
+ */
+public record Expiry(BlockHeader header, int member, String memberName, Instant signedAt, String text) {
+    static final String EXTENSION = "expired";
+
+    /** {@code checkpoint} is a {@link CertifiedHeader} in base64, and the last of {@code configurations} holds the signer's key. */
+    record Document(
+            int version,
+            String checkpoint,
+            int member,
+            long signedAtMillis,
+            String signature,
+            List<SignedConfigurationJson> configurations) {}
+
+    public static boolean isRecord(String path) {
+        return path.endsWith("." + EXTENSION);
+    }
+
+    /** Signs with the admin key that {@code member} has in the newest epoch of {@code chain}. */
+    public static Expiry sign(CertifiedHeader last, ConfigurationChain chain, int member, Signer adminKey, Instant now)
+            throws VerificationException {
+        Signature signature = adminKey.sign(buildMessage(last.header(), now.toEpochMilli()));
+        return verify(
+                Bytes.fromUtf8(Json.format(new Document(
+                        Domain.FORMAT_VERSION,
+                        last.encode().toBase64(),
+                        member,
+                        now.toEpochMilli(),
+                        signature.bytes().toBase64(),
+                        chain.getSuccessors().stream()
+                                .map(SignedConfigurationJson::from)
+                                .toList()))),
+                chain);
+    }
+
+    public static Expiry verify(Bytes json, ConfigurationChain genesis) throws VerificationException {
+        try {
+            Document document = Json.parse(json, Document.class);
+            Json.checkVersion(document.version());
+            ConfigurationChain chain = genesis.extendAll(document.configurations().stream()
+                    .map(SignedConfigurationJson::toSignedConfiguration)
+                    .toList());
+            CertifiedHeader last = Decoder.decode(Bytes.fromBase64(document.checkpoint()), CertifiedHeader::readFrom);
+            BlockHeader header = last.header();
+            last.verify(chain.findCommittee(header.origin(), header.epoch()));
+            // An admin key that was retired before the block does not count.
+            List<Member> members = chain.getConfiguration(
+                            Math.max(header.epoch(), document.configurations().size()))
+                    .members();
+            Member signer = members.get(FormatException.checkRange("member", document.member(), 0, members.size() - 1));
+            if (!chain.getVerifier()
+                    .verify(
+                            signer.adminKey(),
+                            buildMessage(header, document.signedAtMillis()),
+                            new Signature(Bytes.fromBase64(document.signature())))) {
+                throw new VerificationException("it lacks the signature of member " + document.member());
+            }
+            return new Expiry(
+                    header,
+                    document.member(),
+                    signer.name(),
+                    Instant.ofEpochMilli(document.signedAtMillis()),
+                    json.toUtf8());
+        } catch (FormatException | VerificationException e) {
+            throw new VerificationException("invalid expiry record: " + e.getMessage(), e);
+        }
+    }
+
+    public SegmentRange getRange() {
+        return new SegmentRange(1, header.height(), 0, header.treeSize());
+    }
+
+    public boolean covers(SegmentRange range) {
+        return getRange().contains(range);
+    }
+
+    public String getArchiveKey() {
+        return Archive.getPrefix(header.origin().shard()) + getRange().getFileName(EXTENSION);
+    }
+
+    @Override
+    public String toString() {
+        return "the entries before index " + header.treeSize() + " (up to height " + header.height() + " and log time "
+                + Instant.ofEpochMilli(header.summary().timeMillis()) + ") were expired by " + memberName + " at "
+                + signedAt;
+    }
+
+    /** The first line sets it apart from a checkpoint and from every {@link Domain}. */
+    private static Bytes buildMessage(BlockHeader header, long signedAtMillis) {
+        return Bytes.fromUtf8("auditlog expiry v1\n" + signedAtMillis + "\n"
+                + header.toCheckpoint().toText());
+    }
+}

@@ -1,0 +1,97 @@
+package org.balvane.auditlog.storage;
+
+import java.io.IOException;
+import org.balvane.auditlog.format.FormatException;
+import org.balvane.auditlog.storage.HistoryUnavailableException.Reason;
+import org.jspecify.annotations.Nullable;
+
+/** The segments of a data directory. Turns every failure into a {@link HistoryUnavailableException}. */
+final class LocalSegments implements SegmentAccess {
+    private final SegmentCatalog catalog;
+    private final LogWriter writer;
+    private final HistoryMaintenance maintenance;
+
+    LocalSegments(SegmentCatalog catalog, LogWriter writer, HistoryMaintenance maintenance) {
+        this.catalog = catalog;
+        this.writer = writer;
+        this.maintenance = maintenance;
+    }
+
+    @Override
+    public String getName() {
+        return "this node";
+    }
+
+    @Override
+    public @Nullable SegmentIndex getNewestIndex() {
+        return catalog.getNewestIndex();
+    }
+
+    @Override
+    public SegmentRange findCeiling(long height) {
+        try {
+            return catalog.query(() -> findSegment(height)).range();
+        } catch (IOException e) {
+            throw new HistoryUnavailableException(Reason.DAMAGED, "cannot list segments: " + e.getMessage());
+        }
+    }
+
+    @Override
+    public <T> T queryCeiling(long height, Query<T> query) {
+        try {
+            try {
+                return runQuery(height, query);
+            } catch (IndexFile.DamagedIndexException e) {
+                maintenance.replaceDamagedIndex(findCeiling(height));
+                return runQuery(height, query);
+            }
+        } catch (IOException | FormatException | IndexFile.DamagedIndexException e) {
+            SegmentRange range = findCeiling(height);
+            if (catalog.isPruned(range)) {
+                throw new HistoryUnavailableException(
+                        Reason.PRUNED,
+                        range + " are pruned from this node; its archive is " + catalog.readArchiveLocation(range));
+            }
+            String description = "cannot read the segment of " + range + ": " + e;
+            maintenance.reportDamage(range, description);
+            throw new HistoryUnavailableException(Reason.DAMAGED, description);
+        }
+    }
+
+    @Override
+    public <T> T readFile(SegmentCatalog.Segment segment, long lastOffset, FileQuery<T> query) throws IOException {
+        if (segment.openIndex() != null) {
+            writer.awaitWritten(new LogPosition(segment.range().firstHeight() - 1, lastOffset));
+        }
+        try (ReadableFile input = ReadableFile.open(catalog.getPath(segment))) {
+            return query.run(input);
+        }
+    }
+
+    private <T> T runQuery(long height, Query<T> query) throws IOException {
+        long expiredHeight = catalog.getExpiredHeight();
+        try {
+            return catalog.query(() -> {
+                SegmentCatalog.Segment segment = findSegment(height);
+                return query.run(segment, catalog.getIndex(segment));
+            });
+        } catch (IOException | IndexFile.DamagedIndexException e) {
+            if (catalog.reloadExpiredHeight() > expiredHeight) {
+                return runQuery(height, query);
+            }
+            throw e;
+        }
+    }
+
+    private SegmentCatalog.Segment findSegment(long height) throws IOException {
+        SegmentIndex newest = catalog.getNewestIndex();
+        SegmentCatalog.Segment segment =
+                newest == null || height < 1 || height > newest.end().header().height()
+                        ? null
+                        : catalog.findCeiling(height);
+        if (segment == null) {
+            throw new HistoryUnavailableException(Reason.NOT_COMMITTED, "height " + height + " is not committed");
+        }
+        return segment;
+    }
+}

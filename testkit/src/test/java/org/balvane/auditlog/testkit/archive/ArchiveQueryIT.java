@@ -1,0 +1,223 @@
+package org.balvane.auditlog.testkit.archive;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.balvane.auditlog.audit.TestLogs;
+import org.balvane.auditlog.format.Bytes;
+import org.balvane.auditlog.format.Member;
+import org.balvane.auditlog.format.ProducerId;
+import org.balvane.auditlog.ledger.TestChain;
+import org.balvane.auditlog.storage.Archive;
+import org.balvane.auditlog.storage.DataDirectory;
+import org.balvane.auditlog.storage.DirectoryArchive;
+import org.balvane.auditlog.storage.LogStore;
+import org.balvane.auditlog.storage.SegmentFile;
+import org.balvane.auditlog.storage.SegmentFiles;
+import org.balvane.auditlog.storage.SegmentRange;
+import org.balvane.auditlog.testkit.Auditlog;
+import org.junit.jupiter.api.Test;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.ObjectNode;
+
+/** {@code read}, {@code lookup} and {@code prove} on archives that are old, overlapping, remote, incomplete or forged. */
+final class ArchiveQueryIT extends OfflineTestBase {
+    @Test
+    void theFrozenSegmentsAreSearchedWithoutIndexes() throws Exception {
+        Path vectors = Path.of(System.getProperty("auditlog.root"), "vectors", "v1");
+        Files.copy(vectors.resolve("genesis.json"), genesis, StandardCopyOption.REPLACE_EXISTING);
+        copySegments(DataDirectory.open(vectors.resolve("logs/data-directory")).listSealedSegments());
+
+        Auditlog.Result all = runOnArchive("read", "--shard", 0);
+        assertThat(parseIndexes(all)).hasSize(21);
+        String firstKey = Bytes.fromBase64(JsonMapper.shared()
+                        .readTree(all.output().lines().findFirst().orElseThrow())
+                        .get("key")
+                        .asString())
+                .toUtf8();
+        assertThat(parseIndexes(runOnArchive("lookup", "--key", firstKey)))
+                .contains(0L)
+                .isEqualTo(parseIndexes(runOnArchive("lookup --complete", "--key", firstKey)));
+    }
+
+    @Test
+    void overlappingSegmentsAndADamagedIndexChangeNoResult() throws Exception {
+        List<Long> indexes = archiveSixWindows();
+        Path other = root.resolve("other");
+        try (LogStore store = TestLogs.openStore(other, chain.getOrigin(), 3 * LogStore.MIN_SEGMENT_BYTES / 2)) {
+            for (long height = 1; height <= 20; height++) {
+                TestLogs.storeBlock(store, chain.getBlock(height), chain.createSnapshot(height));
+            }
+        }
+        Files.writeString(archive.resolve(Archive.getIndexKey(0, findRange(indexes.getLast()))), "damaged");
+        copySegments(DataDirectory.open(other).listSealedSegments());
+
+        for (String command : List.of("lookup", "lookup --complete")) {
+            assertThat(parseIndexes(runOnArchive(command, "--key", key))).isEqualTo(indexes);
+            // An entry with the log time 2 s may have been saved until the log time two windows later.
+            assertThat(parseIndexes(runOnArchive(
+                            command, "--key", key, "--since=1970-01-01T00:00:03.5Z", "--until=1970-01-01T00:00:05Z")))
+                    .isEqualTo(indexes.subList(2, 5));
+        }
+    }
+
+    @Test
+    void aDamagedOrMissingSegmentGivesNoVerdict() throws Exception {
+        List<Long> indexes = archiveSixWindows();
+        Path segment = archive.resolve(Archive.getKey(0, findRange(indexes.getFirst())));
+        flipBit(segment);
+        assertThat(runOnArchive("lookup --complete", "--key", key)
+                        .expectExitCode(1)
+                        .errors())
+                .doesNotContain("provably");
+        runOnArchive("read", "--shard", 0).expectExitCode(1);
+
+        Files.delete(segment);
+        assertThat(runOnArchive("lookup", "--key", key).expectExitCode(1).errors())
+                .contains("the archive lacks");
+        assertThat(parseIndexes(runOnArchive("lookup --complete", "--key", key, "--since=1970-01-01T00:00:05.5Z")))
+                .isEqualTo(indexes.subList(4, 6));
+    }
+
+    @Test
+    void aSegmentRewrittenWithAQuorumsKeysContradictsTheNewestCheckpoint() throws Exception {
+        archiveSixWindows();
+        TestChain fork = new TestChain(cluster, 0);
+        for (int i = 0; i < 8; i++) {
+            fork.appendEntries(new ProducerId(1, 0, 0), fork.createEntries(10, 300));
+        }
+        SegmentFile forged = SegmentFiles.list(writeLog("fork", fork)).getFirst();
+        copySegments(List.of(forged));
+        Files.delete(archive.resolve(Archive.getIndexKey(0, forged.range())));
+
+        assertThat(runOnArchive("read", "--shard", 0).expectExitCode(1).output())
+                .isEmpty();
+        assertThat(runOnArchive("lookup --complete", "--key", key)
+                        .expectExitCode(1)
+                        .errors())
+                .contains("does not continue");
+    }
+
+    @Test
+    void aLookupInS3RestoresAndReadsOnlyTheSegmentsThatMatch() throws Exception {
+        List<Long> indexes = archiveSixWindows();
+        Set<String> matchingKeys = new HashSet<>();
+        for (long index : indexes) {
+            matchingKeys.add(Archive.getKey(0, findRange(index)));
+        }
+        try (MockS3 server = new MockS3()) {
+            runOnS3(server, "archive", root.resolve("data")).expectExitCode(0);
+            server.objects.keySet().stream()
+                    .filter(name -> name.endsWith(".segment"))
+                    .forEach(server.coldKeys::add);
+            for (int run = 0; run < 2; run++) {
+                assertThat(runOnS3(server, "lookup", "--key", key)
+                                .expectExitCode(3)
+                                .errors())
+                        .contains("6 segments", "cold storage; a restore is requested");
+            }
+            assertThat(server.restoreRequests).isEqualTo(matchingKeys).hasSizeLessThan(server.coldKeys.size());
+
+            server.coldKeys.removeAll(matchingKeys);
+            assertThat(parseIndexes(runOnS3(server, "lookup", "--key", key))).isEqualTo(indexes);
+        }
+    }
+
+    @Test
+    void anEntrysTextStaysTextInAReportAndInASpreadsheet() throws Exception {
+        List<String> texts = List.of(
+                "=1+1", "-2", "@SUM(A1)", "007", "Mar 1", "\t=1", "Zoë said \"yes\",\nthen left", "erase\u001b[2J\r");
+        for (String text : texts) {
+            appendMatch(chain, text);
+        }
+        runOnArchive("archive", writeLog("data", chain)).expectExitCode(0);
+
+        assertThat(runOnArchive("lookup --format csv", "--key", key)
+                        .expectExitCode(0)
+                        .output())
+                .startsWith(
+                        "time,member,member_name,shard,index,seal,key,text\n\"1970-01-01T00:00:00.000Z\",1,\"member-1\",0,50,\"none\",\""
+                                + key + "\",\"'=1+1\"\n")
+                .containsSubsequence(
+                        "\"'-2\"\n",
+                        "\"'@SUM(A1)\"\n",
+                        "\"'007\"\n",
+                        "\"'Mar 1\"\n",
+                        "\"'\t=1\"\n",
+                        "\"Zoë said \"\"yes\"\",\nthen left\"\n");
+        assertThat(runOnArchive("lookup --complete --format text", "--key", key)
+                        .expectExitCode(0)
+                        .output())
+                .contains(
+                        "1970-01-01T00:00:00.000Z  member-1  shard 0, index 50",
+                        "    Zoë said \"yes\",\n    then left\n",
+                        "erase<U+001B>[2J<U+000D>")
+                .endsWith("provably complete\n");
+    }
+
+    @Test
+    void aDisclosureNamesTheMemberOfItsEpochAndEveryFieldIsVerified() throws Exception {
+        appendBlocks(chain, 1);
+        closeWindow(7000);
+        long index = appendMatch(chain, "text");
+        List<Member> members = new ArrayList<>(cluster.chain.getNewest().members());
+        Member old = members.get(1);
+        members.set(1, new Member("newcomer", old.adminKey(), old.signingKey(), old.tlsAuthority(), old.addresses()));
+        chain.activateConfiguration(members, List.of());
+        runOnArchive("archive", writeLog("data", appendBlocks(chain, 1))).expectExitCode(0);
+        ObjectNode document = (ObjectNode) JsonMapper.shared()
+                .readTree(runOnArchive("prove content", "--shard", 0, "--index", index)
+                        .expectExitCode(0)
+                        .output());
+
+        assertThat(verifyContent(document).expectExitCode(0).errors())
+                .contains("member 1 (member-1), at log time 1970-01-01T00:00:07.000Z, with routing key \"" + key);
+        for (String field : List.of("time", "member_name", "key", "entry", "stored_entry")) {
+            verifyContent(document.deepCopy().put(field, "AAAA")).expectExitCode(1);
+        }
+        assertThat(verifyContent(document.retain("version", "receipt", "stored_entry", "entry_key"))
+                        .expectExitCode(0)
+                        .errors())
+                .doesNotContain("log time");
+    }
+
+    @Test
+    void aWrongSourceOrSealingDirectoryIsBadInput() throws Exception {
+        assertThat(runOnArchive("lookup", "--key", key).expectExitCode(2).errors())
+                .contains("holds no segment");
+        assertThat(runOnArchive("lookup", "--key", key, "--sealing-directory", root)
+                        .expectExitCode(2)
+                        .errors())
+                .contains("tag.secret");
+        assertThat(runOnArchive("lookup", "--key", key, "--client", root)
+                        .expectExitCode(2)
+                        .errors())
+                .contains("either --client");
+    }
+
+    private Auditlog.Result verifyContent(JsonNode document) throws Exception {
+        return runOffline("verify content", Files.writeString(root.resolve("disclosure.json"), document.toString()));
+    }
+
+    private SegmentRange findRange(long index) throws IOException {
+        return SegmentFiles.list(archive).stream()
+                .map(SegmentFile::range)
+                .filter(range -> range.endIndex() > index)
+                .findFirst()
+                .orElseThrow();
+    }
+
+    private void copySegments(List<SegmentFile> files) throws IOException {
+        for (SegmentFile file : files) {
+            new DirectoryArchive(archive).upload(Archive.getKey(0, file.range()), file.path());
+        }
+    }
+}

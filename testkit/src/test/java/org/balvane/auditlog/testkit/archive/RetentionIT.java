@@ -1,0 +1,133 @@
+package org.balvane.auditlog.testkit.archive;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import org.balvane.auditlog.audit.TestLogs;
+import org.balvane.auditlog.cli.cluster.MemberDirectory;
+import org.balvane.auditlog.format.ProducerId;
+import org.balvane.auditlog.format.json.AtomicFiles;
+import org.balvane.auditlog.format.merkle.MerkleProofs;
+import org.balvane.auditlog.ledger.TestChain;
+import org.balvane.auditlog.storage.LogStore;
+import org.balvane.auditlog.storage.SegmentFiles;
+import org.balvane.auditlog.storage.SegmentRange;
+import org.balvane.auditlog.testkit.Auditlog;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.ObjectNode;
+
+/** An archive and a node whose oldest segments are expired. */
+final class RetentionIT extends OfflineTestBase {
+    private List<Long> indexes;
+    private Path data;
+
+    @BeforeEach
+    void writeArchiveAndAdminKey() throws Exception {
+        indexes = archiveSixWindows();
+        data = root.resolve("data");
+        Path keyFile = new MemberDirectory(root.resolve("member")).getAdminKeyFile();
+        Files.createDirectories(keyFile.getParent());
+        AtomicFiles.writePrivate(keyFile, cluster.adminKeys.getFirst().exportPrivateKey());
+    }
+
+    @Test
+    void anAuditStartsFromTheSignedRecordAndSaysWhatWasExpired() throws Exception {
+        Path otherShard = writeLog("other", appendBlocks(new TestChain(cluster, 1), 1));
+        assertThat(runExpire("expire --before-time=1970-01-01T00:00:04.5Z")).contains("would delete");
+        assertThat(getFirstArchivedIndex()).isZero();
+
+        runExpire("expire --delete --before-time=1970-01-01T00:00:04.5Z");
+        long firstIndex = getFirstArchivedIndex();
+        // The entries with the log time 3 s may have been saved after the cutoff.
+        assertThat(firstIndex).isBetween(indexes.get(1) + 1, indexes.get(2) + 1);
+        String statement = "the entries before index " + firstIndex;
+        assertThat(runOnArchive("archive", data).expectExitCode(0).output()).contains("archived 0 segments", statement);
+        runOnArchive("download", root.resolve("copy")).expectExitCode(0);
+        assertThat(runOffline("audit", root.resolve("copy"), otherShard)
+                        .expectExitCode(0)
+                        .output())
+                .contains(statement, "expired by member-0", "except shard 0 before index " + firstIndex);
+        Auditlog.Result lookup = runOnArchive("lookup --complete", "--key", key);
+        assertThat(parseIndexes(lookup))
+                .isEqualTo(indexes.stream().filter(index -> index >= firstIndex).toList());
+        assertThat(lookup.errors()).contains("from index " + firstIndex + " on only", statement);
+        assertThat(runOnArchive("read", "--shard", 0).expectExitCode(2).errors())
+                .contains(statement);
+
+        Files.delete(findSegment(archive, 0));
+        assertThat(runOffline("audit", archive, otherShard).expectExitCode(1).errors())
+                .contains("missing segment");
+    }
+
+    @Test
+    void aRecordWithoutItsMembersSignatureExcusesNothing() throws Exception {
+        runExpire("expire --delete --before-index=100");
+        try (DirectoryStream<Path> records = Files.newDirectoryStream(archive.resolve("shards/0"), "*.expired")) {
+            Path record = records.iterator().next();
+            Files.writeString(
+                    record,
+                    ((ObjectNode) JsonMapper.shared().readTree(record))
+                            .put("member", 1)
+                            .toString());
+        }
+
+        assertThat(runOffline("verify log", archive).expectExitCode(1).output())
+                .contains("missing segment", "lacks the signature of member 1");
+        runOnArchive("prune", "--before-index", 200, data).expectExitCode(1);
+        runOffline("verify log", data).expectExitCode(0);
+    }
+
+    @Test
+    void aRunningNodeDropsTheExpiredIndexesAndStillProvesLaterEntries() throws Exception {
+        runOnArchive("prune", "--before-index", 50, data).expectExitCode(0);
+        runExpire("expire --delete --before-index=150");
+        long firstIndex = getFirstArchivedIndex();
+        try (LogStore store = TestLogs.reopenStore(data, chain.getOrigin(), LogStore.MIN_SEGMENT_BYTES)) {
+            SegmentRange oldest = store.getMaintenance().findSealed(1);
+            checkProofs(store, 0);
+            runOnArchive("prune", "--before-index", 250, data).expectExitCode(0);
+
+            assertThatThrownBy(() -> store.getHistory().readBlock(2)).hasMessageContaining("does not hold");
+            assertThat(store.getMaintenance().scrub(oldest, _ -> {})).isTrue();
+            checkProofs(store, firstIndex);
+        }
+        try (LogStore restarted = TestLogs.reopenStore(data, chain.getOrigin(), LogStore.MIN_SEGMENT_BYTES);
+                Stream<Path> files = Files.list(data.resolve("segments/0000000"))) {
+            checkProofs(restarted, firstIndex);
+            assertThat(files)
+                    .allMatch(file ->
+                            SegmentRange.parse(file.getFileName().toString()).firstIndex() >= firstIndex);
+        }
+        assertThat(runOffline("verify log", data, archive).expectExitCode(0).output())
+                .contains("expired by member-0");
+    }
+
+    private void checkProofs(LogStore store, long firstIndex) throws IOException {
+        assertThat(TestLogs.createReceipts(chain).stream().skip(firstIndex))
+                .allSatisfy(receipt -> assertThat(MerkleProofs.buildInclusionProof(
+                                store.getHistory(),
+                                receipt.index(),
+                                receipt.certified().checkpoint().treeSize()))
+                        .isEqualTo(receipt.proof()));
+        assertThat(store.getHistory().findLeafIndex(new ProducerId(1, 0, 0), 3)).hasValue(indexes.get(3));
+        assertThat(store.getMaintenance().findGaps()).isEmpty();
+    }
+
+    private String runExpire(String command) throws Exception {
+        return runOnArchive(command, "--shard", 0, "--directory", root.resolve("member"))
+                .expectExitCode(0)
+                .output();
+    }
+
+    private long getFirstArchivedIndex() throws IOException {
+        return SegmentFiles.list(archive).getFirst().range().firstIndex();
+    }
+}
