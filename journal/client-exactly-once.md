@@ -34,6 +34,6 @@ search over the tree's leaf hashes gives the length of a matching run. That read
 ## The append command
 
 Exit code 3 must be safe to retry, but a timeout leaves entries in doubt. The command therefore writes its start state
-beside the receipts before it sends anything, and a rerun resubmits under the same numbers. Reserving the stream for the
-rerun was rejected, because each abandoned append would use up one of the member's 1,024 producers. The cost: if another
-append writes the same lines to that stream in between, the rerun takes those as its own.
+beside the receipts before it sends anything, and a rerun resubmits under the same numbers. Only [16 streams](ledger-versions.md#streams-and-revocations) stay reserved for
+reruns, because each uses up one of the member's 1,024 producers. The cost: if another
+plaintext append writes the same lines to a reused stream in between, the rerun takes those as its own.

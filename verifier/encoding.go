@@ -23,6 +23,8 @@ const (
 	tagTermVote          = 6
 	tagReport            = 8
 	tagLedgerState       = 9
+	tagLedgerUpgrade     = 10
+	tagClientRevocation  = 11
 )
 
 func buildMessage(tag byte, parts ...[]byte) []byte {

@@ -31,6 +31,13 @@ type clientCertificate struct {
 	signedPart, signature []byte
 }
 
+type clientRevocation struct {
+	client     clientID
+	signedPart []byte
+	adminKey   publicKey
+	signature  []byte
+}
+
 type report struct {
 	observer, epoch        int
 	observation, signature []byte
@@ -42,7 +49,7 @@ type anchor struct {
 }
 
 func (d *decoder) readRecord() record {
-	tag := d.readUnsigned(1, 5)
+	tag := d.readUnsigned(1, 7)
 	start := d.remaining
 	switch tag {
 	case 0:
@@ -56,8 +63,12 @@ func (d *decoder) readRecord() record {
 		return d.readEvidence()
 	case 4:
 		return d.readSignedConfiguration()
-	default:
+	case 5:
 		return anchor{d.readCheckpoint(), d.readMemberSignatures()}
+	case 6:
+		return ledgerUpgrade{d.readU32(), d.readLedgerVersion(), d.getBytesSince(start), d.readMemberSignatures()}
+	default:
+		return clientRevocation{d.readClientID(), d.getBytesSince(start), d.readPublicKey(), d.readSignature()}
 	}
 }
 
@@ -102,10 +113,22 @@ func (e election) applyRecord(state *shardState, header *blockHeader) {
 func (c clientCertificate) applyRecord(state *shardState, header *blockHeader) {
 	configuration := state.chain.getConfiguration(header.epoch)
 	_, isRegistered := state.clientKeys[c.client]
-	require(!isRegistered && !configuration.revokedClients[c.client], "client %+v is already registered, or revoked", c.client)
+	isRevoked := configuration.revokedClients[c.client] || state.revokedClients[c.client]
+	require(!isRegistered && !isRevoked, "client %+v is already registered, or revoked", c.client)
 	message := buildMessage(tagClientCertificate, state.origin.genesisHash[:], c.signedPart)
 	configuration.adminKeys.verifySignature(c.client.member, message, c.signature)
 	state.clientKeys[c.client] = c.key
+}
+
+func (r clientRevocation) applyRecord(state *shardState, header *blockHeader) {
+	require(state.ledgerVersion >= firstVersionWithRevocations, "ledger version %d has no revocation records", state.ledgerVersion)
+	require(!state.revokedClients[r.client], "client %+v is already revoked", r.client)
+	message := buildMessage(tagClientRevocation, state.origin.genesisHash[:], r.signedPart)
+	adminKeys := state.chain.getConfiguration(header.epoch).adminKeys
+	adminKeys.verifySignature(r.client.member, message, r.signature)
+	require(r.adminKey == adminKeys[r.client.member], "the revocation names another admin key")
+	state.revokedClients[r.client] = true
+	delete(state.clientKeys, r.client)
 }
 
 func (r report) applyRecord(state *shardState, header *blockHeader) {

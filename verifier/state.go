@@ -8,17 +8,20 @@ import (
 
 // shardState is the state after the block with the given header, whose height is 0 at genesis.
 type shardState struct {
-	origin     origin
-	header     blockHeader
-	chain      configurationChain
-	tree       merkleTree
-	clientKeys map[clientID]publicKey
-	producers  map[producerID]producerState
+	origin         origin
+	header         blockHeader
+	chain          configurationChain
+	tree           merkleTree
+	clientKeys     map[clientID]publicKey
+	producers      map[producerID]producerState
+	ledgerVersion  int
+	revokedClients map[clientID]bool // By revocation records; a configuration has its own list.
 }
 
 // readStart decodes and verifies the body of a START record.
 func readStart(d *decoder, genesis configurationChain) *shardState {
 	s := &shardState{origin: d.readOrigin(), chain: genesis, clientKeys: map[clientID]publicKey{}, producers: map[producerID]producerState{}}
+	s.ledgerVersion, s.revokedClients = genesis.getInitialLedgerVersion(), map[clientID]bool{}
 	genesis.verifyOrigin(s.origin)
 	if !d.readBool() {
 		return s
@@ -47,8 +50,19 @@ func (s *shardState) restoreSections(sections [][]byte) {
 	}
 	require(computeHash(message) == s.header.stateHash, "the state does not match state_hash")
 	newest := s.chain.getNewest()
-	require(len(sections) == 3+2*len(newest.memberNames), "the state has %d sections for %d members", len(sections), len(newest.memberNames))
-	require(bytes.Equal(sections[0], newest.hash[:]), "section 0 is not the hash of epoch %d", newest.epoch)
+	require(len(sections) > 0 && bytes.HasPrefix(sections[0], newest.hash[:]), "section 0 lacks the hash of epoch %d", newest.epoch)
+	s.ledgerVersion = decodeAll(sections[0][len(newest.hash):], (*decoder).readStateVersion)
+	memberCount, sectionsPerMember := len(newest.memberNames), 2
+	if s.ledgerVersion >= firstVersionWithRevocations {
+		sectionsPerMember = 3
+	}
+	require(len(sections) == 3+sectionsPerMember*memberCount, "the state has %d sections for %d members", len(sections), memberCount)
+	for member, section := range sections[3+2*memberCount:] {
+		for d := (&decoder{section}); len(d.remaining) > 0; {
+			number, _ := d.readU64(), d.readU32() // number, epoch
+			s.revokedClients[clientID{member, int(number)}] = true
+		}
+	}
 	for member := range newest.memberNames {
 		for d := (&decoder{sections[3+2*member]}); len(d.remaining) > 0; {
 			client := clientID{member, int(d.readU64())}

@@ -15,13 +15,19 @@ const (
 )
 
 func TestFrozenVectors(t *testing.T) {
-	cases := getList[jsonObject](readVersionedJSON(vectorDirectory+"/cases.json"), "cases")
+	for _, set := range []string{"v1", "v2/new", "v2/upgraded"} {
+		t.Run(set, func(t *testing.T) { verifyVectorSet(t, filepath.Join("../vectors", set)) })
+	}
+}
+
+func verifyVectorSet(t *testing.T, directory string) {
+	cases := getList[jsonObject](readVersionedJSON(directory+"/cases.json"), "cases")
 	if len(cases) == 0 {
 		t.Fatal("cases.json has no cases")
 	}
 	for _, testCase := range cases {
 		t.Run(testCase.getString("path"), func(t *testing.T) {
-			result, err := verifyInput(testCase.getString("kind"), genesisPath, filepath.Join(vectorDirectory, testCase.getString("path")))
+			result, err := verifyInput(testCase.getString("kind"), directory+"/genesis.json", filepath.Join(directory, testCase.getString("path")))
 			t.Log(err)
 			var located logError
 			if errors.As(err, &located) {

@@ -5,7 +5,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
-import org.balvane.auditlog.format.ClientId;
 import org.balvane.auditlog.format.Configuration;
 import org.balvane.auditlog.format.Hash;
 import org.balvane.auditlog.format.Member;
@@ -46,15 +45,10 @@ public final class ConfigurationChanges {
         subtract(next.auditors(), previous.auditors())
                 .forEach(auditor -> changes.add("auditor " + auditor.name() + ": added, TLS authority with SHA-256 "
                         + Hash.compute(auditor.tlsAuthority())));
-        subtract(next.revokedClients(), previous.revokedClients())
-                .forEach(client -> changes.add(describeClient(client) + ": revoked"));
+        subtract(next.revokedClients(), previous.revokedClients()).forEach(client -> changes.add(client + ": revoked"));
         subtract(previous.revokedClients(), next.revokedClients())
-                .forEach(client -> changes.add(describeClient(client) + ": no longer revoked"));
+                .forEach(client -> changes.add(client + ": no longer revoked"));
         return changes;
-    }
-
-    private static String describeClient(ClientId client) {
-        return "client " + client.number() + " of member " + client.member();
     }
 
     private static <T> Stream<T> subtract(List<T> values, List<T> removed) {

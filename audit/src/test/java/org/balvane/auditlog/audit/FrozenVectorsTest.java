@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.balvane.auditlog.format.Bytes;
@@ -20,45 +21,55 @@ import org.balvane.auditlog.format.receipt.Receipt;
 import org.balvane.auditlog.format.receipt.ReceiptJson;
 import org.balvane.auditlog.storage.LogHistory;
 import org.balvane.auditlog.storage.LogStore;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
 
-/** The compatibility test of format version 1. A failure means that existing logs and receipts would no longer verify. */
+/** The compatibility test of every ledger version. A failure means that existing logs and receipts would no longer verify. */
 class FrozenVectorsTest {
-    private static final Path VECTORS = Path.of(System.getProperty("auditlog.root"), "vectors", "v1");
+    private static final Path ROOT = Path.of(System.getProperty("auditlog.root"), "vectors");
 
     @TempDir
     private Path directory;
 
-    static List<VectorCase> listCases() throws IOException {
-        return Json.read(VECTORS.resolve("cases.json"), VectorCase.Manifest.class)
-                .cases();
+    static List<Path> listSets() {
+        return Stream.of("v1", "v2/new", "v2/upgraded").map(ROOT::resolve).toList();
+    }
+
+    static List<Arguments> listCases() throws IOException {
+        List<Arguments> cases = new ArrayList<>();
+        for (Path vectors : listSets()) {
+            Json.read(vectors.resolve("cases.json"), VectorCase.Manifest.class)
+                    .cases()
+                    .forEach(expected -> cases.add(Arguments.of(vectors, expected)));
+        }
+        return cases;
     }
 
     @ParameterizedTest
     @MethodSource("listCases")
-    void reachesTheFrozenVerdict(VectorCase expected) throws IOException {
+    void reachesTheFrozenVerdict(Path vectors, VectorCase expected) throws IOException {
         VectorCase actual;
         try {
-            actual = verifyCase(expected.kind(), expected.path());
+            actual = verifyCase(vectors, expected.kind(), expected.path());
         } catch (VerificationException | FormatException rejected) {
             actual = new VectorCase(expected.kind(), expected.path(), false, "");
         }
         assertThat(actual).isEqualTo(expected);
     }
 
-    @Test
-    void theStoreOpensTheFrozenDataDirectoryAndProvesItsReceipts() throws Exception {
-        Path frozen = VECTORS.resolve("logs/data-directory");
+    @ParameterizedTest
+    @MethodSource("listSets")
+    void theStoreOpensTheFrozenDataDirectoryAndProvesItsReceipts(Path vectors) throws Exception {
+        Path frozen = vectors.resolve("logs/data-directory");
         try (Stream<Path> files = Files.walk(frozen)) {
             for (Path file : files.skip(1).toList()) {
                 Files.copy(file, directory.resolve(frozen.relativize(file)));
             }
         }
-        ConfigurationChain chain = GenesisFile.read(VECTORS.resolve("genesis.json"));
-        List<String> lines = Files.readAllLines(VECTORS.resolve("receipts/every-epoch.jsonl"));
+        ConfigurationChain chain = GenesisFile.read(vectors.resolve("genesis.json"));
+        List<String> lines = Files.readAllLines(vectors.resolve("receipts/every-epoch.jsonl"));
         try (LogStore store = TestLogs.reopenStore(directory, chain.getOrigin(0), LogStore.DEFAULT_SEGMENT_BYTES)) {
             LogHistory history = store.getHistory();
             assertThat(history.getTreeSize()).isEqualTo(lines.size());
@@ -75,13 +86,13 @@ class FrozenVectorsTest {
         }
     }
 
-    private VectorCase verifyCase(String kind, String name) throws IOException, VerificationException {
-        Path path = VECTORS.resolve(name);
-        Path genesisAlone = Files.copy(VECTORS.resolve("genesis.json"), directory.resolve("genesis.json"));
+    private VectorCase verifyCase(Path vectors, String kind, String name) throws IOException, VerificationException {
+        Path path = vectors.resolve(name);
+        Path genesisAlone = Files.copy(vectors.resolve("genesis.json"), directory.resolve("genesis.json"));
         Object result;
         switch (kind) {
             case "receipts" ->
-                result = new ReceiptVerifier(GenesisFile.read(VECTORS.resolve("genesis.json")))
+                result = new ReceiptVerifier(GenesisFile.read(vectors.resolve("genesis.json")))
                         .verifyFile(path, (_, _) -> {});
             case "evidence" ->
                 result = EvidenceFile.verify(path, GenesisFile.read(genesisAlone))

@@ -93,15 +93,22 @@ public final class TestLogs {
                 chain.createEntries(2, 20),
                 Ed25519.generate());
         Block block = chain.buildBlock(parent.getHeader().leadership(), List.of(), List.of(forged), Handover.NONE);
+        return writeLogWithInvalidBlock(
+                directory,
+                chain,
+                block,
+                parent.apply(block, Validation.TRUSTED)
+                        .toSnapshot(cluster.certify(block.header()).signatures()));
+    }
+
+    /** Writes {@code chain} and its certified child {@code block} into one segment, without validating the block. */
+    static Path writeLogWithInvalidBlock(Path directory, TestChain chain, Block block, Snapshot snapshot)
+            throws IOException {
         try (LogStore store = openStore(directory, chain.getOrigin(), LogStore.DEFAULT_SEGMENT_BYTES)) {
             chain.getBlocks()
                     .forEach(valid -> storeBlock(
                             store, valid, chain.createSnapshot(valid.header().height())));
-            storeBlock(
-                    store,
-                    block,
-                    parent.apply(block, Validation.TRUSTED)
-                            .toSnapshot(cluster.certify(block.header()).signatures()));
+            storeBlock(store, block, snapshot);
         }
         return directory;
     }

@@ -3,7 +3,7 @@ package org.balvane.auditlog.audit;
 import java.util.List;
 
 /**
- * One entry of {@code vectors/v1/cases.json}; docs/formats.md describes the fields.
+ * One entry of a vector set's {@code cases.json}; docs/formats.md describes the fields.
  *
  * @param result for a valid case, what a verifier reports; for an invalid log, the first bad index; otherwise empty
  */

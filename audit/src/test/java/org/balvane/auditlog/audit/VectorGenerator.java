@@ -10,22 +10,29 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.balvane.auditlog.format.Anchor;
+import org.balvane.auditlog.format.Block;
+import org.balvane.auditlog.format.BlockHeader;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.CertifiedCheckpoint;
 import org.balvane.auditlog.format.Checkpoint;
 import org.balvane.auditlog.format.ClientId;
+import org.balvane.auditlog.format.ClientRevocation;
 import org.balvane.auditlog.format.ConfigurationChain;
+import org.balvane.auditlog.format.ControlRecord;
 import org.balvane.auditlog.format.Domain;
 import org.balvane.auditlog.format.Ed25519;
 import org.balvane.auditlog.format.Entry;
 import org.balvane.auditlog.format.Evidence;
 import org.balvane.auditlog.format.Handover;
+import org.balvane.auditlog.format.LedgerUpgrade;
 import org.balvane.auditlog.format.Member;
 import org.balvane.auditlog.format.MemberSet;
 import org.balvane.auditlog.format.MemberSignatures;
+import org.balvane.auditlog.format.Payload;
 import org.balvane.auditlog.format.ProducerId;
 import org.balvane.auditlog.format.SignedConfiguration;
 import org.balvane.auditlog.format.SignedHeader;
+import org.balvane.auditlog.format.Snapshot;
 import org.balvane.auditlog.format.TestCluster;
 import org.balvane.auditlog.format.json.EvidenceFile;
 import org.balvane.auditlog.format.json.GenesisFile;
@@ -33,29 +40,38 @@ import org.balvane.auditlog.format.json.Json;
 import org.balvane.auditlog.format.json.SignedConfigurationJson;
 import org.balvane.auditlog.format.receipt.Receipt;
 import org.balvane.auditlog.format.receipt.TlogProof;
+import org.balvane.auditlog.ledger.BlockBuilder;
+import org.balvane.auditlog.ledger.Draft;
 import org.balvane.auditlog.ledger.TestChain;
 import org.balvane.auditlog.ledger.TestReports;
 import org.balvane.auditlog.storage.SegmentFile;
 import org.balvane.auditlog.storage.SegmentFiles;
 
 /**
- * Writes a set of test vectors, with new keys, into the empty directory that is its argument. The expected results
+ * Writes a set of test vectors, with new keys, into the empty directory that is its first argument. The second is
+ * the ledger version at genesis. The expected results
  * follow from how each file is built, not from a verifier. A released set is never regenerated.
  */
 final class VectorGenerator {
-    private final TestCluster cluster = new TestCluster(4, 2);
-    private final TestChain chain = new TestChain(cluster, 0);
-    private final TestChain otherShard = new TestChain(cluster, 1);
+    private final TestCluster cluster;
+    private final TestChain chain;
+    private final TestChain otherShard;
     private final List<VectorCase> cases = new ArrayList<>();
     private final Path root;
 
-    private VectorGenerator(Path root) {
+    private VectorGenerator(Path root, int initialVersion) {
         this.root = root;
+        cluster = initialVersion == 1 ? TestCluster.createAtLedgerVersion1(4, 2) : new TestCluster(4, 2);
+        chain = new TestChain(cluster, 0);
+        otherShard = new TestChain(cluster, 1);
     }
 
     static void main(String[] arguments) throws Exception {
-        VectorGenerator generator = new VectorGenerator(Files.createDirectories(Path.of(arguments[0])));
+        VectorGenerator generator =
+                new VectorGenerator(Files.createDirectories(Path.of(arguments[0])), Integer.parseInt(arguments[1]));
         generator.writeEpochZeroCases();
+        generator.writeUpgradeCases();
+        generator.writeRevocationCases();
         generator.buildLog();
         generator.writeConfigurationCases();
         generator.writeReceiptCases();
@@ -82,7 +98,70 @@ final class VectorGenerator {
         copySegments("forged-bundle", SegmentFiles.list(forged).subList(0, 1), 5);
     }
 
-    /** Builds three epochs with every kind of control record, a handover and two producers. */
+    private void writeUpgradeCases() throws IOException {
+        LedgerUpgrade upgrade = chain.signUpgrade(2);
+        if (chain.getState().getVersion() == 1) {
+            addInvalidRecord("revocation-before-upgrade", chain.signRevocation(new ClientId(3, 5)));
+            addInvalidRecord(
+                    "upgrade-below-quorum",
+                    upgrade.withSignatures(cluster.sign(upgrade.getSignedMessage(chain.getOrigin()), 2)));
+            addInvalidRecord("upgrade-of-another-shard", otherShard.signUpgrade(2));
+            chain.appendRecords(List.of(upgrade));
+        }
+        addInvalidRecord("repeated-upgrade", upgrade);
+    }
+
+    private void writeRevocationCases() throws IOException {
+        ProducerId producer = new ProducerId(3, 5, 0);
+        ClientId client = producer.getClientId();
+        chain.appendEntries(producer, chain.createEntries(2, 20));
+        addInvalidRecord(
+                "revocation-by-another-member",
+                new ClientRevocation(
+                        client,
+                        cluster.adminKeys.get(3).getPublicKey(),
+                        ClientRevocation.sign(cluster.chain.getGenesisHash(), client, cluster.adminKeys.get(2))
+                                .signature()));
+        BlockBuilder builder = createBuilder();
+        builder.tryAdd(chain.signBundle(producer, chain.createEntries(1, 20)));
+        chain.appendRecords(List.of(chain.signRevocation(client)));
+        addInvalidBlock("bundle-of-revoked-client", builder.build(Handover.NONE));
+        addInvalidRecord("certificate-of-revoked-client", chain.issueCertificate(client));
+    }
+
+    /** If only a signature of {@code record} is wrong, the block's summary includes its effect. */
+    private void addInvalidRecord(String name, ControlRecord record) throws IOException {
+        BlockBuilder builder = createBuilder();
+        builder.tryAdd(record);
+        addInvalidBlock(
+                name,
+                new Draft(
+                        new Payload(List.of(record), List.of()),
+                        builder.build(Handover.NONE).summary(),
+                        Handover.NONE));
+    }
+
+    private void addInvalidBlock(String name, Draft draft) throws IOException {
+        BlockHeader parent = chain.getState().getHeader();
+        Block block = chain.signBlock(parent.leadership(), draft);
+        Snapshot previous = chain.createSnapshot(parent.height());
+        Path log = TestLogs.writeLogWithInvalidBlock(
+                Files.createTempDirectory("auditlog-vectors"),
+                chain,
+                block,
+                new Snapshot(
+                        cluster.certify(block.header()),
+                        previous.frontier(),
+                        previous.configurations(),
+                        previous.state()));
+        copySegments(name, SegmentFiles.list(log).subList(0, 1), parent.treeSize());
+    }
+
+    private BlockBuilder createBuilder() {
+        return new BlockBuilder(chain.getState(), chain.getState().getHeader().leadership());
+    }
+
+    /** Builds three epochs with every other kind of control record, a handover and two producers. */
     private void buildLog() {
         chain.appendRecords(new TestReports(cluster, chain).signWindow(_ -> MemberSet.EMPTY));
         chain.appendRecords(

@@ -66,9 +66,34 @@ final class VectorsTest {
         assertThatThrownBy(() -> verifyReceipts(name)).isInstanceOf(ProofException.class);
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"v2/new", "v2/upgraded"})
+    void acceptsLogsOfLedgerVersion2(String set) throws IOException {
+        assertThat(readLog(VECTORS.resolveSibling(set), "data-directory").getLeaves())
+                .hasSize(23);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "upgrade-below-quorum, 2 signers; expected 3",
+        "upgrade-of-another-shard, invalid signature of member",
+        "revocation-before-upgrade, a revocation precedes ledger version 2",
+        "revocation-by-another-member, invalid signature of a revocation",
+        "repeated-upgrade, wrong epoch or ledger version",
+        "bundle-of-revoked-client, a bundle is of a revoked client"
+    })
+    void rejectsAnInvalidLogOfLedgerVersion2(String name, String expectedMessage) {
+        assertThatThrownBy(() -> readLog(VECTORS.resolveSibling("v2/upgraded"), name))
+                .isInstanceOf(ProofException.class)
+                .hasMessageContaining(expectedMessage);
+    }
+
     private static ShardLog readLog(String name) throws IOException {
-        return new ShardLog(
-                Epoch.readGenesis(VECTORS.resolve("genesis.json")), 0, List.of(VECTORS.resolve("logs/" + name)));
+        return readLog(VECTORS, name);
+    }
+
+    private static ShardLog readLog(Path set, String name) throws IOException {
+        return new ShardLog(Epoch.readGenesis(set.resolve("genesis.json")), 0, List.of(set.resolve("logs/" + name)));
     }
 
     private static int verifyReceipts(String name) throws IOException {

@@ -13,17 +13,8 @@ public record ClientCertificate(ClientId client, PublicKey publicKey, Signature 
     }
 
     public boolean isAuthentic(Committee committee) {
-        return committee.hasMember(client.member())
-                && committee
-                        .verifier()
-                        .verify(
-                                committee
-                                        .configuration()
-                                        .members()
-                                        .get(client.member())
-                                        .adminKey(),
-                                getSignedMessage(committee.origin().genesisHash(), client, publicKey),
-                                signature);
+        return committee.isSignedByAdmin(
+                client.member(), getSignedMessage(committee.origin().genesisHash(), client, publicKey), signature);
     }
 
     private static Bytes getSignedMessage(Hash genesisHash, ClientId client, PublicKey publicKey) {

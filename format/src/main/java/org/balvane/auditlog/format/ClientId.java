@@ -17,6 +17,11 @@ public record ClientId(int member, int number) implements Encodable, Comparable<
     }
 
     @Override
+    public String toString() {
+        return "client " + number + " of member " + member;
+    }
+
+    @Override
     public void writeTo(Encoder encoder) {
         encoder.writeU16(member).writeU32(number);
     }

@@ -27,6 +27,11 @@ public record Committee(Origin origin, Configuration configuration, SignatureVer
                 && verifier.verify(configuration.members().get(member).signingKey(), message, signature);
     }
 
+    public boolean isSignedByAdmin(int member, Bytes message, Signature signature) {
+        return hasMember(member)
+                && verifier.verify(configuration.members().get(member).adminKey(), message, signature);
+    }
+
     /** Checks that a quorum signed {@code message}, and that every signature is valid. */
     public void verifyQuorum(Bytes message, MemberSignatures signatures) throws VerificationException {
         signatures.verifyQuorum(configuration, Member::signingKey, message, verifier);

@@ -8,7 +8,7 @@ import java.util.Set;
 /**
  * The members, keys and addresses of one epoch.
  *
- * @param previousHash the hash of the configuration of {@code epoch - 1}; at genesis, a nonce
+ * @param previousHash the hash of the configuration of {@code epoch - 1}; at genesis, a nonce that may name a {@link LedgerVersion}
  */
 public record Configuration(
         int epoch,
@@ -49,12 +49,11 @@ public record Configuration(
         revokedClients = List.copyOf(revokedClients);
     }
 
-    /** Returns a genesis with a random nonce and one shard per address of a member. */
+    /** Returns a genesis of the newest ledger version, with a random nonce and one shard per address of a member. */
     public static Configuration createGenesis(List<Member> members) {
-        byte[] nonce = new byte[Hash.LENGTH];
-        new SecureRandom().nextBytes(nonce);
-        return new Configuration(
-                0, Hash.readFrom(nonce, 0), members.getFirst().addresses().size(), members, List.of(), List.of());
+        SecureRandom random = new SecureRandom();
+        Hash nonce = LedgerVersion.createGenesisNonce(LedgerVersion.NEWEST, random.nextLong(), random.nextLong());
+        return new Configuration(0, nonce, members.getFirst().addresses().size(), members, List.of(), List.of());
     }
 
     public static Configuration readFrom(Decoder decoder) {

@@ -14,7 +14,9 @@ public enum Domain {
     TERM_VOTE,
     SUSPICION,
     REPORT,
-    LEDGER_STATE;
+    LEDGER_STATE,
+    LEDGER_UPGRADE,
+    CLIENT_REVOCATION;
 
     public static final int FORMAT_VERSION = 1;
 

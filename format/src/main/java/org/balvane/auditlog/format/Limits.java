@@ -30,5 +30,11 @@ public final class Limits {
     /** Applies separately to a member's certified clients and to its producers; bounds the ledger state. */
     public static final int MAX_PRODUCERS_PER_MEMBER = 1024;
 
+    /** From ledger version 2. Keeps one client from using up its member's producers. */
+    public static final int MAX_STREAMS_PER_CLIENT = 128;
+
+    /** Of one member's {@link ClientRevocation} records in one shard; bounds the ledger state. */
+    public static final int MAX_REVOCATIONS_PER_EPOCH = 1024;
+
     private Limits() {}
 }

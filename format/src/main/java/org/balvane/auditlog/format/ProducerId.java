@@ -15,6 +15,11 @@ public record ProducerId(int member, int client, int stream) implements Encodabl
         return new ProducerId(decoder.readU16(), decoder.readU32(), decoder.readU16());
     }
 
+    /** The inverse of {@link #toLong}. */
+    public static ProducerId fromLong(long encoded) {
+        return new ProducerId((int) (encoded >>> 48), (int) (encoded >>> 16), (int) (encoded & 0xffff));
+    }
+
     public ClientId getClientId() {
         return new ClientId(member, client);
     }

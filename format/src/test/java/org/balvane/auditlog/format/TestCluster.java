@@ -11,6 +11,15 @@ public final class TestCluster {
     public final ConfigurationChain chain;
 
     public TestCluster(int memberCount, int shardCount) {
+        this(memberCount, shardCount, LedgerVersion.createGenesisNonce(LedgerVersion.NEWEST, 0, 0));
+    }
+
+    /** Returns a cluster whose genesis names no ledger version. */
+    public static TestCluster createAtLedgerVersion1(int memberCount, int shardCount) {
+        return new TestCluster(memberCount, shardCount, Hash.ZERO);
+    }
+
+    private TestCluster(int memberCount, int shardCount, Hash nonce) {
         List<Member> members = new ArrayList<>();
         for (int i = 0; i < memberCount; i++) {
             adminKeys.add(Ed25519.generate());
@@ -22,8 +31,7 @@ public final class TestCluster {
                     Bytes.EMPTY,
                     Collections.nCopies(shardCount, "127.0.0.1:" + (9000 + i))));
         }
-        chain = ConfigurationChain.fromGenesis(
-                new Configuration(0, Hash.ZERO, shardCount, members, List.of(), List.of()));
+        chain = ConfigurationChain.fromGenesis(new Configuration(0, nonce, shardCount, members, List.of(), List.of()));
     }
 
     /** Signs {@code message} with the signing keys of the first {@code signerCount} members. */

@@ -8,6 +8,7 @@ import java.util.stream.IntStream;
 import org.balvane.auditlog.format.Bundle;
 import org.balvane.auditlog.format.ClientCertificate;
 import org.balvane.auditlog.format.ClientId;
+import org.balvane.auditlog.format.ClientRevocation;
 import org.balvane.auditlog.format.Configuration;
 import org.balvane.auditlog.format.Limits;
 import org.balvane.auditlog.format.Member;
@@ -40,18 +41,27 @@ record ClientRegistry(List<MemberClients> members, Set<ClientId> revokedClients)
         return state == null ? ProducerState.INITIAL : state;
     }
 
-    boolean canAppend(ProducerId producer, ClientCertificate certificate) {
-        PublicKey key = findKey(certificate.client());
-        return producer.getClientId().equals(certificate.client())
-                && (key == null ? findViolation(certificate) == null : key.equals(certificate.publicKey()))
-                && members.get(producer.member()).hasCapacityFor(producer);
+    boolean isRevokedByMember(ClientId client) {
+        return client.member() < members.size()
+                && members.get(client.member()).revocations().containsKey(client.number());
+    }
+
+    /** Returns the rule that keeps {@code producer} from appending under {@code certificate}, or null. */
+    @Nullable
+    String findViolation(ProducerId producer, ClientCertificate certificate, int version) {
+        if (!producer.getClientId().equals(certificate.client())) {
+            return "the certificate is for " + certificate.client() + "; expected " + producer.getClientId();
+        }
+        String violation =
+                certificate.publicKey().equals(findKey(certificate.client())) ? null : findViolation(certificate);
+        return violation != null ? violation : findCapacityViolation(producer, version);
     }
 
     /** Returns the rule that registering {@code certificate} violates, or null. */
     @Nullable
     String findViolation(ClientCertificate certificate) {
         ClientId client = certificate.client();
-        if (client.member() >= members.size() || revokedClients.contains(client)) {
+        if (client.member() >= members.size() || revokedClients.contains(client) || isRevokedByMember(client)) {
             return client + " is revoked or belongs to no member";
         }
         if (findKey(client) != null) {
@@ -65,7 +75,7 @@ record ClientRegistry(List<MemberClients> members, Set<ClientId> revokedClients)
 
     /** Returns the rule that appending {@code bundle} violates, or null. */
     @Nullable
-    String findViolation(Bundle bundle) {
+    String findViolation(Bundle bundle, int version) {
         ProducerId producer = bundle.getProducer();
         if (findKey(producer.getClientId()) == null) {
             return "the client of " + bundle + " has no registered key";
@@ -74,27 +84,42 @@ record ClientRegistry(List<MemberClients> members, Set<ClientId> revokedClients)
         if (!bundle.getStart().equals(state)) {
             return bundle + " does not continue the leaf before sequence " + state.nextSequence();
         }
-        return members.get(producer.member()).hasCapacityFor(producer)
+        return findCapacityViolation(producer, version);
+    }
+
+    /** Returns the rule that logging {@code revocation} under {@code configuration} violates, or null. */
+    @Nullable
+    String findViolation(ClientRevocation revocation, Configuration configuration) {
+        ClientId client = revocation.client();
+        if (client.member() >= members.size() || isRevokedByMember(client)) {
+            return client + " is already revoked or belongs to no member";
+        }
+        int epoch = configuration.epoch();
+        if (!revocation
+                .adminKey()
+                .equals(configuration.members().get(client.member()).adminKey())) {
+            return "the revocation of " + client + " does not name that member's admin key of epoch " + epoch;
+        }
+        return members.get(client.member()).hasCapacityForRevocation(epoch)
                 ? null
-                : "member " + producer.member() + " has reached the limit of " + Limits.MAX_PRODUCERS_PER_MEMBER
-                        + " producers";
+                : "member " + client.member() + " has reached the limit of " + Limits.MAX_REVOCATIONS_PER_EPOCH
+                        + " revocations in epoch " + epoch;
     }
 
     ClientRegistry withCertificate(ClientCertificate certificate) {
         ClientId client = certificate.client();
         MemberClients clients = members.get(client.member());
         return withMember(
-                client.member(),
-                new MemberClients(
-                        clients.keys().withValue(client.number(), certificate.publicKey()), clients.producers()));
+                client.member(), clients.withKeys(clients.keys().withValue(client.number(), certificate.publicKey())));
     }
 
     ClientRegistry withBundle(Bundle bundle) {
-        ProducerId producer = bundle.getProducer();
-        MemberClients clients = members.get(producer.member());
-        return withMember(
-                producer.member(),
-                new MemberClients(clients.keys(), clients.producers().withValue(producer.toLong(), bundle.getEnd())));
+        int member = bundle.getProducer().member();
+        return withMember(member, members.get(member).withBundle(bundle));
+    }
+
+    ClientRegistry withRevocation(ClientId client, int epoch) {
+        return withMember(client.member(), members.get(client.member()).withRevocation(client.number(), epoch));
     }
 
     /** Unregisters the keys that {@code next} revokes, and those whose issuing admin key or member it retires. */
@@ -107,14 +132,28 @@ record ClientRegistry(List<MemberClients> members, Set<ClientId> revokedClients)
                     boolean sameIssuer = before.name().equals(after.name())
                             && before.adminKey().equals(after.adminKey());
                     MemberClients clients = members.get(member);
-                    return new MemberClients(
-                            clients.keys()
-                                    .filterKeys(number ->
-                                            sameIssuer && !revoked.contains(new ClientId(member, (int) number))),
-                            clients.producers());
+                    return clients.withKeys(clients.keys()
+                            .filterKeys(number -> sameIssuer && !revoked.contains(new ClientId(member, (int) number))));
                 })
                 .toList();
         return new ClientRegistry(updated, revoked);
+    }
+
+    private @Nullable String findCapacityViolation(ProducerId producer, int version) {
+        MemberClients clients = members.get(producer.member());
+        if (clients.producers().containsKey(producer.toLong())) {
+            return null;
+        }
+        int streamQuota =
+                LedgerRule.STREAM_QUOTA.isActiveIn(version) ? Limits.MAX_STREAMS_PER_CLIENT : Integer.MAX_VALUE;
+        if (clients.countStreams(producer.getClientId()) >= streamQuota) {
+            return producer.getClientId() + " has reached the limit of " + streamQuota
+                    + " streams; use one of them, or another credential";
+        }
+        return clients.hasCapacityForProducer(streamQuota)
+                ? null
+                : "member " + producer.member() + " has reached the limit of " + Limits.MAX_PRODUCERS_PER_MEMBER
+                        + " producers; revoking a client frees its producers";
     }
 
     private ClientRegistry withMember(int member, MemberClients clients) {

@@ -12,7 +12,7 @@ record Gate(MemberSet eligible, MemberSet banned) {
             .thenComparingLong(member -> -member.getSuspensionEndWindow());
 
     /** Excludes the banned members and up to {@code faultLimit} failing ones, but keeps {@code faultLimit + 1} unbanned members. */
-    static Gate compute(List<MemberReputation> members, long window, int faultLimit) {
+    static Gate compute(List<MemberReputation> members, long window, int faultLimit, MemberSet exemptFromSuspension) {
         MemberSet eligible = MemberSet.EMPTY;
         MemberSet banned = MemberSet.EMPTY;
         List<Integer> failing = new ArrayList<>();
@@ -22,7 +22,10 @@ record Gate(MemberSet eligible, MemberSet banned) {
                 continue;
             }
             eligible = eligible.with(member);
-            if (!members.get(member).isPassing(window)) {
+            MemberReputation reputation = members.get(member);
+            if (!(exemptFromSuspension.contains(member)
+                    ? reputation.score().passing()
+                    : reputation.isPassing(window))) {
                 failing.add(member);
             }
         }
@@ -34,16 +37,16 @@ record Gate(MemberSet eligible, MemberSet banned) {
         return new Gate(eligible, banned);
     }
 
-    Standing getStanding(int member, MemberReputation reputation, long window) {
+    Standing getStanding(int member, MemberReputation reputation, long window, boolean isLeader) {
         return new Standing(
                 reputation.score().value(),
                 eligible.contains(member),
                 reputation.banned(),
                 reputation.getStrikeCount(window),
-                formatReason(member, reputation, window));
+                formatReason(member, reputation, window, isLeader));
     }
 
-    private String formatReason(int member, MemberReputation reputation, long window) {
+    private String formatReason(int member, MemberReputation reputation, long window, boolean isLeader) {
         if (reputation.banned()) {
             return "banned: signed conflicting headers";
         }
@@ -60,7 +63,8 @@ record Gate(MemberSet eligible, MemberSet banned) {
             return "passes the gate";
         }
         if (eligible.contains(member)) {
-            causes.add("eligible because the exclusion limit is reached");
+            causes.add("eligible because the exclusion limit "
+                    + (isLeader && reputation.score().passing() ? "was reached at its election" : "is reached"));
         }
         return String.join("; ", causes);
     }

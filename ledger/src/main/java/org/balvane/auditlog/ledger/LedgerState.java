@@ -15,6 +15,7 @@ import org.balvane.auditlog.format.Handover;
 import org.balvane.auditlog.format.Hash;
 import org.balvane.auditlog.format.Leadership;
 import org.balvane.auditlog.format.LedgerSummary;
+import org.balvane.auditlog.format.MemberSet;
 import org.balvane.auditlog.format.MemberSignatures;
 import org.balvane.auditlog.format.Origin;
 import org.balvane.auditlog.format.Payload;
@@ -57,7 +58,7 @@ public final class LedgerState {
                 Hash.ZERO,
                 new PayloadDescriptor(
                         Payload.EMPTY.computeHash(), Payload.EMPTY.encode().length(), 0, Hash.ZERO),
-                contents.summarize(MerkleFrontier.EMPTY, contents.computeGate()),
+                contents.summarize(MerkleFrontier.EMPTY, contents.computeGate(MemberSet.EMPTY)),
                 Handover.NONE);
         return new LedgerState(header, MerkleFrontier.EMPTY, contents);
     }
@@ -116,6 +117,11 @@ public final class LedgerState {
         return contents.configurations();
     }
 
+    /** Returns the newest ledger version activated so far, including by this block. */
+    public int getVersion() {
+        return contents.version();
+    }
+
     /** Returns whether this block or an ancestor activated the successor of this block's epoch. */
     public boolean isEpochClosed() {
         return header.epoch() < getConfigurations().getEpoch();
@@ -133,12 +139,32 @@ public final class LedgerState {
 
     /** Returns whether {@code producer} may append under {@code certificate}, whose signature is not verified. */
     public boolean canAppend(ProducerId producer, ClientCertificate certificate) {
-        return contents.clients().canAppend(producer, certificate);
+        return findAppendViolation(producer, certificate) == null;
+    }
+
+    /** Returns why {@link #canAppend} is false, or null. */
+    public @Nullable String findAppendViolation(ProducerId producer, ClientCertificate certificate) {
+        return contents.clients().findViolation(producer, certificate, contents.version());
+    }
+
+    /** Returns whether the log holds a revocation of {@code client} that its member signed. */
+    public boolean isRevokedByMember(ClientId client) {
+        return contents.clients().isRevokedByMember(client);
+    }
+
+    /** Returns the number of clients that {@code member} has revoked in this shard. It never decreases. */
+    public int getRevocationCount(int member) {
+        return contents.clients().members().get(member).revocations().getRowCount();
     }
 
     /** Returns whether the next block of the newest epoch could hold {@code record}, signatures aside. False for an election. */
     public boolean isAdmissible(ControlRecord record) {
-        return contents.findViolation(record) == null;
+        return findViolation(record) == null;
+    }
+
+    /** Returns why {@link #isAdmissible} is false, or null. */
+    public @Nullable String findViolation(ControlRecord record) {
+        return contents.findViolation(record);
     }
 
     /** Verifies the signatures of {@code record} with the activated configurations. */
@@ -159,7 +185,11 @@ public final class LedgerState {
     public Standing getStanding(int member) {
         LedgerSummary summary = header.summary();
         return new Gate(summary.eligible(), summary.banned())
-                .getStanding(member, contents.reputation().members().get(member), summary.window());
+                .getStanding(
+                        member,
+                        contents.reputation().members().get(member),
+                        summary.window(),
+                        member == header.leader());
     }
 
     /**

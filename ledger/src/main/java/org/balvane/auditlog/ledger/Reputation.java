@@ -11,6 +11,7 @@ import org.balvane.auditlog.format.Encodable;
 import org.balvane.auditlog.format.Encoder;
 import org.balvane.auditlog.format.Handover;
 import org.balvane.auditlog.format.Leadership;
+import org.balvane.auditlog.format.MemberSet;
 import org.balvane.auditlog.format.Report;
 
 /** The scores, strikes and bans of one shard; docs/reputation.md states the rules. */
@@ -29,8 +30,8 @@ record Reputation(ScoringWindows windows, List<MemberReputation> members, Verdic
                 VerdictPolicy.readFrom(decoder));
     }
 
-    Gate computeGate(Configuration configuration) {
-        return Gate.compute(members, windows.openWindow(), configuration.getFaultLimit());
+    Gate computeGate(Configuration configuration, MemberSet exemptFromSuspension) {
+        return Gate.compute(members, windows.openWindow(), configuration.getFaultLimit(), exemptFromSuspension);
     }
 
     /** Counts {@code report}. A verdict applies as soon as it has a majority, because no later report can overturn it. */
@@ -57,7 +58,8 @@ record Reputation(ScoringWindows windows, List<MemberReputation> members, Verdic
         Reputation struck = parent.height() > 0 && parent.handover() == Handover.NONE
                 ? updateMember(parent.leader(), member -> member.withStrike(window))
                 : this;
-        boolean leaderEligible = struck.computeGate(configuration).eligible().contains(leader);
+        boolean leaderEligible =
+                struck.computeGate(configuration, MemberSet.EMPTY).eligible().contains(leader);
         return new Reputation(
                 windows.withoutLeaderCounts(),
                 struck.members,

@@ -3,6 +3,8 @@ package org.balvane.auditlog.ledger;
 import java.nio.ByteBuffer;
 import java.util.function.Function;
 import java.util.function.LongPredicate;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.Decoder;
 import org.balvane.auditlog.format.Encodable;
@@ -29,10 +31,19 @@ record SortedTable(Section section, int valueLength) {
 
     <T> @Nullable T findValue(long key, Function<Decoder, T> reader) {
         int rowIndex = findRow(key);
-        return rowIndex < 0
-                ? null
-                : reader.apply(
-                        new Decoder(section.getBytes().slice(rowIndex * getRowLength() + Long.BYTES, valueLength)));
+        return rowIndex < 0 ? null : reader.apply(openValue(rowIndex));
+    }
+
+    /** Returns the number of keys from {@code firstKey} up to, but not including, {@code endKey}. */
+    int countKeys(long firstKey, long endKey) {
+        return countKeysBelow(endKey) - countKeysBelow(firstKey);
+    }
+
+    long countValues(Predicate<Decoder> isCounted) {
+        return IntStream.range(0, getRowCount())
+                .mapToObj(this::openValue)
+                .filter(isCounted)
+                .count();
     }
 
     SortedTable withValue(long key, Encodable value) {
@@ -57,6 +68,15 @@ record SortedTable(Section section, int valueLength) {
             }
         }
         return new SortedTable(new Section(encoder.toBytes()), valueLength);
+    }
+
+    private Decoder openValue(int rowIndex) {
+        return new Decoder(section.getBytes().slice(rowIndex * getRowLength() + Long.BYTES, valueLength));
+    }
+
+    private int countKeysBelow(long key) {
+        int rowIndex = findRow(key);
+        return rowIndex < 0 ? ~rowIndex : rowIndex;
     }
 
     private int getRowLength() {

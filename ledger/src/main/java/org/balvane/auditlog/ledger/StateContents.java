@@ -4,18 +4,25 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import org.balvane.auditlog.format.Anchor;
+import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.Checkpoint;
 import org.balvane.auditlog.format.ClientCertificate;
+import org.balvane.auditlog.format.ClientRevocation;
 import org.balvane.auditlog.format.Committee;
 import org.balvane.auditlog.format.Configuration;
 import org.balvane.auditlog.format.ConfigurationChain;
 import org.balvane.auditlog.format.ControlRecord;
 import org.balvane.auditlog.format.Decoder;
 import org.balvane.auditlog.format.Election;
+import org.balvane.auditlog.format.Encoder;
 import org.balvane.auditlog.format.Evidence;
 import org.balvane.auditlog.format.FormatException;
+import org.balvane.auditlog.format.Hash;
 import org.balvane.auditlog.format.Leadership;
 import org.balvane.auditlog.format.LedgerSummary;
+import org.balvane.auditlog.format.LedgerUpgrade;
+import org.balvane.auditlog.format.LedgerVersion;
+import org.balvane.auditlog.format.MemberSet;
 import org.balvane.auditlog.format.Origin;
 import org.balvane.auditlog.format.Report;
 import org.balvane.auditlog.format.SignedConfiguration;
@@ -26,6 +33,7 @@ import org.jspecify.annotations.Nullable;
 /** Everything that the state hash covers, with the rules of the control records other than the election. */
 record StateContents(
         Origin origin,
+        int version,
         ConfigurationChain configurations,
         AnchorTable anchors,
         Reputation reputation,
@@ -38,6 +46,7 @@ record StateContents(
         int memberCount = configuration.getMemberCount();
         return new StateContents(
                 origin,
+                LedgerVersion.readInitialVersion(configuration),
                 genesis,
                 AnchorTable.EMPTY,
                 Reputation.createInitial(memberCount),
@@ -49,20 +58,28 @@ record StateContents(
             throws VerificationException {
         Configuration configuration = configurations.getNewest();
         int memberCount = configuration.getMemberCount();
-        int sectionCount = FIRST_MEMBER_SECTION_INDEX + 2 * memberCount;
+        FormatException.checkRange("section count", sections.size(), 1, Integer.MAX_VALUE);
+        Bytes rules = sections.getFirst().getBytes();
+        int version = readVersion(rules);
+        boolean hasRevocations = LedgerRule.CLIENT_REVOCATION.isActiveIn(version);
+        int firstRevocationIndex = FIRST_MEMBER_SECTION_INDEX + 2 * memberCount;
+        int sectionCount = firstRevocationIndex + (hasRevocations ? memberCount : 0);
         FormatException.checkRange("section count", sections.size(), sectionCount, sectionCount);
-        if (!sections.getFirst()
-                .getBytes()
-                .equals(configurations.getNewestHash().toBytes())) {
+        if (!rules.equals(encodeRules(configurations, version))) {
             throw new VerificationException("the snapshot's configurations end at epoch " + configurations.getEpoch()
                     + ", which is not the state's configuration");
         }
         List<MemberClients> members = new ArrayList<>();
-        for (int index = FIRST_MEMBER_SECTION_INDEX; index < sectionCount; index += 2) {
-            members.add(MemberClients.fromSections(sections.get(index), sections.get(index + 1)));
+        for (int member = 0; member < memberCount; member++) {
+            int index = FIRST_MEMBER_SECTION_INDEX + 2 * member;
+            members.add(MemberClients.fromSections(
+                    sections.get(index),
+                    sections.get(index + 1),
+                    hasRevocations ? sections.get(firstRevocationIndex + member) : Section.EMPTY));
         }
         return new StateContents(
                 origin,
+                version,
                 configurations,
                 AnchorTable.fromSection(sections.get(1)),
                 Decoder.decode(
@@ -73,13 +90,17 @@ record StateContents(
 
     List<Section> toSections() {
         List<Section> sections = new ArrayList<>(
-                FIRST_MEMBER_SECTION_INDEX + 2 * clients.members().size());
-        sections.add(new Section(configurations.getNewestHash().toBytes()));
+                FIRST_MEMBER_SECTION_INDEX + 3 * clients.members().size());
+        sections.add(new Section(encodeRules(configurations, version)));
         sections.add(anchors.rows().section());
         sections.add(new Section(reputation.encode()));
         for (MemberClients member : clients.members()) {
             sections.add(member.keys().section());
             sections.add(member.producers().section());
+        }
+        if (LedgerRule.CLIENT_REVOCATION.isActiveIn(version)) {
+            clients.members()
+                    .forEach(member -> sections.add(member.revocations().section()));
         }
         return sections;
     }
@@ -95,8 +116,8 @@ record StateContents(
                 gate.banned());
     }
 
-    Gate computeGate() {
-        return reputation.computeGate(configurations.getNewest());
+    Gate computeGate(MemberSet exemptFromSuspension) {
+        return reputation.computeGate(configurations.getNewest(), exemptFromSuspension);
     }
 
     /** Returns the rule that {@code record} violates, or null. It verifies no signature. */
@@ -109,6 +130,8 @@ record StateContents(
             case Evidence evidence -> findEvidenceViolation(evidence);
             case SignedConfiguration signed -> configurations.findSuccessorViolation(signed.configuration());
             case Anchor anchor -> findAnchorViolation(anchor.certified().checkpoint());
+            case LedgerUpgrade upgrade -> findUpgradeViolation(upgrade);
+            case ClientRevocation revocation -> findRevocationViolation(revocation);
         };
     }
 
@@ -137,6 +160,13 @@ record StateContents(
                         .verify(
                                 configurations,
                                 anchor.certified().checkpoint().origin().shard());
+            case LedgerUpgrade upgrade -> upgrade.verify(committee);
+            case ClientRevocation revocation -> {
+                if (!revocation.isAuthentic(committee)) {
+                    throw new VerificationException(
+                            "the revocation of " + revocation.client() + " has an invalid signature");
+                }
+            }
         }
     }
 
@@ -156,19 +186,24 @@ record StateContents(
             case Anchor anchor ->
                 new StateContents(
                         origin,
+                        version,
                         configurations,
                         anchors.withCheckpoint(anchor.certified().checkpoint()),
                         reputation,
                         clients);
+            case LedgerUpgrade upgrade ->
+                new StateContents(origin, upgrade.version(), configurations, anchors, reputation, clients);
+            case ClientRevocation revocation ->
+                withClients(clients.withRevocation(revocation.client(), configurations.getEpoch()));
         };
     }
 
     StateContents withReputation(Reputation newReputation) {
-        return new StateContents(origin, configurations, anchors, newReputation, clients);
+        return new StateContents(origin, version, configurations, anchors, newReputation, clients);
     }
 
     StateContents withClients(ClientRegistry newClients) {
-        return new StateContents(origin, configurations, anchors, reputation, newClients);
+        return new StateContents(origin, version, configurations, anchors, reputation, newClients);
     }
 
     private StateContents withConfigurations(ConfigurationChain extended) {
@@ -180,7 +215,40 @@ record StateContents(
                 updated = updated.updateMember(member, _ -> MemberReputation.INITIAL);
             }
         }
-        return new StateContents(origin, extended, anchors, updated, clients.withConfiguration(previous, next));
+        return new StateContents(
+                origin, version, extended, anchors, updated, clients.withConfiguration(previous, next));
+    }
+
+    /** Returns section 0: the newest configuration's hash and, unless it is the oldest, {@code version}. */
+    private static Bytes encodeRules(ConfigurationChain configurations, int version) {
+        Encoder encoder = new Encoder(Hash.LENGTH + Short.BYTES).write(configurations.getNewestHash());
+        return (version == LedgerVersion.OLDEST ? encoder : encoder.writeU16(version)).toBytes();
+    }
+
+    private static int readVersion(Bytes rules) {
+        Decoder decoder = new Decoder(rules);
+        decoder.readHash();
+        return decoder.getRemainingLength() == 0
+                ? LedgerVersion.OLDEST
+                : LedgerVersion.checkSupported(decoder.readU16());
+    }
+
+    private @Nullable String findUpgradeViolation(LedgerUpgrade upgrade) {
+        if (upgrade.epoch() != configurations.getEpoch() || upgrade.version() != version + 1) {
+            return "an upgrade has epoch " + upgrade.epoch() + " and ledger version " + upgrade.version()
+                    + "; expected " + configurations.getEpoch() + " and " + (version + 1);
+        }
+        return upgrade.version() <= LedgerVersion.NEWEST
+                ? null
+                : "ledger version " + upgrade.version() + " needs a newer release; this one implements versions up to "
+                        + LedgerVersion.NEWEST;
+    }
+
+    private @Nullable String findRevocationViolation(ClientRevocation revocation) {
+        return LedgerRule.CLIENT_REVOCATION.isActiveIn(version)
+                ? clients.findViolation(revocation, configurations.getNewest())
+                : "shard " + origin.shard() + " is at ledger version " + version
+                        + ", in which only a configuration revokes a client";
     }
 
     private @Nullable String findEvidenceViolation(Evidence evidence) {

@@ -13,6 +13,7 @@ import org.balvane.auditlog.format.Handover;
 import org.balvane.auditlog.format.Leadership;
 import org.balvane.auditlog.format.LedgerSummary;
 import org.balvane.auditlog.format.Limits;
+import org.balvane.auditlog.format.MemberSet;
 import org.balvane.auditlog.format.Origin;
 import org.balvane.auditlog.format.Payload;
 import org.balvane.auditlog.format.PrepareCertificate;
@@ -98,7 +99,7 @@ final class Transition {
             throw new VerificationException(bundle + " exceeds the block's bundle count or entry count limit");
         }
         ClientRegistry clients = contents.clients();
-        checkRule(clients.findViolation(bundle));
+        checkRule(clients.findViolation(bundle, contents.version()));
         checkRule(bundle.routesTo(committee) ? null : bundle + " has a key of another shard");
         if (validation == Validation.FULL
                 && !bundle.isSignedBy(
@@ -142,8 +143,9 @@ final class Transition {
             return new Result(contents, parent.getFrontier(), parent.getHeader().summary(), Handover.NONE);
         }
         LedgerSummary parentSummary = parent.getHeader().summary();
-        Gate gate =
-                records.isEmpty() ? new Gate(parentSummary.eligible(), parentSummary.banned()) : contents.computeGate();
+        Gate gate = records.isEmpty()
+                ? new Gate(parentSummary.eligible(), parentSummary.banned())
+                : contents.computeGate(findExemptLeader());
         Reputation reputation = contents.reputation();
         StateContents next = contents;
         Handover requiredHandover = Handover.NONE;
@@ -159,6 +161,15 @@ final class Transition {
         }
         MerkleFrontier frontier = appendLeaves();
         return new Result(next, frontier, next.summarize(frontier, gate), requiredHandover);
+    }
+
+    /** Returns the leader if it is already leading and eligible, so that an exclusion that frees up does not move to it. */
+    private MemberSet findExemptLeader() {
+        BlockHeader parentHeader = parent.getHeader();
+        return LedgerRule.LEADER_SUSPENSION_EXEMPTION.isActiveIn(contents.version())
+                        && (!termStart || parentHeader.isTermRenewedBy(leadership.leader()))
+                ? parentHeader.summary().eligible().intersect(MemberSet.of(leadership.leader()))
+                : MemberSet.EMPTY;
     }
 
     private MerkleFrontier appendLeaves() {

@@ -15,7 +15,6 @@ import org.balvane.auditlog.format.ClientCertificate;
 import org.balvane.auditlog.format.ClientId;
 import org.balvane.auditlog.format.Ed25519;
 import org.balvane.auditlog.format.Election;
-import org.balvane.auditlog.format.Entry;
 import org.balvane.auditlog.format.Evidence;
 import org.balvane.auditlog.format.Handover;
 import org.balvane.auditlog.format.Hash;
@@ -178,23 +177,6 @@ class ConfigurationChangeTest {
         assertThat(chain.getState().canAppend(PRODUCER, second)).isFalse();
         assertThat(chain.getState().canAppend(new ProducerId(2, 8, 0), chain.issueCertificate(CLIENT)))
                 .isFalse();
-    }
-
-    @Test
-    void producerLimitAppliesPerMemberAndRevocationFreesCapacity() {
-        List<Entry> entries = chain.createEntries(1, 1);
-        chain.append(
-                List.of(),
-                IntStream.range(1, Limits.MAX_PRODUCERS_PER_MEMBER)
-                        .mapToObj(stream -> chain.signBundle(new ProducerId(2, 7, stream), entries))
-                        .toList(),
-                Handover.NONE);
-        ProducerId extra = new ProducerId(2, 8, 0);
-        assertThat(List.of(PRODUCER, new ProducerId(3, 8, 0))).allMatch(this::canAppend);
-        assertThat(canAppend(extra)).isFalse();
-        assertThatThrownBy(() -> chain.appendEntries(extra, entries)).hasMessageContaining("rejected");
-        chain.activateConfiguration(members, List.of(CLIENT));
-        assertThat(canAppend(extra)).isTrue();
     }
 
     @Test

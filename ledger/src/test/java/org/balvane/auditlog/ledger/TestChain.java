@@ -16,6 +16,7 @@ import org.balvane.auditlog.format.Candidacy;
 import org.balvane.auditlog.format.CertifiedHeader;
 import org.balvane.auditlog.format.ClientCertificate;
 import org.balvane.auditlog.format.ClientId;
+import org.balvane.auditlog.format.ClientRevocation;
 import org.balvane.auditlog.format.Configuration;
 import org.balvane.auditlog.format.ConfigurationChain;
 import org.balvane.auditlog.format.ControlRecord;
@@ -26,6 +27,7 @@ import org.balvane.auditlog.format.Evidence;
 import org.balvane.auditlog.format.Handover;
 import org.balvane.auditlog.format.Hash;
 import org.balvane.auditlog.format.Leadership;
+import org.balvane.auditlog.format.LedgerUpgrade;
 import org.balvane.auditlog.format.Member;
 import org.balvane.auditlog.format.MemberSet;
 import org.balvane.auditlog.format.MemberSignatures;
@@ -170,6 +172,17 @@ public final class TestChain {
                 chain.getNewest().auditors(),
                 revokedClients);
         return new SignedConfiguration(next, signWithQuorum(cluster.adminKeys, next.getSignedMessage()));
+    }
+
+    /** Returns a quorum's activation of ledger {@code version} in the newest epoch. */
+    public LedgerUpgrade signUpgrade(int version) {
+        LedgerUpgrade upgrade =
+                new LedgerUpgrade(getState().getConfigurations().getEpoch(), version, MemberSignatures.EMPTY);
+        return upgrade.withSignatures(cluster.sign(upgrade.getSignedMessage(getOrigin()), getQuorum()));
+    }
+
+    public ClientRevocation signRevocation(ClientId client) {
+        return ClientRevocation.sign(cluster.chain.getGenesisHash(), client, cluster.adminKeys.get(client.member()));
     }
 
     /** Returns random entries whose keys route to this shard. */

@@ -86,6 +86,13 @@ public final class Epoch {
         return shardCount;
     }
 
+    /** Returns the ledger version that this genesis names in its {@code previous_hash}. */
+    int readInitialLedgerVersion() {
+        byte[] marker = "ledger-version".getBytes(UTF_8);
+        Input nonce = new Input(ByteBuffer.wrap(previousHash));
+        return Arrays.equals(nonce.readRaw(marker.length), marker) ? nonce.readU16() : 1;
+    }
+
     /** Returns {@code prefix(tag)} followed by {@code parts}. */
     static byte[] createMessage(int tag, byte[]... parts) {
         ByteArrayOutputStream output = new ByteArrayOutputStream();

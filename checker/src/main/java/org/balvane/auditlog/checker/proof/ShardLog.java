@@ -9,8 +9,10 @@ import java.security.MessageDigest;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 
 /** One node's log of one shard, replayed from genesis. It does not replay elections or scores. */
@@ -21,6 +23,8 @@ public final class ShardLog {
     private static final int EVIDENCE_TAG = 3;
     private static final int CONFIGURATION_TAG = 4;
     private static final int ANCHOR_TAG = 5;
+    private static final int LEDGER_UPGRADE_TAG = 6;
+    private static final int CLIENT_REVOCATION_TAG = 7;
     private static final int CANDIDACY_LENGTH = 22;
     private static final int BLOCK_ID_LENGTH = 52;
     private static final int REPORT_LENGTH = 2 + 62 + 64;
@@ -42,12 +46,15 @@ public final class ShardLog {
     private final Map<Long, byte[]> clientKeys = new HashMap<>();
     private final Map<Long, ProducerTail> producerTails = new HashMap<>();
     private final MerkleFrontier frontier = new MerkleFrontier();
+    private final Set<Long> revokedClients = new HashSet<>();
+    private int ledgerVersion;
 
     /** Throws a {@link ProofException} if the segments below {@code directories} are not one certified hash chain from genesis. */
     public ShardLog(Epoch genesis, int shard, List<Path> directories) throws IOException {
         this.shard = shard;
         genesisHash = Hashes.computeHash(genesis.message);
         epochs.add(genesis);
+        ledgerVersion = genesis.readInitialLedgerVersion();
         Segments segments = new Segments(directories);
         List<Segments.Block> blocks = segments.findCommittedBlocks();
         for (Segments.Block block : blocks) {
@@ -65,10 +72,7 @@ public final class ShardLog {
                 throw new ProofException("height " + header.height + ": " + e.getMessage());
             }
         }
-        byte[] origin = ByteBuffer.allocate(Hashes.LENGTH + 2)
-                .put(genesisHash)
-                .putShort((short) shard)
-                .array();
+        byte[] origin = encodeOrigin();
         producerTails.forEach((producer, tail) -> {
             byte[] key = clientKeys.get(producer >>> 16);
             if (key == null) {
@@ -192,8 +196,38 @@ public final class ShardLog {
                 input.readSlice(CHECKPOINT_LENGTH);
                 input.readMemberSignatures();
             }
+            case LEDGER_UPGRADE_TAG -> applyUpgrade(input);
+            case CLIENT_REVOCATION_TAG -> applyRevocation(input);
             default -> throw new ProofException("unknown record tag " + tag);
         }
+    }
+
+    private void applyUpgrade(Input input) {
+        int start = input.getPosition();
+        ProofException.requireTrue(
+                input.readU32() == getEpochNumber() && input.readU16() == ledgerVersion + 1,
+                "an upgrade has the wrong epoch or ledger version");
+        byte[] message = Epoch.createMessage(10, encodeOrigin(), input.copyFrom(start));
+        epochs.getLast().verifyQuorum(message, input.readMemberSignatures(), Epoch.Member::signingKey);
+        ledgerVersion++;
+    }
+
+    private void applyRevocation(Input input) {
+        ProofException.requireTrue(ledgerVersion >= 2, "a revocation precedes ledger version 2");
+        int start = input.getPosition();
+        int member = input.readU16();
+        revokedClients.add((long) member << 32 | input.readU32());
+        byte[] message = Epoch.createMessage(11, genesisHash, input.copyFrom(start));
+        byte[] adminKey = epochs.getLast().getMember(member).adminKey();
+        ProofException.requireTrue(Arrays.equals(input.readHash(), adminKey), "a revocation names another admin key");
+        Epoch.verifySignature(adminKey, message, input.readSignature(), "a revocation");
+    }
+
+    private byte[] encodeOrigin() {
+        return ByteBuffer.allocate(Hashes.LENGTH + 2)
+                .put(genesisHash)
+                .putShort((short) shard)
+                .array();
     }
 
     private static void skipElection(Input input) {
@@ -211,6 +245,7 @@ public final class ShardLog {
 
     private void applyBundle(Input input, MessageDigest payloadDigest) {
         long producer = input.readU64();
+        ProofException.requireTrue(!revokedClients.contains(producer >>> 16), "a bundle is of a revoked client");
         ProducerTail tail = producerTails.computeIfAbsent(producer, _ -> new ProducerTail());
         ProofException.requireTrue(
                 input.readU64() == tail.nextSequence && Arrays.equals(input.readHash(), tail.leafHash),

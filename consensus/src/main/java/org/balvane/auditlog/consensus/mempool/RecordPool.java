@@ -5,41 +5,60 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.balvane.auditlog.consensus.message.RecordOffer;
 import org.balvane.auditlog.consensus.runtime.Context;
 import org.balvane.auditlog.consensus.safety.BlockTree;
 import org.balvane.auditlog.consensus.safety.VoteJournal;
 import org.balvane.auditlog.format.Anchor;
 import org.balvane.auditlog.format.ClientCertificate;
+import org.balvane.auditlog.format.ClientRevocation;
 import org.balvane.auditlog.format.ControlRecord;
 import org.balvane.auditlog.format.Election;
 import org.balvane.auditlog.format.Evidence;
+import org.balvane.auditlog.format.LedgerUpgrade;
 import org.balvane.auditlog.format.Limits;
 import org.balvane.auditlog.format.Report;
 import org.balvane.auditlog.format.SignedConfiguration;
 import org.balvane.auditlog.ledger.LedgerState;
 import org.jspecify.annotations.Nullable;
 
-/** The verified reports, evidence, configurations and anchors that wait for the log. Every node keeps them. */
+/** The verified control records that wait for the log, other than elections and client certificates. Every node keeps them. */
 public final class RecordPool {
     private static final int MAX_RECORDS_PER_BLOCK = Limits.MAX_BLOCK_RECORD_COUNT / 2;
 
-    /** Records with one slot compete for one place in the log. Slots order the records within a block. */
-    private record Slot(int kind, long window, int member) {
+    /**
+     * The pool holds one record per slot, and owes the log nothing once it takes any record of that slot. Slots order the
+     * records within a block.
+     *
+     * @param sequence a report's window, or the number of revocations that precede a revocation of {@code member}
+     */
+    private record Slot(int kind, long sequence, int member) {
         static final Comparator<Slot> ORDER = Comparator.comparingInt(Slot::kind)
-                .thenComparingLong(Slot::window)
+                .thenComparingLong(Slot::sequence)
                 .thenComparingInt(Slot::member);
 
-        static @Nullable Slot of(ControlRecord record) {
+        /** Returns null if {@code record} has no slot in the block after {@code state}. */
+        static @Nullable Slot of(ControlRecord record, LedgerState state) {
+            if (!state.isAdmissible(record)) {
+                return null;
+            }
             return switch (record) {
                 case Evidence evidence -> new Slot(0, 0, evidence.getAccused());
                 case Report report -> new Slot(1, report.observation().window(), report.observer());
-                case Anchor anchor ->
-                    new Slot(2, 0, anchor.certified().checkpoint().origin().shard());
+                case LedgerUpgrade _ -> new Slot(2, 0, 0);
                 case SignedConfiguration _ -> new Slot(3, 0, 0);
-                case Election _ -> null;
-                case ClientCertificate _ -> null;
+                case ClientRevocation revocation -> {
+                    int member = revocation.client().member();
+                    yield new Slot(4, state.getRevocationCount(member), member);
+                }
+                case Anchor _, Election _, ClientCertificate _ -> null;
             };
+        }
+
+        boolean isOpenFor(ControlRecord record, LedgerState state) {
+            return equals(of(record, state));
         }
     }
 
@@ -48,21 +67,28 @@ public final class RecordPool {
     private final VoteJournal votes;
     private final InclusionTimers timers;
     private final Map<Slot, ControlRecord> records = new TreeMap<>(Slot.ORDER);
+    private final Map<Integer, AnchorQueue> anchorsByShard = new TreeMap<>();
+    private final UpgradeVoter upgradeVoter;
 
     public RecordPool(Context context, BlockTree tree, VoteJournal votes, InclusionTimers timers) {
         this.context = context;
         this.tree = tree;
         this.votes = votes;
         this.timers = timers;
+        this.upgradeVoter = new UpgradeVoter(context, tree);
     }
 
     /** Verifies a record from {@code sender}, which may be this node. Returns whether it was new and valid. */
     public boolean accept(int sender, ControlRecord record) {
-        if (!isNew(record)) {
+        if (record instanceof Anchor anchor) {
+            return acceptAnchor(sender, anchor);
+        }
+        if (record instanceof LedgerUpgrade offer
+                && offer.signatures().signers().size() < context.getQuorum()) {
+            upgradeVoter.onOffer(sender, offer);
             return false;
         }
-        if (!tree.getRoot().isAuthentic(record)) {
-            context.reject(sender, "a " + record.getClass().getSimpleName() + " record has an invalid signature");
+        if (!isNew(record) || !verifySignatures(sender, record)) {
             return false;
         }
         add(record);
@@ -78,30 +104,64 @@ public final class RecordPool {
     }
 
     public List<ControlRecord> select(LedgerState parent) {
-        return records.values().stream()
+        Stream<Anchor> anchors = anchorsByShard.values().stream().map(queue -> queue.release(context.getTimeMillis()));
+        return Stream.concat(records.values().stream(), anchors)
                 .filter(parent::isAdmissible)
                 .limit(MAX_RECORDS_PER_BLOCK)
                 .toList();
     }
 
     public void onCheckpoint() {
-        records.values().removeIf(record -> !tree.getRoot().isAdmissible(record));
+        records.entrySet().removeIf(entry -> !entry.getKey().isOpenFor(entry.getValue(), tree.getRoot()));
+        upgradeVoter.onCheckpoint();
+        LedgerUpgrade upgrade = upgradeVoter.findCertifiedUpgrade();
+        if (upgrade != null) {
+            publish(upgrade);
+        }
+    }
+
+    /** Times only this node's own anchors, and only under the leader that they are sent to, who may have to delay one. */
+    private boolean acceptAnchor(int sender, Anchor anchor) {
+        int shard = anchor.certified().checkpoint().origin().shard();
+        AnchorQueue queue = anchorsByShard.get(shard);
+        boolean isOwn = sender == context.self;
+        if (!(isOwn || queue == null || queue.isNewer(anchor))
+                || !tree.getRoot().isAdmissible(anchor)
+                || !verifySignatures(sender, anchor)) {
+            return false;
+        }
+        anchorsByShard.computeIfAbsent(shard, _ -> new AnchorQueue(anchor)).add(anchor);
+        if (isOwn) {
+            int leader = votes.getLeader();
+            startTimer(anchor, state -> state.getHeader().leader() == leader && state.isAdmissible(anchor));
+        }
+        return true;
+    }
+
+    private boolean verifySignatures(int sender, ControlRecord record) {
+        boolean isAuthentic = tree.getRoot().isAuthentic(record);
+        if (!isAuthentic) {
+            context.reject(sender, "a " + record.getClass().getSimpleName() + " record has an invalid signature");
+        }
+        return isAuthentic;
     }
 
     private boolean isNew(ControlRecord record) {
-        Slot slot = Slot.of(record);
-        return slot != null && !records.containsKey(slot) && tree.getRoot().isAdmissible(record);
+        Slot slot = Slot.of(record, tree.getRoot());
+        return slot != null && !records.containsKey(slot);
     }
 
     private void add(ControlRecord record) {
-        records.put(Objects.requireNonNull(Slot.of(record)), record);
-        if (record instanceof Anchor) {
-            return;
-        }
+        Slot slot = Objects.requireNonNull(Slot.of(record, tree.getRoot()));
+        records.put(slot, record);
+        startTimer(record, state -> slot.isOpenFor(record, state));
+    }
+
+    private void startTimer(ControlRecord record, Predicate<LedgerState> isOpen) {
         timers.start(new InclusionTimers.Claim() {
             @Override
             public boolean isOpen(LedgerState state) {
-                return state.isAdmissible(record);
+                return isOpen.test(state);
             }
 
             @Override

@@ -119,6 +119,7 @@ public final class NodeMetrics {
     public void updateReplica(ReplicaStatus status, LedgerState state, long missingBlockCount) {
         getGauge("missing_blocks", "Old blocks that await backfill or repair").set((double) missingBlockCount);
         getGauge("epoch", "The configuration epoch").set(status.epoch());
+        getGauge("ledger_version", "The active ledger version").set(state.getVersion());
         getGauge("term", "The current term").set((double) status.term());
         getGauge("reachable_peers", "Peers heard from recently")
                 .set(status.reachablePeers().size());

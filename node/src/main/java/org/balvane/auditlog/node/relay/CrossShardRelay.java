@@ -57,6 +57,10 @@ public final class CrossShardRelay {
         @Nullable
         Checkpoint anchored;
 
+        /** The checkpoint for which {@link #unanchoredRoundCount} runs. An older anchor, which any member can offer, resets nothing. */
+        @Nullable
+        BlockHeader due;
+
         int unanchoredRoundCount;
     }
 
@@ -83,7 +87,10 @@ public final class CrossShardRelay {
                     Checkpoint anchored = anchor.certified().checkpoint();
                     Sibling sibling = getSibling(anchored.origin().shard());
                     sibling.anchored = anchored;
-                    sibling.unanchoredRoundCount = 0;
+                    if (sibling.due != null && isCovered(sibling.due, anchored)) {
+                        sibling.due = null;
+                        sibling.unanchoredRoundCount = 0;
+                    }
                 }
             }
         }
@@ -155,14 +162,13 @@ public final class CrossShardRelay {
     }
 
     private void anchorIfDue(Sibling sibling, CertifiedHeader received) {
-        Checkpoint anchored = sibling.anchored;
         BlockHeader header = received.header();
         int leader = host.getLeader();
-        if (leader < 0
-                || (anchored != null
-                        && header.treeSize() <= anchored.treeSize()
-                        && header.epoch() <= anchored.epoch())) {
+        if (leader < 0 || isCovered(header, sibling.anchored)) {
             return;
+        }
+        if (sibling.due == null) {
+            sibling.due = header;
         }
         int rank = Math.floorMod(
                 member - leader, host.getConfigurations().getNewest().getMemberCount());
@@ -170,6 +176,10 @@ public final class CrossShardRelay {
             sibling.unanchoredRoundCount = 0;
             host.submitRecord(new Anchor(received.toCertifiedCheckpoint()));
         }
+    }
+
+    private static boolean isCovered(BlockHeader header, @Nullable Checkpoint anchored) {
+        return anchored != null && header.treeSize() <= anchored.treeSize() && header.epoch() <= anchored.epoch();
     }
 
     private Sibling getSibling(int shard) {

@@ -174,12 +174,10 @@ final class BundleAdmission {
                         RefusalReason.OVERLOADED,
                         "the bundle follows sequence " + refusedSequence + ", which was refused");
             }
-            if (unsaved != null && !state.canAppend(producer, submission.certificate())) {
+            String violation = unsaved == null ? null : state.findAppendViolation(producer, submission.certificate());
+            if (violation != null) {
                 throw new RefusalException(
-                        RefusalReason.FORBIDDEN,
-                        "producer " + producer
-                                + " cannot append: its client is revoked or has another key, or its member has "
-                                + Limits.MAX_PRODUCERS_PER_MEMBER + " producers");
+                        RefusalReason.FORBIDDEN, "producer " + producer + " cannot append: " + violation);
             }
             if (!receipts.tryAdd(submission.requestId(), bundle)) {
                 throw createOverload();

@@ -11,6 +11,7 @@ import org.balvane.auditlog.format.ClientId;
 import org.balvane.auditlog.format.Configuration;
 import org.balvane.auditlog.format.ConfigurationChain;
 import org.balvane.auditlog.format.Hash;
+import org.balvane.auditlog.format.LedgerVersion;
 import org.balvane.auditlog.format.Member;
 import org.balvane.auditlog.format.MemberSet;
 import org.balvane.auditlog.format.MemberSignatures;
@@ -29,7 +30,7 @@ public final class Consortium {
     private ConfigurationChain newest;
     private long verifiedSignatureCount;
 
-    Consortium(int memberCount, int shardCount, RandomGenerator random) {
+    Consortium(int memberCount, int shardCount, int ledgerVersion, RandomGenerator random) {
         List<Member> members = new ArrayList<>();
         for (int member = 0; member < memberCount; member++) {
             adminKeys.add(new SimulatedKey(random));
@@ -38,9 +39,11 @@ public final class Consortium {
                     .toList());
             members.add(createMember(member, 0, shardCount));
         }
+        Hash nonce = ledgerVersion == LedgerVersion.OLDEST
+                ? Hash.ZERO
+                : LedgerVersion.createGenesisNonce(ledgerVersion, 0, 0);
         genesis = ConfigurationChain.fromGenesis(
-                new Configuration(0, Hash.ZERO, shardCount, members, List.of(), List.of()),
-                (key, message, signature) -> {
+                new Configuration(0, nonce, shardCount, members, List.of(), List.of()), (key, message, signature) -> {
                     verifiedSignatureCount++;
                     return SimulatedKey.VERIFIER.verify(key, message, signature);
                 });

@@ -5,6 +5,7 @@ import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 import org.balvane.auditlog.consensus.Tuning;
 import org.balvane.auditlog.format.FormatException;
+import org.balvane.auditlog.format.LedgerVersion;
 import org.balvane.auditlog.format.Limits;
 import org.balvane.auditlog.format.MemberSet;
 import org.balvane.auditlog.testkit.liar.RandomChoices;
@@ -59,6 +60,7 @@ public final class RandomRun {
                 ? 0
                 : Math.min(random.nextInt(1, 2 * settings.getFaultLimit() + 1), settings.getFaultLimit());
         settings.liars = RandomChoices.chooseMembers(random, MemberSet.ofAll(settings.memberCount), liarCount);
+        settings.initialLedgerVersion = seed % 5 == 0 ? LedgerVersion.NEWEST : LedgerVersion.OLDEST;
         return settings;
     }
 

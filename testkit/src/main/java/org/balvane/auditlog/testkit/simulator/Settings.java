@@ -5,6 +5,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import org.balvane.auditlog.consensus.Tuning;
 import org.balvane.auditlog.format.FormatException;
+import org.balvane.auditlog.format.LedgerVersion;
 import org.balvane.auditlog.format.Limits;
 import org.balvane.auditlog.format.MemberSet;
 import org.balvane.auditlog.testkit.simulator.resources.ResourceProfile;
@@ -15,6 +16,10 @@ public final class Settings {
     public final long seed;
     public final int memberCount;
     public int shardCount = 1;
+
+    /** The nodes upgrade an older version at once. It is part of genesis, so it also decides the leader ring. */
+    public int initialLedgerVersion = LedgerVersion.OLDEST;
+
     public Tuning tuning = Tuning.DEFAULT;
     public NetworkProfile network = NetworkProfile.LAN;
 

@@ -31,8 +31,12 @@ final class Scenario {
 
     /** Starts a cluster and runs until its first leader has given receipts. */
     Scenario(Settings settings) {
-        this.settings = settings;
-        simulation = new Simulation(settings);
+        this(new Simulation(settings));
+    }
+
+    Scenario(Simulation simulation) {
+        this.settings = simulation.getSettings();
+        this.simulation = simulation;
         shard = simulation.getShards().getFirst();
         network = shard.getNetwork();
         waitForReceipt();

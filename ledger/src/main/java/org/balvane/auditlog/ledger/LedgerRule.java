@@ -1,0 +1,24 @@
+package org.balvane.auditlog.ledger;
+
+/**
+ * The rules that ledger version 1 lacks. Stored logs are replayed with them, so a released rule never changes: add a
+ * constant with the next version, and raise {@code LedgerVersion.NEWEST}.
+ */
+public enum LedgerRule {
+    /** A client has a quota of streams, and no more than that count toward its member's limit. */
+    STREAM_QUOTA(2),
+    /** A member revokes its own clients without a quorum. */
+    CLIENT_REVOCATION(2),
+    /** A suspension that did not exclude a leader at its election does not exclude it while it leads. */
+    LEADER_SUSPENSION_EXEMPTION(2);
+
+    private final int firstVersion;
+
+    LedgerRule(int firstVersion) {
+        this.firstVersion = firstVersion;
+    }
+
+    public boolean isActiveIn(int version) {
+        return version >= firstVersion;
+    }
+}

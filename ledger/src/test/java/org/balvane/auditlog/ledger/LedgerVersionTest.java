@@ -1,0 +1,120 @@
+package org.balvane.auditlog.ledger;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.balvane.auditlog.format.Block;
+import org.balvane.auditlog.format.Configuration;
+import org.balvane.auditlog.format.ConfigurationChain;
+import org.balvane.auditlog.format.LedgerUpgrade;
+import org.balvane.auditlog.format.LedgerVersion;
+import org.balvane.auditlog.format.MemberSet;
+import org.balvane.auditlog.format.MemberSignatures;
+import org.balvane.auditlog.format.Signature;
+import org.balvane.auditlog.format.TestCluster;
+import org.balvane.auditlog.format.VerificationException;
+import org.junit.jupiter.api.Test;
+
+final class LedgerVersionTest {
+    private static final LedgerUpgrade ANNOUNCEMENT = new LedgerUpgrade(0, 2, MemberSignatures.EMPTY);
+
+    private final TestCluster cluster = TestCluster.createAtLedgerVersion1(4, 2);
+    private final TestChain chain = new TestChain(cluster, 0);
+    private final UpgradeTally tally = new UpgradeTally(cluster.chain.getCommittee(0), 2);
+
+    @Test
+    void newClusterStartsAtTheNewestVersion() {
+        ConfigurationChain genesis = ConfigurationChain.fromGenesis(
+                Configuration.createGenesis(cluster.chain.getNewest().members()));
+        assertThat(LedgerState.createGenesis(genesis, 1).getVersion()).isEqualTo(LedgerVersion.NEWEST);
+    }
+
+    @Test
+    void snapshotsKeepTheVersionOfTheirHeight() throws Exception {
+        long height = chain.appendEntries(1, 1).header().height();
+        Block activation = chain.appendRecords(List.of(chain.signUpgrade(2)));
+        LedgerState before = LedgerState.restore(cluster.chain, 0, chain.createSnapshot(height));
+        assertThat(before.getVersion()).isEqualTo(1);
+        assertThat(before.apply(activation, Validation.FULL).getVersion()).isEqualTo(2);
+        assertThat(LedgerState.restore(cluster.chain, 0, chain.createSnapshot(height + 1))
+                        .getVersion())
+                .isEqualTo(2);
+    }
+
+    @Test
+    void upgradeMustNameTheNextVersionAndTheCurrentEpoch() {
+        assertThat(IntStream.rangeClosed(0, 3)
+                        .filter(version -> chain.getState().isAdmissible(chain.signUpgrade(version))))
+                .containsExactly(2);
+        LedgerUpgrade ofEpochZero = chain.signUpgrade(2);
+        chain.activateConfiguration(cluster.chain.getNewest().members(), List.of());
+        assertThat(chain.getState().isAdmissible(ofEpochZero)).isFalse();
+    }
+
+    @Test
+    void unknownVersionIsRefused() {
+        int version = LedgerVersion.NEWEST + 1;
+        TestChain newest = new TestChain(new TestCluster(4, 1), 0);
+        assertThat(newest.getState().findViolation(newest.signUpgrade(version))).contains("needs a newer release");
+        ConfigurationChain genesis = ConfigurationChain.fromGenesis(new Configuration(
+                0,
+                LedgerVersion.createGenesisNonce(version, 0, 0),
+                2,
+                cluster.chain.getNewest().members(),
+                List.of(),
+                List.of()));
+        assertThatThrownBy(() -> LedgerState.createGenesis(genesis, 0)).hasMessageContaining("ledger version");
+    }
+
+    @Test
+    void memberVotesOnceAllHaveAnnounced() throws VerificationException {
+        tally.addOffer(1, ANNOUNCEMENT, 0);
+        tally.addOffer(2, createVote(2), 0);
+        tally.addOffer(3, new LedgerUpgrade(0, 3, MemberSignatures.EMPTY), 0);
+        assertThat(createOwnOffer(1)).isEqualTo(ANNOUNCEMENT);
+
+        tally.addOffer(3, ANNOUNCEMENT, 1);
+        assertThat(createOwnOffer(2)).isEqualTo(createVote(0));
+        assertThat(tally.findCertifiedUpgrade()).isNull();
+        tally.addOffer(1, createVote(1), 2);
+        assertThat(tally.findCertifiedUpgrade()).isEqualTo(chain.signUpgrade(2));
+    }
+
+    @Test
+    void absentMemberDelaysVotesByTheGracePeriodAfterAQuorumAnnounced() throws VerificationException {
+        long quorumWindow = 1_000_000;
+        tally.addOffer(1, ANNOUNCEMENT, 0);
+        assertThat(createOwnOffer(0)).isEqualTo(ANNOUNCEMENT);
+        tally.addOffer(2, ANNOUNCEMENT, quorumWindow);
+        assertThat(createOwnOffer(quorumWindow + UpgradeTally.GRACE_WINDOW_COUNT - 1))
+                .isEqualTo(ANNOUNCEMENT);
+        assertThat(createOwnOffer(quorumWindow + UpgradeTally.GRACE_WINDOW_COUNT))
+                .isEqualTo(createVote(0));
+    }
+
+    @Test
+    void restartedMemberJoinsTheVotesOfMoreThanFMembers() throws VerificationException {
+        tally.addOffer(1, createVote(1), 0);
+        tally.addOffer(2, createVote(2), 0);
+        assertThat(createOwnOffer(0)).isEqualTo(createVote(0));
+    }
+
+    @Test
+    void forgedVoteIsRejected() {
+        LedgerUpgrade forged = ANNOUNCEMENT.withSignatures(
+                new MemberSignatures(MemberSet.of(1), createVote(2).signatures().signatures()));
+        assertThatThrownBy(() -> tally.addOffer(1, forged, 0)).isInstanceOf(VerificationException.class);
+    }
+
+    private LedgerUpgrade createOwnOffer(long window) {
+        return tally.createOffer(0, cluster.signingKeys.getFirst(), window);
+    }
+
+    private LedgerUpgrade createVote(int member) {
+        Signature signature = cluster.signingKeys.get(member).sign(ANNOUNCEMENT.getSignedMessage(chain.getOrigin()));
+        return ANNOUNCEMENT.withSignatures(MemberSignatures.of(Map.of(member, signature)));
+    }
+}
