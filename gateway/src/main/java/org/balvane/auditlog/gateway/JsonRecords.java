@@ -86,6 +86,21 @@ public final class JsonRecords {
         return values;
     }
 
+    /** Returns whether {@code text} starts with a mix of NUL and other bytes, as ASCII characters in UTF-16 or UTF-32 do. */
+    public static boolean hasWideEncoding(Bytes text) {
+        int prefixLength = Math.min(4, text.length());
+        int nulCount = 0;
+        for (int i = 0; i < prefixLength; i++) {
+            byte value = text.array()[text.offset() + i];
+            if (value > 0 && value < '\t') {
+                // A gzip header also has a NUL byte.
+                return false;
+            }
+            nulCount += value == 0 ? 1 : 0;
+        }
+        return nulCount > 0 && nulCount < prefixLength;
+    }
+
     private static void collectValues(JsonNode node, JsonPointer pointer, List<JsonNode> values) {
         if (node.isMissingNode() || node.isNull()) {
             return;
@@ -104,10 +119,8 @@ public final class JsonRecords {
 
     private static JsonParser createParser(Bytes text) {
         // The parser would decode these encodings, but records are stored unchanged and served as UTF-8.
-        for (int i = 0; i < Math.min(4, text.length()); i++) {
-            if (text.array()[text.offset() + i] == 0) {
-                throw createError(null, "the text has NUL bytes, as UTF-16 and UTF-32 have; expected UTF-8");
-            }
+        if (hasWideEncoding(text)) {
+            throw createError(null, "the text is UTF-16 or UTF-32; expected UTF-8");
         }
         return MAPPER.createParser(text.array(), text.offset(), text.length());
     }

@@ -106,8 +106,12 @@ final class BatchParser {
     }
 
     private void readLines(Bytes body, RecordFormat format, boolean isJson) {
-        RecordReader reader =
-                new RecordReader(new ByteArrayInputStream(body.array(), body.offset(), body.length()), format);
+        // Splitting an archive or compressed data at newline bytes would damage it, so on_invalid does not apply.
+        InputRecord firstLine = readLine(createReader(body, RecordFormat.LINES));
+        if (firstLine != null && firstLine.data() != null) {
+            var _ = firstLine.requireData();
+        }
+        RecordReader reader = createReader(body, format);
         for (InputRecord line = readLine(reader); line != null; line = readLine(reader)) {
             lineNumber = line.line();
             Bytes data = line.data();
@@ -123,6 +127,10 @@ final class BatchParser {
                 addUnparsed(data);
             }
         }
+    }
+
+    private static RecordReader createReader(Bytes body, RecordFormat format) {
+        return new RecordReader(new ByteArrayInputStream(body.array(), body.offset(), body.length()), format);
     }
 
     private static @Nullable InputRecord readLine(RecordReader reader) {

@@ -13,6 +13,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.FormatException;
+import org.balvane.auditlog.gateway.JsonRecords;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,10 +48,11 @@ record Call(
     /** Like {@link #decodeBody}, for a body that is parsed, and so must encode ASCII characters as single bytes. */
     Bytes decodeText() {
         String contentType = headers.get(HttpHeaderNames.CONTENT_TYPE, "");
-        if (WIDE_CHARSET.matcher(contentType).find()) {
-            throw new FormatException("Content-Type is '" + contentType + "'; expected UTF-8, not UTF-16 or UTF-32");
+        Bytes text = decodeBody();
+        if (WIDE_CHARSET.matcher(contentType).find() || JsonRecords.hasWideEncoding(text)) {
+            throw new FormatException("the body or its Content-Type is UTF-16 or UTF-32; expected UTF-8");
         }
-        return decodeBody();
+        return text;
     }
 
     Bytes decodeBody() {

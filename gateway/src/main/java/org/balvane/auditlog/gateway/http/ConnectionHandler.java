@@ -164,6 +164,12 @@ final class ConnectionHandler extends SimpleChannelInboundHandler<HttpObject> {
         var _ = context.close();
     }
 
+    /** Returns the completion of the last pending response, or null if there is none or a body is arriving. */
+    @Nullable
+    CompletableFuture<Void> findAwaitedResponse() {
+        return pendingCount > 0 && incoming == null ? lastResponse : null;
+    }
+
     private void admitRequest(Incoming current) {
         if (isDraining.getAsBoolean()) {
             throw new HttpError(HttpResponseStatus.SERVICE_UNAVAILABLE, "the gateway is stopping");

@@ -49,13 +49,17 @@ public final class HttpListener {
                             return;
                         }
                         ChannelPipeline pipeline = channel.pipeline();
+                        ConnectionHandler connection =
+                                new ConnectionHandler(channel, router, budget, metrics, problems, () -> isDraining);
                         if (tls != null) {
-                            pipeline.addLast(tls.getContext().newHandler(channel.alloc()));
+                            pipeline.addLast(
+                                    new TlsCloseDelay(connection),
+                                    tls.getContext().newHandler(channel.alloc()));
                         }
                         pipeline.addLast(
                                 new IdleStateHandler(0, 0, IDLE_TIMEOUT_SECONDS + settings.timeoutSeconds()),
                                 new HttpServerCodec(),
-                                new ConnectionHandler(channel, router, budget, metrics, problems, () -> isDraining));
+                                connection);
                     }
                 })
                 .bind(new InetSocketAddress(settings.host(), settings.port()))

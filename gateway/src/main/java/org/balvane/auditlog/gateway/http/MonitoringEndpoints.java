@@ -1,5 +1,7 @@
 package org.balvane.auditlog.gateway.http;
 
+import java.util.Optional;
+import java.util.stream.Stream;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.io.IOException;
@@ -49,14 +51,9 @@ public final class MonitoringEndpoints {
     }
 
     Reply showReadiness(Call call) {
-        for (Spool spool : spools) {
-            Duration stallTime = spool.getStallTime();
-            if (stallTime.compareTo(Spool.STALL_LIMIT) > 0) {
-                throw new HttpError(
-                        HttpResponseStatus.SERVICE_UNAVAILABLE,
-                        "spooled entries have had no receipt for " + stallTime.toSeconds() + " s");
-            }
-        }
+        findStallProblem().ifPresent(problem -> {
+            throw new HttpError(HttpResponseStatus.SERVICE_UNAVAILABLE, problem);
+        });
         // A 503 would make a load balancer turn every caller and sender away because of one file or certificate.
         int problemCount = sourceProblems.listProblems().size();
         return problemCount == 0
@@ -73,9 +70,18 @@ public final class MonitoringEndpoints {
     }
 
     Reply showStatus(Call call) {
-        return Reply.createText(HttpResponseStatus.OK, "text/html; charset=utf-8", statusPage.render(call))
+List<String> problems = Stream.concat(findStallProblem().stream(), sourceProblems.listProblems().stream()).toList();
+        return Reply.createText(HttpResponseStatus.OK, "text/html; charset=utf-8", statusPage.render(call, problems))
                 .withHeader(
                         HttpHeaderNames.CONTENT_SECURITY_POLICY,
                         "default-src 'none'; style-src 'unsafe-inline'; frame-ancestors 'none'");
+    }
+
+    private Optional<String> findStallProblem() {
+        return spools.stream()
+                .map(Spool::getStallTime)
+                .filter(stallTime -> stallTime.compareTo(Spool.STALL_LIMIT) > 0)
+                .map(stallTime -> "spooled entries have had no receipt for " + stallTime.toSeconds() + " s")
+                .findFirst();
     }
 }

@@ -30,8 +30,8 @@ public final class StatusPage {
         this.client = client;
     }
 
-    /** Shows all shards, or only the one in the query parameter {@code shard}. */
-    synchronized String render(Call call) {
+    /** Shows the gateway's own {@code problems}, and all shards or only the one in the query parameter {@code shard}. */
+    synchronized String render(Call call, List<String> problems) {
         int shard = (int) call.getNumberParameter("shard", -1, 0, client.getShardCount() - 1);
         if (System.nanoTime() - fetchedNanos >= MAX_AGE.toNanos()) {
             fetchTime = Instant.now();
@@ -41,18 +41,18 @@ public final class StatusPage {
             shards = answers.stream().map(CompletableFuture::join).toList();
             fetchedNanos = System.nanoTime();
         }
-        return shard < 0 ? format(shards, fetchTime) : format(List.of(shards.get(shard)), fetchTime, "?shard=" + shard);
+        return shard < 0 ? format(shards, fetchTime, "", problems) : format(List.of(shards.get(shard)), fetchTime, "?shard=" + shard, problems);
     }
 
     public static String format(List<ShardStatus> shards, Instant time) {
-        return format(shards, time, "");
+        return format(shards, time, "", List.of());
     }
 
-    private static String format(List<ShardStatus> shards, Instant time, String query) {
+    private static String format(List<ShardStatus> shards, Instant time, String query, List<String> problems) {
         return TEMPLATE.execute(Map.of(
                 "time",
                 time.truncatedTo(ChronoUnit.SECONDS),
-                "query",
+                "problems", problems, "query",
                 query,
                 "isFiltered",
                 !query.isEmpty(),

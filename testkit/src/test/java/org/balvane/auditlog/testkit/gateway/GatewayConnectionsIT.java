@@ -4,6 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import io.netty.handler.ssl.JdkSslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
 import java.io.IOException;
 import java.net.Socket;
 import java.net.SocketException;
@@ -94,6 +97,34 @@ class GatewayConnectionsIT {
 
         assertThat(readAll(socket)).containsSubsequence("201 Created", "400 Bad Request", "ended inside the body");
         assertThat(gateway.readOwnEntries("half")).containsExactly("whole");
+    }
+
+    @Test
+    void answersACallerThatHalfClosesTls() throws Exception {
+        try (GatewayProcess secure =
+                new GatewayProcess(cluster, 1, "http.use_tls = true", "http.timeout_seconds = 60").start()) {
+            JdkSslContext tls = (JdkSslContext) SslContextBuilder.forClient()
+                    .sslProvider(SslProvider.JDK)
+                    .trustManager(secure.getFile("authority.crt").toFile())
+                    .build();
+            String request = formatAppend("tls", "Content-Length: 40000", "x".repeat(40_000))
+                    .replace(gateway.readToken("shipper"), secure.readToken("shipper"));
+            for (boolean closesTcp : List.of(true, false)) {
+                try (Socket tcp = secure.connect();
+                        Socket socket = tls.context()
+                                .getSocketFactory()
+                                .createSocket(tcp, "localhost", tcp.getPort(), closesTcp)) {
+                    socket.setSoTimeout(60_000);
+                    socket.getOutputStream().write(request.getBytes(UTF_8));
+                    if (!closesTcp) {
+                        socket.getOutputStream().write("GET /health HTTP/1.0\r\n\r\n".getBytes(UTF_8));
+                    }
+                    socket.shutdownOutput();
+
+                    assertThat(readAll(socket)).startsWith("HTTP/1.1 201").endsWith(closesTcp ? "}\n" : "ok\n");
+                }
+            }
+        }
     }
 
     @Test

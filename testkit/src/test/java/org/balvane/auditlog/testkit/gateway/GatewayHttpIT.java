@@ -262,6 +262,7 @@ class GatewayHttpIT {
                 assertThat(response.headers().firstValue("Retry-After")).isPresent();
                 GatewayProcess.waitUntil(
                         "not ready", () -> waiting.get("", "/ready").statusCode() == 503);
+                assertThat(waiting.get("monitor", "/").body()).contains("not saving all of its input: spooled entries");
                 expectProblem(
                         waiting.post("/v1/entries", "refused", "Idempotency-Key", "x", "Routing-Key", "retried"),
                         503,

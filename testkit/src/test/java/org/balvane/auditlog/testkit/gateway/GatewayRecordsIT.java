@@ -142,6 +142,10 @@ class GatewayRecordsIT {
             expectProblem(postAfterGzipMember(tail), 400, "not valid gzip");
         }
 
+        expectProblem(
+                gateway.post("/v1/batches?on_invalid=save", second, "Content-Type", NDJSON),
+                400,
+                "compressed with gzip");
         assertThat(postAfterGzipMember(second).statusCode()).isEqualTo(200);
         assertThat(gateway.readOwnEntries("gzip")).containsExactly("1", "2");
     }
@@ -152,7 +156,7 @@ class GatewayRecordsIT {
         byte[] event = EVENT.formatted("wide").getBytes(Charset.forName(charset));
 
         expectProblem(gateway.post("/fhir/AuditEvent", event), 400, "UTF-16");
-        for (String type : List.of(NDJSON, "application/json", "text/plain; charset=" + charset)) {
+        for (String type : List.of(NDJSON, "application/json", "text/csv", "text/plain; charset=" + charset)) {
             expectProblem(gateway.post("/v1/batches", event, "Content-Type", type), 400, "UTF-16");
         }
     }
