@@ -44,7 +44,12 @@ public final class ProducerStream implements AutoCloseable {
 
     /** Asks f+1 nodes for the end of this producer's sequence in {@code shard}; fails with {@link UnavailableException}. */
     public CompletableFuture<ProducerState> fetchState(int shard) {
-        return ProducerStateQuery.start(shards.apply(shard), id, _ -> {}, () -> false);
+        return fetchState(shard, id);
+    }
+
+    /** Like {@link #fetchState(int)}, for another {@code producer}, such as the one that this stream replaces. */
+    public CompletableFuture<ProducerState> fetchState(int shard, ProducerId producer) {
+        return ProducerStateQuery.start(shards.apply(shard), producer, _ -> {}, () -> false);
     }
 
     /**

@@ -1,15 +1,14 @@
 package org.balvane.auditlog.gateway.http;
 
-import java.util.Optional;
-import java.util.stream.Stream;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
-import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.stream.Stream;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.gateway.GatewayMetrics;
 import org.balvane.auditlog.gateway.source.LastingProblems;
@@ -70,7 +69,8 @@ public final class MonitoringEndpoints {
     }
 
     Reply showStatus(Call call) {
-List<String> problems = Stream.concat(findStallProblem().stream(), sourceProblems.listProblems().stream()).toList();
+        List<String> problems = Stream.concat(findStallProblem().stream(), sourceProblems.listProblems().stream())
+                .toList();
         return Reply.createText(HttpResponseStatus.OK, "text/html; charset=utf-8", statusPage.render(call, problems))
                 .withHeader(
                         HttpHeaderNames.CONTENT_SECURITY_POLICY,

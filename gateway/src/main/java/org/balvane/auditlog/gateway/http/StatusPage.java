@@ -41,7 +41,9 @@ public final class StatusPage {
             shards = answers.stream().map(CompletableFuture::join).toList();
             fetchedNanos = System.nanoTime();
         }
-        return shard < 0 ? format(shards, fetchTime, "", problems) : format(List.of(shards.get(shard)), fetchTime, "?shard=" + shard, problems);
+        return shard < 0
+                ? format(shards, fetchTime, "", problems)
+                : format(List.of(shards.get(shard)), fetchTime, "?shard=" + shard, problems);
     }
 
     public static String format(List<ShardStatus> shards, Instant time) {
@@ -52,7 +54,9 @@ public final class StatusPage {
         return TEMPLATE.execute(Map.of(
                 "time",
                 time.truncatedTo(ChronoUnit.SECONDS),
-                "problems", problems, "query",
+                "problems",
+                problems,
+                "query",
                 query,
                 "isFiltered",
                 !query.isEmpty(),

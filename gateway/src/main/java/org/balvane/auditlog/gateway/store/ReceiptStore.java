@@ -9,6 +9,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.balvane.auditlog.client.SavedEntry;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.CertifiedCheckpoint;
@@ -26,7 +27,8 @@ public final class ReceiptStore {
     private static final int WRITER_COUNT = 4;
 
     /** The callers bound the queues: each holds a memory reservation until {@code result} completes. */
-    private record Item(SavedEntry saved, Consumer<Database.Batch> changes, CompletableFuture<Receipt> result) {}
+    private record Item(
+            Supplier<Receipt> receipt, Consumer<Database.Batch> changes, CompletableFuture<Receipt> result) {}
 
     private final Database database;
     /** A shard always uses the same queue, and each queue has a thread. */
@@ -45,13 +47,13 @@ public final class ReceiptStore {
     }
 
     public CompletableFuture<Receipt> store(SavedEntry saved) {
-        return store(saved, _ -> {});
+        return store(saved.getShard(), saved::getReceipt, _ -> {});
     }
 
     /** Stores the receipt atomically with {@code changes}. The results of a shard complete in call order. */
-    CompletableFuture<Receipt> store(SavedEntry saved, Consumer<Database.Batch> changes) {
-        Item item = new Item(saved, changes, new CompletableFuture<>());
-        queues.get(saved.getShard() % WRITER_COUNT).add(item);
+    CompletableFuture<Receipt> store(int shard, Supplier<Receipt> receipt, Consumer<Database.Batch> changes) {
+        Item item = new Item(receipt, changes, new CompletableFuture<>());
+        queues.get(shard % WRITER_COUNT).add(item);
         return item.result();
     }
 
@@ -81,7 +83,7 @@ public final class ReceiptStore {
 
     private void writeItems(List<Item> items) {
         List<Receipt> receipts =
-                items.stream().map(item -> item.saved().getReceipt()).toList();
+                items.stream().map(item -> item.receipt().get()).toList();
         database.write(batch -> {
             receipts.forEach(receipt -> putReceipt(batch, receipt));
             items.forEach(item -> item.changes().accept(batch));

@@ -1,5 +1,6 @@
 package org.balvane.auditlog.gateway.store;
 
+import java.io.IOException;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
@@ -8,17 +9,23 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.IntConsumer;
+import java.util.function.Supplier;
 import org.balvane.auditlog.client.AppendException;
+import org.balvane.auditlog.client.AuditLogClient;
 import org.balvane.auditlog.client.ClientOptions;
+import org.balvane.auditlog.client.LogEntry;
 import org.balvane.auditlog.client.Producer;
 import org.balvane.auditlog.client.ProducerStream;
 import org.balvane.auditlog.client.SavedEntry;
+import org.balvane.auditlog.client.UnavailableException;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.Decoder;
 import org.balvane.auditlog.format.Encoder;
 import org.balvane.auditlog.format.Entry;
+import org.balvane.auditlog.format.Leaf;
 import org.balvane.auditlog.format.Limits;
 import org.balvane.auditlog.format.ProducerState;
+import org.balvane.auditlog.format.VerificationException;
 import org.balvane.auditlog.format.receipt.Receipt;
 import org.balvane.auditlog.gateway.store.Database.Table;
 import org.jspecify.annotations.Nullable;
@@ -40,11 +47,15 @@ final class ShardQueue {
 
     private final Database database;
     private final ReceiptStore receipts;
+    private final AuditLogClient client;
     private final ProducerStream stream;
     private final int spool;
     private final int shard;
     private final IntConsumer onBytesFreed;
     private final long recoveredByteCount;
+
+    /** The end of the entries that an earlier process has spooled. */
+    private final long recoveredEnd;
 
     /** Used by the spool's writer thread only. */
     private long assignedEnd;
@@ -65,12 +76,14 @@ final class ShardQueue {
     ShardQueue(
             Database database,
             ReceiptStore receipts,
+            AuditLogClient client,
             ProducerStream stream,
             int spool,
             int shard,
             IntConsumer onBytesFreed) {
         this.database = database;
         this.receipts = receipts;
+        this.client = client;
         this.stream = stream;
         this.spool = spool;
         this.shard = shard;
@@ -89,6 +102,7 @@ final class ShardQueue {
             return true;
         });
         durableEnd = assignedEnd;
+        recoveredEnd = assignedEnd;
         recoveredByteCount = byteCount.sum();
     }
 
@@ -157,19 +171,55 @@ final class ShardQueue {
     }
 
     private Progress findNumbering() throws ExecutionException, InterruptedException {
+        Progress stored;
         synchronized (this) {
-            if (progress != null && progress.producer().equals(stream.getId())) {
-                return progress;
-            }
-            if (progress != null && savedEnd < durableEnd) {
-                LOG.warn(
-                        "Shard {}: the producer changed from {} to {}; entries that were in flight may be saved twice",
-                        shard,
-                        progress.producer(),
-                        stream.getId());
-            }
+            stored = progress;
+        }
+        if (stored != null && stored.producer().equals(stream.getId())) {
+            return stored;
+        }
+        if (stored != null && stored.next().number() < recoveredEnd) {
+            recoverReceipts(stored);
         }
         return startNumbering();
+    }
+
+    /** Stores the receipts of entries that an earlier producer saved, which the new producer would otherwise repeat. */
+    private void recoverReceipts(Progress stored) throws ExecutionException, InterruptedException {
+        long endSequence = stream.fetchState(shard, stored.producer()).get().nextSequence();
+        try {
+            new ProducerHistory(client, shard, stored.producer(), endSequence)
+                    .visitEntries(stored.state().nextSequence(), this::recoverReceipt);
+        } catch (UnavailableException | VerificationException e) {
+            throw new ExecutionException(e);
+        } catch (IOException e) {
+            LOG.error(
+                    "Shard {}: cannot read the last entries of producer {}, so they are saved again: {}",
+                    shard,
+                    stored.producer(),
+                    e.getMessage());
+        }
+    }
+
+    /** Returns false unless {@code saved} is the first entry of the queue. */
+    private boolean recoverReceipt(LogEntry saved) {
+        Leaf leaf = saved.getLeaf();
+        Bytes encoded = new Entry(leaf.key(), saved.getData()).encode();
+        Position position;
+        synchronized (this) {
+            position = getPosition(savedEnd);
+            if (savedEnd == recoveredEnd || !encoded.equals(database.find(Table.SPOOL, position.encode()))) {
+                return false;
+            }
+            recordSent(encoded.length());
+        }
+        Progress after = new Progress(
+                getPosition(position.number() + 1),
+                leaf.producer(),
+                new ProducerState(leaf.sequence() + 1, leaf.computeHash()));
+        storeReceipt(after, encoded.length(), saved.getIndex(), saved::getReceipt)
+                .join();
+        return true;
     }
 
     private Progress startNumbering() throws ExecutionException, InterruptedException {
@@ -217,16 +267,15 @@ final class ShardQueue {
         } catch (AppendException e) {
             result = CompletableFuture.failedFuture(e);
         }
-        synchronized (this) {
-            sentBytes += length + ENTRY_OVERHEAD_BYTES;
-            unresolvedCount++;
-        }
+        recordSent(length);
         // The callbacks are attached before the next entry is sent, but an early result runs them on this thread, while
         // the client's thread may still be running those of its predecessor. The chain restores the order.
         CompletableFuture<SavedEntry> saved = result;
         lastQueued = lastQueued.thenCompose(_ -> saved.<Void>handle((entry, error) -> {
             if (error == null) {
-                storeReceipt(position, length, entry);
+                Progress after =
+                        new Progress(getPosition(position.number() + 1), entry.getProducer(), entry.getProducerState());
+                var _ = storeReceipt(after, length, entry.getIndex(), entry::getReceipt);
             } else {
                 recordFailure(length, error);
             }
@@ -234,16 +283,20 @@ final class ShardQueue {
         }));
     }
 
-    private void storeReceipt(Position position, int length, SavedEntry saved) {
-        Progress after =
-                new Progress(getPosition(position.number() + 1), saved.getProducer(), saved.getProducerState());
-        var _ = receipts.store(saved, batch -> {
-                    Bytes key = position.encode();
+    private synchronized void recordSent(int length) {
+        sentBytes += length + ENTRY_OVERHEAD_BYTES;
+        unresolvedCount++;
+    }
+
+    private CompletableFuture<Void> storeReceipt(
+            Progress after, int length, long index, Supplier<Receipt> receiptSupplier) {
+        return receipts.store(shard, receiptSupplier, batch -> {
+                    Bytes key = getPosition(after.next().number() - 1).encode();
                     batch.delete(Table.SPOOL, key);
                     batch.put(
                             Table.INDEXES,
                             key,
-                            new Encoder(Long.BYTES).writeI64(saved.getIndex()).toBytes());
+                            new Encoder(Long.BYTES).writeI64(index).toBytes());
                     after.putInto(batch);
                 })
                 .thenAccept(receipt -> recordSaved(after, length, receipt));

@@ -15,6 +15,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
+import org.balvane.auditlog.client.AuditLogClient;
 import org.balvane.auditlog.client.ProducerStream;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.Decoder;
@@ -73,6 +74,7 @@ public final class Spool {
             Database database,
             ReceiptStore receipts,
             int spool,
+            AuditLogClient client,
             ProducerStream stream,
             int shardCount,
             long maxBytes,
@@ -81,7 +83,7 @@ public final class Spool {
         this.receipts = receipts;
         this.maxBytes = maxBytes;
         for (int shard = 0; shard < shardCount; shard++) {
-            shards.add(new ShardQueue(database, receipts, stream, spool, shard, this::releaseBytes));
+            shards.add(new ShardQueue(database, receipts, client, stream, spool, shard, this::releaseBytes));
             byteCount += shards.getLast().getRecoveredByteCount();
         }
         for (int shard = 0; shard < shardCount; shard++) {

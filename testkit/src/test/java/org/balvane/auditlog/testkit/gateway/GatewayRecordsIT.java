@@ -208,6 +208,46 @@ class GatewayRecordsIT {
     }
 
     @Test
+    void repeatsNoEntryThatWasInFlightWhenTheProducerChanged() throws Exception {
+        List<NodeId> half = cluster.selectNodes(node -> node.member() < 2);
+        String[] headers = {"Content-Type", "text/plain", "Routing-Key", "changed", "Idempotency-Key", "1"};
+        List<String> originalLeaves;
+        try (GatewayProcess target = new GatewayProcess(cluster, 2, "http.timeout_seconds = 1").start()) {
+            GatewayProcess.waitUntil(
+                    "the producer is open",
+                    () -> target.post("/v1/entries", "a", "Routing-Key", "changed", "Idempotency-Key", "0")
+                                    .statusCode()
+                            == 201);
+            cluster.pause(half);
+            try {
+                expectProblem(target.post("/v1/batches", "b\nc", headers), 503, "stay spooled");
+                target.kill();
+            } finally {
+                cluster.resume(half);
+            }
+            // The copy is what a crash leaves between the commit of the entries and the arrival of their receipts.
+            Commands.runSuccessfully(target.getFile(""), "cp", "-a", "gateway-data", "copy");
+            target.start();
+            GatewayProcess.waitUntil(
+                    "the batch is saved",
+                    () -> target.post("/v1/batches", "b\nc", headers).statusCode() == 200);
+            originalLeaves = readLeaves(target.post("/v1/batches", "b\nc", headers));
+        }
+        assertThat(gateway.post("/v1/batches", "later\n".repeat(3000), headers).statusCode())
+                .isEqualTo(200);
+
+        try (GatewayProcess changed = new GatewayProcess(
+                        cluster, 2, "http.timeout_seconds = 60", "data_directory = 'copy'", "stream = 1030")
+                .start()) {
+            assertThat(readLeaves(changed.post("/v1/batches", "b\nc", headers)))
+                    .hasSize(2)
+                    .isEqualTo(originalLeaves);
+            changed.post("/v1/entries", "d", "Routing-Key", "changed", "Idempotency-Key", "2");
+            assertThat(changed.readOwnEntries("changed")).containsExactly("a", "b", "c", "d");
+        }
+    }
+
+    @Test
     void documentedShipperNeitherRepeatsNorBlocks() throws Exception {
         ExternalPrograms.requireCondition(
                 ExternalPrograms.isOnPath("syslog-ng"), "syslog-ng is not on PATH (.ci/install-syslog-ng)");
@@ -324,6 +364,13 @@ class GatewayRecordsIT {
                     .body());
         }
         return entries;
+    }
+
+    private static List<String> readLeaves(HttpResponse<String> response) {
+        return response.body()
+                .lines()
+                .map(receipt -> JSON.readTree(receipt).get("leaf").asString())
+                .toList();
     }
 
     private static void expectUnderEachKey(String record, String... keys) throws Exception {
