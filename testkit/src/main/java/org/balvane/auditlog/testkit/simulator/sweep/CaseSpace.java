@@ -50,7 +50,7 @@ final class CaseSpace {
             names = "--queue",
             split = ",",
             showDefaultValue = Visibility.NEVER,
-            description = "The depth of a link's queue in ms. Default: 50.")
+            description = "The depth of a link's queue in ms. Default: 70.")
     private List<Integer> queueMillis = new ArrayList<>();
 
     @Option(
@@ -117,7 +117,7 @@ final class CaseSpace {
                     index.selectValue(linkMegabits, 100),
                     index.selectValue(roundTripMillis, 70),
                     index.selectValue(lossPercents, 2.0),
-                    index.selectValue(queueMillis, 50),
+                    index.selectValue(queueMillis, 70),
                     index.selectValue(loads, 1.5),
                     index.selectValue(skews, 1.0),
                     index.selectValue(seeds, 1L));

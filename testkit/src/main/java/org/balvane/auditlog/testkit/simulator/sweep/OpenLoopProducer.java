@@ -22,8 +22,11 @@ import org.balvane.auditlog.testkit.simulator.Simulation;
 
 /** One member's client in one shard. It creates entries at a set rate, whatever its home node accepts. */
 final class OpenLoopProducer {
-    /** The client library's shortest time between two bundles. */
-    private static final int MEAN_ARRIVAL_INTERVAL_MILLIS = 4;
+    // As in the client library, the time between bundles grows with the wait for a receipt.
+    private static final int MIN_INTERVAL_MILLIS = 4;
+    private static final int MAX_INTERVAL_MILLIS = 100;
+    private static final int USUAL_WAIT_MILLIS = 120;
+    private static final int TARGET_OUTSTANDING_BUNDLE_COUNT = 12;
 
     private static final int MAX_BUNDLE_ENTRY_COUNT = 128;
     private static final int RESUBMIT_MILLIS = 2000;
@@ -99,7 +102,14 @@ final class OpenLoopProducer {
     }
 
     private void scheduleArrival() {
-        int intervalMillis = shard.getSimulation().getRandom().nextInt(1, 2 * MEAN_ARRIVAL_INTERVAL_MILLIS);
+        long waitedMillis = pendingArrivals.isEmpty()
+                ? 0
+                : shard.getTimeMillis() - pendingArrivals.element().createdMillis();
+        int meanMillis = Math.clamp(
+                (waitedMillis - USUAL_WAIT_MILLIS) / TARGET_OUTSTANDING_BUNDLE_COUNT,
+                MIN_INTERVAL_MILLIS,
+                MAX_INTERVAL_MILLIS);
+        int intervalMillis = meanMillis + shard.getSimulation().getRandom().nextInt(-1, 2);
         shard.getSimulation().getLoop().schedule(intervalMillis, () -> {
             dueEntryCount += entriesPerSecond * intervalMillis / 1000;
             int entryCount = (int) dueEntryCount;
