@@ -3,27 +3,33 @@ package org.balvane.auditlog.consensus;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
-import org.balvane.auditlog.consensus.dissemination.BlockPacer;
+import org.balvane.auditlog.consensus.congestion.BlockWindow;
+import org.balvane.auditlog.consensus.congestion.Uplink;
 import org.balvane.auditlog.consensus.dissemination.BlockReceiver;
+import org.balvane.auditlog.consensus.dissemination.ChunkRepairer;
 import org.balvane.auditlog.consensus.dissemination.ChunkState;
+import org.balvane.auditlog.consensus.dissemination.Dissemination;
 import org.balvane.auditlog.consensus.dissemination.EarlyBlocks;
+import org.balvane.auditlog.consensus.dissemination.LeaderCodedDissemination;
+import org.balvane.auditlog.consensus.dissemination.RedundancyPolicy;
+import org.balvane.auditlog.consensus.leader.BlockSchedule;
 import org.balvane.auditlog.consensus.leader.Proposer;
 import org.balvane.auditlog.consensus.mempool.BundlePool;
-import org.balvane.auditlog.consensus.mempool.Escalations;
+import org.balvane.auditlog.consensus.mempool.CensorshipDetector;
 import org.balvane.auditlog.consensus.mempool.Forwarder;
 import org.balvane.auditlog.consensus.mempool.InclusionTimers;
 import org.balvane.auditlog.consensus.mempool.RecordPool;
 import org.balvane.auditlog.consensus.message.Ballot;
 import org.balvane.auditlog.consensus.message.CheckpointVote;
-import org.balvane.auditlog.consensus.message.Chunk;
-import org.balvane.auditlog.consensus.message.ChunkReply;
 import org.balvane.auditlog.consensus.message.Commit;
+import org.balvane.auditlog.consensus.message.DisseminationMessage;
 import org.balvane.auditlog.consensus.message.EarlyPrepare;
 import org.balvane.auditlog.consensus.message.Escalation;
 import org.balvane.auditlog.consensus.message.Forward;
 import org.balvane.auditlog.consensus.message.ForwardRequest;
 import org.balvane.auditlog.consensus.message.HeaderReply;
 import org.balvane.auditlog.consensus.message.HeaderRequest;
+import org.balvane.auditlog.consensus.message.Heartbeat;
 import org.balvane.auditlog.consensus.message.HistoryMissing;
 import org.balvane.auditlog.consensus.message.LockReply;
 import org.balvane.auditlog.consensus.message.LockRequest;
@@ -31,7 +37,6 @@ import org.balvane.auditlog.consensus.message.Message;
 import org.balvane.auditlog.consensus.message.PayloadReply;
 import org.balvane.auditlog.consensus.message.PayloadRequest;
 import org.balvane.auditlog.consensus.message.Prepare;
-import org.balvane.auditlog.consensus.message.Proposal;
 import org.balvane.auditlog.consensus.message.RangeReply;
 import org.balvane.auditlog.consensus.message.RangeRequest;
 import org.balvane.auditlog.consensus.message.RecordOffer;
@@ -46,16 +51,17 @@ import org.balvane.auditlog.consensus.message.TermAnnouncement;
 import org.balvane.auditlog.consensus.message.TermProof;
 import org.balvane.auditlog.consensus.message.VoteRequest;
 import org.balvane.auditlog.consensus.pacemaker.HandoverPolicy;
-import org.balvane.auditlog.consensus.pacemaker.LeaderMonitor;
+import org.balvane.auditlog.consensus.pacemaker.Pacemaker;
 import org.balvane.auditlog.consensus.pacemaker.Reporter;
 import org.balvane.auditlog.consensus.pacemaker.Retransmitter;
-import org.balvane.auditlog.consensus.pacemaker.TimeoutScale;
+import org.balvane.auditlog.consensus.pacemaker.Timeouts;
 import org.balvane.auditlog.consensus.pacemaker.VoteRequester;
+import org.balvane.auditlog.consensus.progress.Debouncer;
 import org.balvane.auditlog.consensus.progress.HealthClock;
-import org.balvane.auditlog.consensus.progress.LagMonitor;
+import org.balvane.auditlog.consensus.progress.NetworkEstimator;
+import org.balvane.auditlog.consensus.progress.PeerState;
 import org.balvane.auditlog.consensus.progress.Peers;
-import org.balvane.auditlog.consensus.progress.PipelineMetrics;
-import org.balvane.auditlog.consensus.progress.VoteLossMonitor;
+import org.balvane.auditlog.consensus.progress.ProgressTracker;
 import org.balvane.auditlog.consensus.read.FreshnessCheck;
 import org.balvane.auditlog.consensus.recovery.Recovery;
 import org.balvane.auditlog.consensus.runtime.Context;
@@ -109,9 +115,18 @@ public final class Replica {
     private final Context context;
     private final Peers peers;
     private final BlockTree tree;
-    private final PipelineMetrics metrics;
     private final HealthClock health;
-    private final TimeoutScale timeoutScale;
+    private final ProgressTracker progress;
+    private final NetworkEstimator estimator;
+    private final Uplink uplink;
+    private final BlockWindow window;
+    private final Timeouts timeouts;
+    private final RedundancyPolicy redundancy;
+    private final Dissemination dissemination;
+
+    /** A client's change of node costs several round trips, so a short lag is not worth it. */
+    private final Debouncer lagging = new Debouncer(ProgressTracker.SILENCE_MILLIS / 4);
+
     private final VoteJournal votes;
     private final CertifiedHead head;
     private final InclusionTimers inclusion;
@@ -122,12 +137,9 @@ public final class Replica {
     private final StatusExchange status;
     private final BlockValidator validator;
     private final BlockReceiver receiver;
-    private final EarlyBlocks earlyBlocks;
     private final BlockFetcher fetcher;
-    private final VoteLossMonitor voteLoss;
     private final Committer committer;
     private final CatchUp catchUp;
-    private final LagMonitor lag;
     private final PrepareTally prepareTally;
     private final PrepareVoter prepareVoter;
     private final CommitVoter commitVoter;
@@ -136,11 +148,11 @@ public final class Replica {
     private final TermKeeper terms;
     private final Recovery recovery;
     private final Elector elector;
-    private final LeaderMonitor monitor;
+    private final Pacemaker pacemaker;
     private final BundlePool pool;
     private final Forwarder forwarder;
     private final Proposer proposer;
-    private final Escalations escalations;
+    private final CensorshipDetector censorship;
     private final Reporter reporter;
     private final HandoverPolicy handoverPolicy;
     private final Retransmitter retransmitter;
@@ -155,44 +167,53 @@ public final class Replica {
         Snapshot snapshot = stored.snapshot();
         tree = new BlockTree(context, restoreState(config, snapshot), snapshot == null ? null : snapshot.certified());
         unloaded = stored;
-        peers = new Peers(context);
-        BlockTable<ChunkState> chunkStates = tree.createTable(ChunkState::new);
-        metrics = new PipelineMetrics(context);
-        health = new HealthClock(context, peers);
-        timeoutScale = new TimeoutScale(context, peers, tree, health, metrics);
+        progress = new ProgressTracker(context.getCommittee().getMemberCount(), context.self, context::getTimeMillis);
+        estimator = new NetworkEstimator(context.getCommittee().getMemberCount(), context.getQuorum(), config.bootId());
+        health = new HealthClock(context, progress);
         votes = new VoteJournal(context, stored);
         head = new CertifiedHead(context, tree, votes, health::getMillis);
-        inclusion = new InclusionTimers(context, tree, votes, health, metrics, timeoutScale);
+        window = new BlockWindow(context, tree);
+        peers = new Peers(context, progress, head, window);
+        uplink = new Uplink(context, host, tree, peers, estimator);
+        context.setOutlet(uplink::send);
+        timeouts = new Timeouts(context, estimator, uplink);
+        inclusion = new InclusionTimers(context, tree, votes, health, timeouts);
         records = new RecordPool(context, tree, votes, inclusion);
         convictions = new Convictions(context, tree, votes, records::publish);
         headers = new HeaderRegistry(context, convictions);
-        voteLoss = new VoteLossMonitor(context);
-        BlockPacer pacer = new BlockPacer(context, peers, chunkStates, tree, metrics, voteLoss);
-        server = new BlockServer(context, peers, chunkStates, tree, headers, pacer);
+        server = new BlockServer(context, peers, tree, headers);
         status = new StatusExchange(context, peers, tree, votes, head, server);
         validator = new BlockValidator(context, tree);
+        BlockTable<ChunkState> chunkStates = tree.createTable(ChunkState::new);
+        receiver = new BlockReceiver(
+                context, progress, uplink, peers, chunkStates, tree, votes, head, headers, validator, status);
+        tree.addObserver(receiver);
+        redundancy = new RedundancyPolicy(context, progress, this::isCongested);
+        dissemination = new LeaderCodedDissemination(
+                context,
+                uplink,
+                redundancy,
+                chunkStates,
+                receiver,
+                new ChunkRepairer(context, peers, tree, votes, estimator, timeouts, redundancy, chunkStates),
+                new EarlyBlocks(context, votes, receiver));
         fetcher = new BlockFetcher(
                 context,
+                dissemination,
                 peers,
-                chunkStates,
                 tree,
                 votes,
                 health,
-                metrics,
+                window,
                 head,
-                new CatchUpPacer(context, peers, head, health));
-        receiver =
-                new BlockReceiver(context, peers, chunkStates, fetcher, tree, votes, head, headers, validator, status);
+                new CatchUpPacer(context, progress, head, health));
         tree.addObserver(fetcher);
-        tree.addObserver(receiver);
-        earlyBlocks = new EarlyBlocks(context, votes, receiver);
-
         committer = new Committer(context, tree, head, this::recordCommit, this::onCheckpoint);
         catchUp = new CatchUp(context, fetcher, peers, tree, head, committer, health);
-        lag = new LagMonitor(tree, head);
+
         prepareTally = new PrepareTally(context, peers, tree, votes, head, headers, status::probe);
         prepareVoter = new PrepareVoter(
-                context, block -> chunkStates.get(block).chunks != null, tree, votes, head, convictions, prepareTally);
+                context, block -> chunkStates.get(block).isCollecting(), tree, votes, head, convictions, prepareTally);
         commitVoter = new CommitVoter(context, peers, tree, votes, convictions);
         checkpointTally = new CheckpointTally(context, peers, tree, votes, head, headers, status::probe);
         checkpointVoter = new CheckpointVoter(context, tree, votes, head, commitVoter, checkpointTally);
@@ -208,14 +229,15 @@ public final class Replica {
                 terms,
                 convictions,
                 recovery::isInRecoveredTerm);
-        monitor = new LeaderMonitor(
+        pacemaker = new Pacemaker(
                 context,
                 peers,
+                progress,
                 tree,
                 votes,
                 head,
                 health,
-                timeoutScale,
+                timeouts,
                 terms,
                 elector,
                 recovery,
@@ -224,19 +246,29 @@ public final class Replica {
                 inclusion,
                 status);
         pool = new BundlePool(context, tree, votes);
-        forwarder = new Forwarder(context, tree, votes, metrics, pool);
-        proposer = new Proposer(context, peers, chunkStates, tree, votes, headers, validator, pool, records, pacer);
-        escalations = new Escalations(context, peers, tree, head, health, metrics, timeoutScale, forwarder, inclusion);
-        reporter = new Reporter(context, peers, tree, votes, head, health, metrics, records, forwarder, recovery);
-        handoverPolicy = new HandoverPolicy(context, peers, tree, votes, metrics, proposer);
+        forwarder = new Forwarder(context, window, tree, votes, timeouts, pool);
+        proposer = new Proposer(
+                context,
+                timeouts,
+                dissemination,
+                tree,
+                votes,
+                headers,
+                validator,
+                pool,
+                records,
+                new BlockSchedule(context, progress, tree, uplink, window, dissemination));
+        censorship =
+                new CensorshipDetector(context, peers, tree, head, health, timeouts, progress, forwarder, inclusion);
+        reporter = new Reporter(context, progress, tree, votes, head, health, timeouts, records, censorship, recovery);
+        handoverPolicy = new HandoverPolicy(context, uplink, committer, progress, tree, votes, estimator, proposer);
         retransmitter = new Retransmitter(
                 context,
+                window,
                 peers,
                 tree,
                 head,
-                health,
-                metrics,
-                committer,
+                timeouts,
                 status,
                 prepareVoter,
                 commitVoter,
@@ -244,7 +276,8 @@ public final class Replica {
                 elector);
         voteRequester = new VoteRequester(
                 context,
-                peers,
+                estimator,
+                progress,
                 head,
                 committer,
                 prepareVoter,
@@ -279,12 +312,18 @@ public final class Replica {
     }
 
     public void onMessage(int sender, Message message) {
-        if (!context.others.contains(sender) || !peers.recordMessage(sender)) {
+        if (!context.others.contains(sender) || context.isMuted(sender)) {
             return;
         }
+        progress.recordMessage(sender);
+        estimator.recordReceived(sender, message);
         // Requests change nothing, and the frequent messages mark a change themselves when they cross a threshold.
         switch (message) {
-            case Chunk chunk -> earlyBlocks.onChunk(sender, chunk);
+            case DisseminationMessage part -> dissemination.onMessage(sender, part);
+            case Heartbeat heartbeat -> {
+                estimator.recordHeartbeat(sender, heartbeat, context.getTimeMillis());
+                peers.recordStatus(sender, heartbeat.bootId(), heartbeat.committedHeight());
+            }
             case Prepare vote -> prepareTally.onVote(sender, vote, true);
             case EarlyPrepare vote -> prepareTally.onVote(sender, new Prepare(vote.block(), vote.signature()), false);
             case Commit vote -> commitVoter.onCommit(sender, vote);
@@ -371,28 +410,28 @@ public final class Replica {
 
     /** Returns the peers that keep up with the shard. One that is still catching up is connected, but adds no vote. */
     public MemberSet getVotingPeers() {
-        return peers.getVoting(tree.getRootHeight());
+        return progress.getPeers(PeerState.CURRENT);
     }
 
     /** Returns whether lost votes have recently delayed blocks, so that votes are worth their parity. */
     public boolean isLosingVotes() {
-        return voteLoss.isLosingVotes();
+        return redundancy.needsVoteParity();
     }
 
     /** Returns whether blocks are so slow that other work should yield processor time and bandwidth. */
     public boolean isCongested() {
-        return metrics.isCongested();
+        return uplink.isSaturated() || window.isSaturated();
     }
 
     public ReplicaStatus getStatus() {
         return new ReplicaStatus(
                 context.isRecovered(),
-                lag.isLagging(),
+                lagging.isSet(),
                 isAvailable(),
                 context.getEpoch(),
                 votes.getTerm(),
                 votes.getLeader(),
-                peers.getReachable(),
+                progress.getReachable(),
                 terms.getHistory(),
                 head.getHeight(),
                 forwarder.getQueuedBytes() + pool.getQueuedBytes(),
@@ -410,13 +449,14 @@ public final class Replica {
     }
 
     private boolean isAvailable() {
-        return context.isRecovered() && !lag.isLagging() && peers.getReachable().size() + 1 >= context.getQuorum();
+        return context.isRecovered()
+                && !lagging.isSet()
+                && progress.getReachable().size() + 1 >= context.getQuorum();
     }
 
     private void onStateMessage(int sender, Message message) {
         switch (message) {
-            case Proposal proposal -> earlyBlocks.onProposal(sender, proposal);
-            case Escalation escalation -> escalations.onEscalation(sender, escalation);
+            case Escalation escalation -> censorship.onEscalation(sender, escalation);
             case RecordOffer offer -> acceptRecord(sender, offer.record());
             case Status peerStatus -> status.onStatus(sender, peerStatus);
             case Suspicion suspicion -> terms.onSuspicion(sender, suspicion);
@@ -431,7 +471,7 @@ public final class Replica {
                 fetcher.onPayloadReply(sender, reply.header().header());
                 receiver.onPayload(sender, reply.header(), reply.payload());
             }
-            case ChunkReply reply -> receiver.onChunkReply(sender, reply);
+
             case HistoryMissing missing -> {
                 catchUp.onHistoryMissing(sender, missing);
                 fetcher.onHistoryMissing(sender, missing.height());
@@ -455,7 +495,7 @@ public final class Replica {
     private void advance() {
         head.advance();
         terms.advance();
-        earlyBlocks.advance();
+        dissemination.advance();
         validator.advance();
         prepareVoter.advance();
         commitVoter.advance();
@@ -463,7 +503,7 @@ public final class Replica {
         committer.advance();
         recovery.advance();
         elector.advance();
-        monitor.advance();
+        pacemaker.advance();
         forwarder.advance();
         proposer.advance();
         fetcher.advance();
@@ -476,36 +516,37 @@ public final class Replica {
         context.schedule(Context.TICK_MILLIS, this::tick);
         context.selectSigner();
         health.tick();
-        timeoutScale.tick();
-        lag.tick();
+        progress.update(head.getHeight(), health.getUnpausedMillis(), estimator.getPeerHopMillis());
+        progress.getPeers(PeerState.UNREACHABLE).forEach(estimator::discardSample);
+        estimator.update(progress.getPeers(PeerState.CURRENT), context.getWorkMillis());
+        uplink.tick();
+        lagging.update(progress.classify(tree.getRootHeight()) != PeerState.CURRENT);
         retransmitter.tick();
         voteRequester.tick();
         forwarder.tick();
         proposer.tick();
-        escalations.tick();
+        censorship.tick();
         inclusion.tick();
         reporter.tick();
         handoverPolicy.tick();
     }
 
     private void recordCommit(List<PendingBlock> chain) {
-        chain.reversed().forEach(voteLoss::recordCommit);
-        metrics.recordCheckpoint(
-                chain.getLast(),
-                chain.stream().mapToLong(PendingBlock::getPayloadLength).sum());
+        chain.reversed().forEach(redundancy::recordCommit);
+        window.recordCommit(chain);
     }
 
     private void onTermChange() {
-        metrics.onTermChange();
+
         TermChange change = terms.getHistory().getLast();
-        timeoutScale.onTermChange(change);
+
         prepareVoter.onTermChange(change.previousTerm());
         prepareTally.onTermChange();
         commitVoter.onTermChange();
         checkpointVoter.onTermChange();
         checkpointTally.onTermChange();
         elector.onTermChange();
-        monitor.onTermChange();
+        pacemaker.onTermChange(change);
         proposer.onTermChange(change.handover());
         fetcher.onTermChange();
         inclusion.onTermChange();
@@ -522,13 +563,14 @@ public final class Replica {
             recovery.onEpochChange();
             freshness.onEpochChange();
         }
+        timeouts.onCheckpoint(certified.header());
         server.onCheckpoint(blocks);
         prepareTally.onCheckpoint();
         checkpointTally.onCheckpoint();
         records.onCheckpoint();
         convictions.onCheckpoint(blocks);
         forwarder.onCheckpoint(isNewEpoch);
-        escalations.onCheckpoint(blocks, isNewEpoch);
+        censorship.onCheckpoint(blocks, isNewEpoch);
         inclusion.onCheckpoint();
         reporter.onCheckpoint(isNewEpoch);
         handoverPolicy.onCheckpoint(blocks);

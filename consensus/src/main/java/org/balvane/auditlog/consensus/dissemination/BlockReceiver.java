@@ -1,10 +1,15 @@
 package org.balvane.auditlog.consensus.dissemination;
 
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import org.balvane.auditlog.consensus.congestion.DeliveryWindow;
+import org.balvane.auditlog.consensus.congestion.Uplink;
 import org.balvane.auditlog.consensus.message.Chunk;
 import org.balvane.auditlog.consensus.message.ChunkReply;
+import org.balvane.auditlog.consensus.progress.PeerState;
 import org.balvane.auditlog.consensus.progress.Peers;
+import org.balvane.auditlog.consensus.progress.ProgressTracker;
 import org.balvane.auditlog.consensus.runtime.Context;
 import org.balvane.auditlog.consensus.safety.BlockKey;
 import org.balvane.auditlog.consensus.safety.BlockTable;
@@ -14,7 +19,6 @@ import org.balvane.auditlog.consensus.safety.CertifiedHead;
 import org.balvane.auditlog.consensus.safety.HeaderRegistry;
 import org.balvane.auditlog.consensus.safety.PendingBlock;
 import org.balvane.auditlog.consensus.safety.VoteJournal;
-import org.balvane.auditlog.consensus.sync.BlockFetcher;
 import org.balvane.auditlog.consensus.sync.Lookahead;
 import org.balvane.auditlog.consensus.sync.StatusExchange;
 import org.balvane.auditlog.format.Block;
@@ -28,15 +32,16 @@ import org.jspecify.annotations.Nullable;
 /** Takes in headers, chunks and payloads: relays this node's chunk and rebuilds each block. */
 public final class BlockReceiver implements BlockTree.Observer {
     /** The heap for proposed blocks: twice the leader's largest window. */
-    private static final long MAX_PROPOSED_BYTES = 2 * BlockPacer.MAX_WINDOW_BYTES;
+    private static final long MAX_PROPOSED_BYTES = 2 * DeliveryWindow.MAX_BYTES;
 
     /** A term-start block up to this size is always accepted: its checkpoint frees what failed terms left behind. */
     private static final int MAX_EXEMPT_TERM_START_BYTES = 64 * 1024;
 
     private final Context context;
+    private final ProgressTracker progress;
+    private final Uplink uplink;
     private final Peers peers;
     private final BlockTable<ChunkState> chunkStates;
-    private final BlockFetcher fetcher;
     private final BlockTree tree;
     private final VoteJournal votes;
     private final CertifiedHead head;
@@ -46,9 +51,10 @@ public final class BlockReceiver implements BlockTree.Observer {
 
     public BlockReceiver(
             Context context,
+            ProgressTracker progress,
+            Uplink uplink,
             Peers peers,
             BlockTable<ChunkState> chunkStates,
-            BlockFetcher fetcher,
             BlockTree tree,
             VoteJournal votes,
             CertifiedHead head,
@@ -56,9 +62,10 @@ public final class BlockReceiver implements BlockTree.Observer {
             BlockValidator validator,
             StatusExchange status) {
         this.context = context;
+        this.progress = progress;
+        this.uplink = uplink;
         this.peers = peers;
         this.chunkStates = chunkStates;
-        this.fetcher = fetcher;
         this.tree = tree;
         this.votes = votes;
         this.head = head;
@@ -87,13 +94,11 @@ public final class BlockReceiver implements BlockTree.Observer {
         PendingBlock block = admit(registration);
         if (isFromLeader && !registration.relayed) {
             registration.relayed = true;
-            MemberSet supplied = peers.selectHolders(header.computeId());
-            context.send(
-                    context.others
-                            .without(sender)
-                            .subtract(supplied)
-                            .subtract(peers.getFarBehind(tree.getRootHeight())),
-                    new Chunk(registration.signedHeader, chunk.index(), chunk.proof(), chunk.data()));
+            Chunk relayed = new Chunk(registration.signedHeader, chunk.index(), chunk.proof(), chunk.data());
+            context.send(getRecipients().without(sender).subtract(peers.selectHolders(header.computeId())), relayed);
+            if (block != null) {
+                chunkStates.get(block).sentChunks = List.of(relayed);
+            }
         }
         if (block != null) {
             addPiece(block, piece);
@@ -104,7 +109,7 @@ public final class BlockReceiver implements BlockTree.Observer {
         PendingBlock block = tree.find(new BlockKey(reply.height(), reply.hash()));
         if (block != null
                 && chunkStates.get(block).chunks != null
-                && fetcher.isSource(block, sender)
+                && chunkStates.get(block).askedHolders.contains(sender)
                 && reply.index() < block.getHeader().payload().dataChunkCount()
                 && ChunkSet.hasExpectedLength(block.getHeader().payload(), reply.data())) {
             addPiece(block, new ChunkSet.Piece(sender, reply.index(), reply.data(), null));
@@ -125,7 +130,7 @@ public final class BlockReceiver implements BlockTree.Observer {
         tree.compute(block, () -> Optional.ofNullable(ChunkSet.parseBlock(verified, payload)), parsed -> {
             if (parsed.isEmpty()) {
                 context.reject(sender, "the payload at height " + block.getHeight() + " does not match its header");
-                fetcher.retryNow(block);
+
                 decodeIfComplete(block);
             } else if (!block.isRemoved()) {
                 retainParsedBlock(block, parsed.get());
@@ -162,6 +167,17 @@ public final class BlockReceiver implements BlockTree.Observer {
     @Override
     public void onPayload(PendingBlock block) {
         chunkStates.get(block).chunks = null;
+    }
+
+    /** Returns the peers that are sent chunks. For the others they would only take the bandwidth that catching up needs. */
+    MemberSet getRecipients() {
+        MemberSet recipients = context.others.subtract(progress.getPeers(PeerState.CATCHING_UP));
+        for (int member : progress.getPeers(PeerState.LAGGING).union(progress.getPeers(PeerState.UNREACHABLE))) {
+            if (uplink.isPathCongested(member) || progress.getSilenceMillis(member) > ProgressTracker.MAX_LAG_MILLIS) {
+                recipients = recipients.without(member);
+            }
+        }
+        return recipients;
     }
 
     /** Returns the registration of a header by the current leader, or null for any other header. */
@@ -217,6 +233,7 @@ public final class BlockReceiver implements BlockTree.Observer {
         block = Objects.requireNonNull(tree.trackProposal(registration.key, registration.signedHeader));
         if (isCoded(header)) {
             chunkStates.get(block).chunks = new ChunkSet(registration.signedHeader, context.others.size());
+            chunkStates.get(block).activeMillis = context.getTimeMillis();
         }
         return block;
     }
@@ -247,8 +264,10 @@ public final class BlockReceiver implements BlockTree.Observer {
 
     private void addPiece(PendingBlock block, ChunkSet.Piece piece) {
         ChunkSet chunks = chunkStates.get(block).chunks;
-        if (chunks != null) {
+        if (chunks != null && !chunks.contains(piece.index())) {
             chunks.add(piece);
+            chunkStates.get(block).activeMillis = context.getTimeMillis();
+            chunkStates.get(block).failedRoundCount = 0;
             decodeIfComplete(block);
         }
     }

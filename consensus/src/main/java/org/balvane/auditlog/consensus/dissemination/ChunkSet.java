@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * The chunks of one block that have arrived. They are decoded without checking their Merkle paths, since the payload
  * hash checks the result; that saves one hash pass over every byte. Paths are checked only to assign blame.
  */
-public final class ChunkSet {
+final class ChunkSet {
     /** {@code proof} is null for a pulled data chunk. */
     record Piece(
             int sender, int index, Bytes data, @Nullable List<Hash> proof) {
@@ -59,7 +59,7 @@ public final class ChunkSet {
     }
 
     /** Returns the index of the chunk that {@code leader} assigns to {@code follower}. */
-    public static int getChunkIndex(int follower, int leader) {
+    static int getChunkIndex(int follower, int leader) {
         return follower < leader ? follower : follower - 1;
     }
 
@@ -77,7 +77,7 @@ public final class ChunkSet {
         }
     }
 
-    public void add(Piece piece) {
+    void add(Piece piece) {
         pieces.computeIfAbsent(piece.index(), _ -> moveToBuffer(piece));
     }
 
@@ -85,12 +85,12 @@ public final class ChunkSet {
         pieces.remove(piece.index());
     }
 
-    public int getMissingCount() {
+    int getMissingCount() {
         return Math.max(0, header.header().payload().dataChunkCount() - pieces.size());
     }
 
     /** Returns just enough absent data chunks to complete the set. */
-    public MemberSet selectMissingIndexes() {
+    MemberSet selectMissingIndexes() {
         return MemberSet.of(IntStream.range(0, chunkCount)
                 .filter(index -> !pieces.containsKey(index))
                 .limit(getMissingCount())
@@ -117,6 +117,14 @@ public final class ChunkSet {
                                     .filter(piece -> !piece.isProven(descriptor, chunkCount))
                                     .toList());
         };
+    }
+
+    boolean contains(int index) {
+        return pieces.containsKey(index);
+    }
+
+    boolean isEmpty() {
+        return pieces.isEmpty();
     }
 
     private byte[] createBuffer() {

@@ -2,19 +2,37 @@ package org.balvane.auditlog.consensus.dissemination;
 
 import java.util.List;
 import org.balvane.auditlog.consensus.message.Chunk;
+import org.balvane.auditlog.consensus.runtime.Context;
 import org.balvane.auditlog.format.MemberSet;
 import org.jspecify.annotations.Nullable;
 
 /** The chunks of one block that this node has sent or received. */
 public final class ChunkState {
     /** Present while the current leader's chunks are being collected. */
-    public @Nullable ChunkSet chunks;
+    @Nullable
+    ChunkSet chunks;
+
+    /** At the leader all chunks, by index; at a follower the one that it relayed. */
+    List<Chunk> sentChunks = List.of();
+
+    /** When a new chunk last arrived, or this node last asked for some. */
+    long activeMillis;
+
+    /** The rounds of requests since a new chunk last arrived. */
+    int failedRoundCount;
+
+    /** The holders that were asked for data chunks. */
+    MemberSet askedHolders = MemberSet.EMPTY;
 
     /** The peers that have asked this node for chunks of the block. */
-    public MemberSet chunkRequesters = MemberSet.EMPTY;
+    MemberSet requesters = MemberSet.EMPTY;
 
-    /** At its leader: the chunks as they were sent, and the followers that were sent theirs again. */
-    public List<Chunk> sentChunks = List.of();
+    /** The peers that were answered since {@link #answeredMillis}. */
+    MemberSet answeredPeers = MemberSet.EMPTY;
 
-    public MemberSet resuppliedFollowers = MemberSet.EMPTY;
+    long answeredMillis = Context.NEVER;
+
+    public boolean isCollecting() {
+        return chunks != null;
+    }
 }

@@ -5,10 +5,9 @@ import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.IntUnaryOperator;
-import java.util.stream.IntStream;
+import java.util.function.Function;
+import org.balvane.auditlog.consensus.dissemination.Dissemination;
 import org.balvane.auditlog.consensus.mempool.BundlePool;
-import org.balvane.auditlog.consensus.message.Chunk;
 import org.balvane.auditlog.format.Block;
 import org.balvane.auditlog.format.BlockHeader;
 import org.balvane.auditlog.format.Bundle;
@@ -18,17 +17,12 @@ import org.balvane.auditlog.format.ClientId;
 import org.balvane.auditlog.format.Committee;
 import org.balvane.auditlog.format.ControlRecord;
 import org.balvane.auditlog.format.Handover;
-import org.balvane.auditlog.format.Hash;
 import org.balvane.auditlog.format.Leadership;
 import org.balvane.auditlog.format.PayloadDescriptor;
 import org.balvane.auditlog.format.PublicKey;
 import org.balvane.auditlog.format.SignedConfiguration;
 import org.balvane.auditlog.format.SignedHeader;
 import org.balvane.auditlog.format.Signer;
-import org.balvane.auditlog.format.coding.ReedSolomon;
-import org.balvane.auditlog.format.merkle.MemoryTree;
-import org.balvane.auditlog.format.merkle.MerkleHashes;
-import org.balvane.auditlog.format.merkle.MerkleProofs;
 import org.balvane.auditlog.ledger.BlockBuilder;
 import org.balvane.auditlog.ledger.Draft;
 import org.balvane.auditlog.ledger.InvalidBlockException;
@@ -44,16 +38,16 @@ record BlockAssembly(
         List<ControlRecord> records,
         List<BundlePool.Run> runs,
         Handover handover,
-        IntUnaryOperator codeRule) {
+        Function<Bytes, Dissemination.Encoding> encoder) {
     /**
-     * @param chunks by chunk index; empty if the block is uncoded
+     *
      * @param forgedRuns runs with an invalid signature or a key of another shard, which no honest node forwards
      * @param refusedRuns runs that the ledger does not allow
      */
     record Result(
             Block block,
             LedgerState state,
-            List<Chunk> chunks,
+            Dissemination.Encoding encoding,
             List<BundlePool.Run> forgedRuns,
             List<BundlePool.Run> refusedRuns) {}
 
@@ -62,14 +56,7 @@ record BlockAssembly(
         List<BundlePool.Run> refusedRuns = new ArrayList<>();
         Draft draft = createDraft(forgedRuns, refusedRuns);
         Bytes payload = draft.payload().encode();
-        int dataChunkCount =
-                parent.getHeader().height() < leadership.startHeight() ? 0 : codeRule.applyAsInt(payload.length());
-        List<Bytes> pieces = dataChunkCount == 0
-                ? List.of()
-                : ReedSolomon.encode(payload, dataChunkCount, committee.getMemberCount() - 1);
-        MemoryTree chunkTree =
-                new MemoryTree(pieces.stream().map(MerkleHashes::hashLeaf).toList());
-        Hash chunkRoot = pieces.isEmpty() ? Hash.ZERO : MerkleProofs.computeRoot(chunkTree, pieces.size());
+        Dissemination.Encoding encoding = encoder.apply(payload);
         SignedHeader header = SignedHeader.sign(
                 new BlockHeader(
                         committee.origin(),
@@ -77,20 +64,16 @@ record BlockAssembly(
                         parent.getHeader().height() + 1,
                         parent.getId().hash(),
                         new PayloadDescriptor(
-                                draft.payload().computeHash(), payload.length(), dataChunkCount, chunkRoot),
+                                draft.payload().computeHash(),
+                                payload.length(),
+                                encoding.dataChunkCount(),
+                                encoding.chunkRoot()),
                         draft.summary(),
                         draft.handover()),
                 signer);
-        List<Chunk> chunks = IntStream.range(0, pieces.size())
-                .mapToObj(index -> new Chunk(
-                        header,
-                        index,
-                        MerkleProofs.buildInclusionProof(chunkTree, index, pieces.size()),
-                        pieces.get(index)))
-                .toList();
         Block block = new Block(header, draft.payload(), payload);
         try {
-            return new Result(block, parent.apply(block, Validation.TRUSTED), chunks, forgedRuns, refusedRuns);
+            return new Result(block, parent.apply(block, Validation.TRUSTED), encoding, forgedRuns, refusedRuns);
         } catch (InvalidBlockException e) {
             throw new IllegalStateException(
                     "the leader built an invalid block at height "

@@ -1,17 +1,13 @@
 package org.balvane.auditlog.consensus.leader;
 
 import java.util.List;
-import org.balvane.auditlog.consensus.dissemination.BlockPacer;
-import org.balvane.auditlog.consensus.dissemination.ChunkSet;
-import org.balvane.auditlog.consensus.dissemination.ChunkState;
+import org.balvane.auditlog.consensus.dissemination.Dissemination;
 import org.balvane.auditlog.consensus.mempool.BundlePool;
 import org.balvane.auditlog.consensus.mempool.RecordPool;
-import org.balvane.auditlog.consensus.message.Proposal;
-import org.balvane.auditlog.consensus.progress.Peers;
+import org.balvane.auditlog.consensus.pacemaker.Timeouts;
 import org.balvane.auditlog.consensus.runtime.Alarm;
 import org.balvane.auditlog.consensus.runtime.Context;
 import org.balvane.auditlog.consensus.safety.BlockKey;
-import org.balvane.auditlog.consensus.safety.BlockTable;
 import org.balvane.auditlog.consensus.safety.BlockTree;
 import org.balvane.auditlog.consensus.safety.BlockValidator;
 import org.balvane.auditlog.consensus.safety.HeaderRegistry;
@@ -28,15 +24,15 @@ import org.jspecify.annotations.Nullable;
 /** The leader's part: cuts one chain of blocks in a term that this boot has won, and sends them. */
 public final class Proposer {
     private final Context context;
-    private final Peers peers;
-    private final BlockTable<ChunkState> chunkStates;
+    private final Timeouts timeouts;
+    private final Dissemination dissemination;
     private final BlockTree tree;
     private final VoteJournal votes;
     private final HeaderRegistry headers;
     private final BlockValidator validator;
     private final BundlePool pool;
     private final RecordPool records;
-    private final BlockPacer pacer;
+    private final BlockSchedule schedule;
     private final Alarm alarm;
 
     /** The state after the newest block of this term. Only one block per height is ever assembled, on top of it. */
@@ -48,25 +44,25 @@ public final class Proposer {
 
     public Proposer(
             Context context,
-            Peers peers,
-            BlockTable<ChunkState> chunkStates,
+            Timeouts timeouts,
+            Dissemination dissemination,
             BlockTree tree,
             VoteJournal votes,
             HeaderRegistry headers,
             BlockValidator validator,
             BundlePool pool,
             RecordPool records,
-            BlockPacer pacer) {
+            BlockSchedule schedule) {
         this.context = context;
-        this.peers = peers;
-        this.chunkStates = chunkStates;
+        this.timeouts = timeouts;
+        this.dissemination = dissemination;
         this.tree = tree;
         this.votes = votes;
         this.headers = headers;
         this.validator = validator;
         this.pool = pool;
         this.records = records;
-        this.pacer = pacer;
+        this.schedule = schedule;
         this.alarm = new Alarm(context);
     }
 
@@ -138,20 +134,23 @@ public final class Proposer {
         boolean isRequired =
                 requestedHandover != Handover.NONE || parent.getHeader().isTermStart();
         boolean isUrgent = pool.hasWork() || isRequired;
-        long dueMillis = cutMillis + (isUrgent ? pacer.getIntervalMillis() : pacer.getIdleIntervalMillis());
+        long dueMillis = cutMillis + (isUrgent ? schedule.getIntervalMillis() : timeouts.getIdleIntervalMillis());
+        if (!isRequired) {
+            dueMillis = Math.max(dueMillis, context.getTimeMillis() + schedule.getUplinkWaitMillis());
+        }
         if (context.getTimeMillis() < dueMillis) {
             alarm.setNoLaterThan(dueMillis);
             return;
         }
         Leadership leadership = parent.getHeader().leadership();
-        long byteLimit = pacer.getByteLimit(parent, leadership.startHeight());
+        long byteLimit = schedule.getByteLimit(parent, leadership.startHeight());
         if (byteLimit == 0 && !isRequired) {
             return;
         }
         // Entries take the log time of their block, and there is none until the first scoring window closes.
         boolean hasLogTime = parent.getHeader().summary().window() > 0;
         List<BundlePool.Run> runs = hasLogTime ? pool.select(parent, byteLimit) : List.of();
-        if (!runs.isEmpty() || isRequired || context.getTimeMillis() - cutMillis >= pacer.getIdleIntervalMillis()) {
+        if (!runs.isEmpty() || isRequired || context.getTimeMillis() - cutMillis >= timeouts.getIdleIntervalMillis()) {
             assemble(parent, leadership, records.select(parent), runs, requestedHandover);
         }
     }
@@ -172,7 +171,7 @@ public final class Proposer {
                 selectedRecords,
                 runs,
                 handover,
-                pacer.getCodeRule(parent));
+                dissemination.createEncoder(parent, leadership));
         context.compute(assembly::assemble, result -> {
             if (votes.isCurrent(leadership.epoch(), leadership.term())) {
                 assembling = false;
@@ -184,19 +183,11 @@ public final class Proposer {
     private void propose(BlockAssembly.Result result) {
         Block block = result.block();
         tip = result.state();
-        pacer.recordProposal(block.encodedPayload().length());
-        if (result.chunks().isEmpty()) {
-            context.broadcast(new Proposal(block.signedHeader(), block.encodedPayload()));
-        } else {
-            for (int follower : context.others.subtract(peers.getFarBehind(tree.getRootHeight()))) {
-                context.send(follower, result.chunks().get(ChunkSet.getChunkIndex(follower, context.self)));
-            }
-        }
         headers.register(block.signedHeader());
         PendingBlock pending = tree.trackProposal(BlockKey.of(result.state().getId()), block.signedHeader());
+        result.encoding().send(block, pending);
         if (pending != null) {
 
-            chunkStates.get(pending).sentChunks = result.chunks();
             tree.setBlock(pending, block);
             // Behind a frozen tree or an unwritten parent, the validator writes the block later.
             if (!tree.isFrozen() && tree.findState(BlockKey.ofParent(block.header())) != null) {

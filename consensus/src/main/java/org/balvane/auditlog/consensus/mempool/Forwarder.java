@@ -8,12 +8,14 @@ import java.util.Objects;
 import java.util.SequencedSet;
 import java.util.TreeMap;
 import org.balvane.auditlog.consensus.Admission;
+import org.balvane.auditlog.consensus.congestion.BlockWindow;
+import org.balvane.auditlog.consensus.congestion.DeliveryWindow;
 import org.balvane.auditlog.consensus.message.Forward;
 import org.balvane.auditlog.consensus.message.ForwardRequest;
-import org.balvane.auditlog.consensus.progress.PipelineMetrics;
+import org.balvane.auditlog.consensus.pacemaker.Timeouts;
 import org.balvane.auditlog.consensus.runtime.Context;
-import org.balvane.auditlog.consensus.runtime.SlidingSum;
 import org.balvane.auditlog.consensus.safety.BlockTree;
+import org.balvane.auditlog.consensus.safety.PendingBlock;
 import org.balvane.auditlog.consensus.safety.VoteJournal;
 import org.balvane.auditlog.format.Bundle;
 import org.balvane.auditlog.format.ClientCertificate;
@@ -25,16 +27,13 @@ import org.jspecify.annotations.Nullable;
 
 /** The home node's part: admits bundles, sends them to the leader, and keeps them until they are checkpointed. */
 public final class Forwarder {
-    private static final long OWN_MEMBER_BYTES = 24 * 1024 * 1024;
+    private static final long OWN_MEMBER_BYTES = DeliveryWindow.MAX_BYTES;
     private static final long OTHER_MEMBER_BYTES = 4 * 1024 * 1024;
-    private static final long ALL_OTHER_MEMBERS_BYTES = 16 * 1024 * 1024;
+    private static final long ALL_OTHER_MEMBERS_BYTES = 4 * OTHER_MEMBER_BYTES;
 
     /** Shared by all home nodes, which send their whole windows at once when a term starts. */
     private static final long INITIAL_WINDOWS_BYTES = 6 * 1024 * 1024;
 
-    private static final long MAX_WINDOW_BYTES = 16 * 1024 * 1024;
-    private static final long RESEND_MILLIS = 250;
-    private static final long RESEND_BYTES = 128 * 1024;
     private static final long EXPIRY_MILLIS = 30_000;
 
     /** The oldest bundles that the log could take next, and how long ago the first was first sent to a leader. */
@@ -43,28 +42,36 @@ public final class Forwarder {
     /** The bundles that wait to be sent, and the size of those that were sent and are not checkpointed. */
     private static final class Window {
         final SequencedSet<QueuedBundle> unsent = new LinkedHashSet<>();
+        final DeliveryWindow limit = new DeliveryWindow();
         long outstandingBytes;
     }
 
     private final Context context;
+    private final BlockWindow blockWindow;
     private final BlockTree tree;
     private final VoteJournal votes;
-    private final PipelineMetrics metrics;
+    private final Timeouts timeouts;
     private final BundlePool pool;
     private final Map<ProducerId, ProducerQueue> queues = new TreeMap<>();
     /** For the own member, then for the others, whose clients could fill a window with bundles that the log never takes. */
     private final List<Window> windows = List.of(new Window(), new Window());
 
     private final long[] weightByMember;
-    private final SlidingSum completedBytes = new SlidingSum(1000);
     private long totalWeight;
     private @Nullable Election election;
 
-    public Forwarder(Context context, BlockTree tree, VoteJournal votes, PipelineMetrics metrics, BundlePool pool) {
+    public Forwarder(
+            Context context,
+            BlockWindow blockWindow,
+            BlockTree tree,
+            VoteJournal votes,
+            Timeouts timeouts,
+            BundlePool pool) {
         this.context = context;
+        this.blockWindow = blockWindow;
         this.tree = tree;
         this.votes = votes;
-        this.metrics = metrics;
+        this.timeouts = timeouts;
         this.pool = pool;
         this.weightByMember = new long[context.getCommittee().getMemberCount()];
     }
@@ -115,11 +122,11 @@ public final class Forwarder {
                 getWindow(queued.bundle.getProducer()).unsent.add(queued);
             }
         }
-        long windowBytes = Math.min(
-                MAX_WINDOW_BYTES,
-                INITIAL_WINDOWS_BYTES / weightByMember.length + completedBytes.get(context.getTimeMillis()));
+
         for (Window window : windows) {
-            while (election != null && !window.unsent.isEmpty() && window.outstandingBytes < windowBytes) {
+            while (election != null
+                    && !window.unsent.isEmpty()
+                    && window.outstandingBytes < window.limit.getBytes(getInitialWindowBytes())) {
                 send(window.unsent.getFirst());
             }
         }
@@ -129,7 +136,7 @@ public final class Forwarder {
     public void tick() {
         long now = context.getTimeMillis();
         LedgerState tip = tree.getTipState(votes.getTerm());
-        long timeoutMillis = RESEND_MILLIS + 2 * metrics.getBlockMillis() + getLeaderQueueMillis();
+
         queues.forEach((producer, queue) -> {
             queue.removeOlderThan(now - EXPIRY_MILLIS);
             long nextSequence = tip.getProducerState(producer).nextSequence();
@@ -137,6 +144,7 @@ public final class Forwarder {
                 queue.proposedMillis = now;
             }
             queue.proposedSequence = nextSequence;
+            long timeoutMillis = getResendMillis(queue, nextSequence);
             // While blocks carry the producer's earlier bundles, the later ones are queued at the leader and not lost.
             if (now - queue.proposedMillis >= timeoutMillis) {
                 if (nextSequence == queue.resentSequence) {
@@ -151,9 +159,10 @@ public final class Forwarder {
         advance();
     }
 
-    /** Returns how long a bundle may wait at an honest leader behind the windows of the other home nodes. */
-    long getLeaderQueueMillis() {
-        return metrics.getDrainMillis(INITIAL_WINDOWS_BYTES);
+    /** Returns what an honest leader may log before {@code bundle}: the blocks in flight, and as much for every member. */
+    long computePrecedingBytes(Bundle bundle) {
+        return tree.sumPayloadBytes(PendingBlock::isProposed)
+                + (long) weightByMember.length * bundle.getEncodedLength();
     }
 
     /** Drops the bundles of a producer that has left. It submits them elsewhere, and two copies would be forwarded. */
@@ -181,7 +190,8 @@ public final class Forwarder {
             Window window = getWindow(producer);
             long bytesBefore = window.outstandingBytes;
             queue.removeThrough(tree.getRoot().getProducerState(producer).nextSequence());
-            completedBytes.add(context.getTimeMillis(), bytesBefore - window.outstandingBytes);
+            window.limit.recordDelivery(
+                    context.getTimeMillis(), bytesBefore - window.outstandingBytes, 2 * blockWindow.getPeriodMillis());
             if (isNewEpoch
                     ? !isAppendable(producer, certificate)
                     : !tree.getRoot().canAppend(producer, certificate)) {
@@ -229,6 +239,26 @@ public final class Forwarder {
         LedgerState root = tree.getRoot();
         return root.canAppend(producer, certificate)
                 && (root.findClientKey(certificate.client()) != null || root.isAuthentic(certificate));
+    }
+
+    /** All home nodes together may begin with what the quorum can move in one period of the block window. */
+    private long getInitialWindowBytes() {
+        long periodMillis = blockWindow.getPeriodMillis();
+        return 1
+                + INITIAL_WINDOWS_BYTES
+                        * periodMillis
+                        / Math.max(periodMillis, timeouts.getTransferMillis(INITIAL_WINDOWS_BYTES) / 2)
+                        / weightByMember.length;
+    }
+
+    private long getResendMillis(ProducerQueue queue, long nextSequence) {
+        long precedingBytes = queue.getAfter(nextSequence).stream()
+                .findFirst()
+                .map(queued -> computePrecedingBytes(queued.bundle))
+                .orElse(0L);
+        return 2 * timeouts.getRetransmissionMillis()
+                + blockWindow.getBlockMillis()
+                + timeouts.getTransferMillis(precedingBytes) / 2;
     }
 
     private boolean isSameElection() {
@@ -281,7 +311,7 @@ public final class Forwarder {
                     : queued.sentMillis <= sentBeforeMillis;
             if (election == null
                     || !isDue
-                    || byteCount >= RESEND_BYTES
+                    || byteCount >= getInitialWindowBytes()
                     || queued.bundle.getFirstSequence() >= endSequence) {
                 break;
             }

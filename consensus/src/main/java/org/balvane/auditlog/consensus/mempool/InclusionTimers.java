@@ -2,11 +2,12 @@ package org.balvane.auditlog.consensus.mempool;
 
 import java.util.ArrayList;
 import java.util.List;
-import org.balvane.auditlog.consensus.pacemaker.TimeoutScale;
+import org.balvane.auditlog.consensus.pacemaker.Deadline;
+import org.balvane.auditlog.consensus.pacemaker.Timeouts;
 import org.balvane.auditlog.consensus.progress.HealthClock;
-import org.balvane.auditlog.consensus.progress.PipelineMetrics;
 import org.balvane.auditlog.consensus.runtime.Context;
 import org.balvane.auditlog.consensus.safety.BlockTree;
+import org.balvane.auditlog.consensus.safety.PendingBlock;
 import org.balvane.auditlog.consensus.safety.VoteJournal;
 import org.balvane.auditlog.ledger.LedgerState;
 
@@ -15,14 +16,9 @@ import org.balvane.auditlog.ledger.LedgerState;
  * can frame a leader by hiding an item from it. Nothing resets a timer; it ends when the item is no longer open.
  */
 public final class InclusionTimers {
-    private static final long TIMEOUT_MILLIS = 3000;
-    private static final long FIRST_OFFER_MILLIS = 400;
-    private static final long OFFER_SPREAD_MILLIS = 1500;
-    private static final long NEW_LEADER_OFFER_SPREAD_MILLIS = 300;
-    private static final long OFFER_GRACE_MILLIS = 700;
 
-    /** The offer, the block's chunks, their relay and the prepare votes. */
-    private static final int OFFER_HOP_COUNT = 4;
+    /** In turnaround times: one for the leader alone, one in which the peers offer the item, and one for the last offer. */
+    private static final int TURNAROUND_COUNT = 3;
 
     /** Something that the log should take. */
     interface Claim {
@@ -31,9 +27,9 @@ public final class InclusionTimers {
 
         void offerToLeader();
 
-        /** Returns whether copies from all peers could fill the leader's link. */
-        default boolean isLarge() {
-            return false;
+        /** Returns the payload bytes that an honest leader may log first. */
+        default long getPrecedingBytes() {
+            return 0;
         }
 
         /** Returns whether overload explains the delay. */
@@ -63,25 +59,18 @@ public final class InclusionTimers {
     private final BlockTree tree;
     private final VoteJournal votes;
     private final HealthClock health;
-    private final PipelineMetrics metrics;
-    private final TimeoutScale scale;
+    private final Timeouts timeouts;
     private final List<Timer> timers = new ArrayList<>();
     private long spreadStartMillis;
     private boolean expired;
+    private long overdueMillis;
 
-    public InclusionTimers(
-            Context context,
-            BlockTree tree,
-            VoteJournal votes,
-            HealthClock health,
-            PipelineMetrics metrics,
-            TimeoutScale scale) {
+    public InclusionTimers(Context context, BlockTree tree, VoteJournal votes, HealthClock health, Timeouts timeouts) {
         this.context = context;
         this.tree = tree;
         this.votes = votes;
         this.health = health;
-        this.metrics = metrics;
-        this.scale = scale;
+        this.timeouts = timeouts;
     }
 
     public void start(Claim claim) {
@@ -94,6 +83,7 @@ public final class InclusionTimers {
 
     public void onTermChange() {
         expired = false;
+        overdueMillis = 0;
         spreadStartMillis = health.getMillis();
         timers.forEach(timer -> {
             timer.firstOfferMillis = Long.MAX_VALUE;
@@ -106,49 +96,55 @@ public final class InclusionTimers {
         expired = false;
     }
 
+    /** Returns how long the current leader has had an overdue item from this node. */
+    public long getOverdueMillis() {
+        return overdueMillis;
+    }
+
     public void tick() {
         long now = health.getMillis();
         expired = false;
-        if (votes.getLeader() < 0) {
-            // The spread counts from the election, unless liars may be delaying that.
-            spreadStartMillis = scale.isInStalledRun() ? spreadStartMillis : now;
+        overdueMillis = 0;
+        if (votes.getLeader() < 0 || timers.isEmpty()) {
             return;
         }
         LedgerState tip = tree.getTipState(votes.getTerm());
         LedgerState prepared = tree.getPreparedState(votes.getTerm());
         // A node that is behind cannot know what the log holds.
         boolean isCurrent = tree.getBlocks().stream().noneMatch(block -> block.findCheckpointSignatures() != null);
-        long stretchMillis = metrics.getStretchMillis() + metrics.getBlockMillis();
+        long inFlightBytes = tree.sumPayloadBytes(PendingBlock::isProposed);
         // One offer per tick bounds what the leader receives when it lacks many items.
         boolean hasOffered = false;
         for (Timer timer : timers) {
+            long precedingBytes = Math.max(inFlightBytes, timer.claim.getPrecedingBytes());
+            long turnaroundMillis = timeouts.getTurnaroundMillis(precedingBytes);
+            long graceMillis = timeouts.getMillis(Deadline.INCLUSION, precedingBytes);
             if ((votes.getLeader() == context.self
-                            || (!hasOffered && now >= getOfferMillis(timer, stretchMillis) && !timer.claim.isExcused()))
-                    && now - timer.lastOfferMillis >= 2 * OFFER_GRACE_MILLIS
+                            || (!hasOffered
+                                    && now >= getOfferMillis(timer, turnaroundMillis)
+                                    && !timer.claim.isExcused()))
+                    && now - timer.lastOfferMillis >= turnaroundMillis
                     && timer.claim.isOpen(tip)) {
                 timer.firstOfferMillis = Math.min(timer.firstOfferMillis, now);
                 timer.lastOfferMillis = now;
                 timer.claim.offerToLeader();
                 hasOffered = true;
             }
-            expired |= isCurrent
-                    && now - timer.startedMillis >= TIMEOUT_MILLIS + stretchMillis
-                    && now - timer.firstOfferMillis >= scale.limit(OFFER_GRACE_MILLIS + stretchMillis, OFFER_HOP_COUNT)
+            if (isCurrent
+                    && now - timer.startedMillis >= TURNAROUND_COUNT * turnaroundMillis
                     && timer.claim.isOpen(prepared)
-                    && !timer.claim.isExcused();
+                    && !timer.claim.isExcused()) {
+                overdueMillis = Math.max(overdueMillis, now - timer.firstOfferMillis);
+                expired |= now - timer.firstOfferMillis >= graceMillis;
+            }
         }
     }
 
-    /** The leader usually has the item too, so a large one is offered only once a slow leader would have taken it. */
-    private long getOfferMillis(Timer timer, long stretchMillis) {
-        boolean isDelayed = timer.claim.isLarge() && !scale.isInStalledRun();
-        // The cube root leaves few early offers, which are enough if the leader lacks the item.
-        double rank = isDelayed ? StrictMath.cbrt(timer.offerRank) : timer.offerRank;
-        return (isDelayed ? stretchMillis : 0)
-                + Math.max(
-                        timer.startedMillis
-                                + (isDelayed ? 2 : 1) * FIRST_OFFER_MILLIS
-                                + (long) (rank * OFFER_SPREAD_MILLIS),
-                        spreadStartMillis + (long) (rank * scale.limit(NEW_LEADER_OFFER_SPREAD_MILLIS, 0)));
+    /** The leader usually has the item too. The cube root leaves few early offers, which are enough if it does not. */
+    private long getOfferMillis(Timer timer, long turnaroundMillis) {
+        double rank = StrictMath.cbrt(timer.offerRank);
+        return Math.max(
+                timer.startedMillis + (long) ((0.5 + rank) * turnaroundMillis),
+                spreadStartMillis + (long) (rank * timeouts.getMillis(Deadline.ELECTION, 0) / 2));
     }
 }

@@ -9,7 +9,7 @@ import org.balvane.auditlog.format.Limits;
 import org.balvane.auditlog.format.SignedHeader;
 
 /** One erasure-coded piece of a payload, with its Merkle path to the header's chunk root. */
-public record Chunk(SignedHeader header, int index, List<Hash> proof, Bytes data) implements Message {
+public record Chunk(SignedHeader header, int index, List<Hash> proof, Bytes data) implements DisseminationMessage {
 
     static Chunk readFrom(Decoder decoder) {
         return new Chunk(
@@ -22,6 +22,16 @@ public record Chunk(SignedHeader header, int index, List<Hash> proof, Bytes data
     @Override
     public Delivery getDelivery() {
         return Delivery.CHUNK;
+    }
+
+    @Override
+    public Priority getPriority() {
+        return Priority.LIVE;
+    }
+
+    @Override
+    public int getDataLength() {
+        return data.length();
     }
 
     @Override

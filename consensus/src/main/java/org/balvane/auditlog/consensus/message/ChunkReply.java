@@ -6,8 +6,8 @@ import org.balvane.auditlog.format.Encoder;
 import org.balvane.auditlog.format.Hash;
 import org.balvane.auditlog.format.Limits;
 
-/** A data chunk without a Merkle path, in answer to a {@link PayloadRequest}. */
-public record ChunkReply(long height, Hash hash, int index, Bytes data) implements Message {
+/** A data chunk without a Merkle path, in answer to a {@link ChunkRequest}. */
+public record ChunkReply(long height, Hash hash, int index, Bytes data) implements DisseminationMessage {
 
     static ChunkReply readFrom(Decoder decoder) {
         return new ChunkReply(
@@ -20,6 +20,16 @@ public record ChunkReply(long height, Hash hash, int index, Bytes data) implemen
     @Override
     public Delivery getDelivery() {
         return Delivery.FORWARD;
+    }
+
+    @Override
+    public Priority getPriority() {
+        return Priority.REPAIR;
+    }
+
+    @Override
+    public int getDataLength() {
+        return data.length();
     }
 
     @Override

@@ -18,6 +18,16 @@ public record Escalation(ClientCertificate certificate, Bundle bundle) implement
     }
 
     @Override
+    public Priority getPriority() {
+        return Priority.REPAIR;
+    }
+
+    @Override
+    public int getDataLength() {
+        return bundle.getEncodedLength();
+    }
+
+    @Override
     public void writeTo(Encoder encoder) {
         encoder.write(certificate).write(bundle);
     }

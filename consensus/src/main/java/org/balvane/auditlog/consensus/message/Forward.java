@@ -23,6 +23,16 @@ public record Forward(int epoch, long term, @Nullable ClientCertificate certific
     }
 
     @Override
+    public Priority getPriority() {
+        return Priority.FORWARD;
+    }
+
+    @Override
+    public int getDataLength() {
+        return bundle.getEncodedLength();
+    }
+
+    @Override
     public void writeTo(Encoder encoder) {
         encoder.writeU32(epoch).writeI64(term).writeNullable(certificate).write(bundle);
     }

@@ -6,8 +6,8 @@ import org.balvane.auditlog.format.TaggedCodec;
 
 /** A message between two nodes of one shard. The transport authenticates its sender and negotiates the version. */
 public sealed interface Message extends Encodable
-        permits Chunk,
-                Proposal,
+        permits DisseminationMessage,
+                Heartbeat,
                 Prepare,
                 EarlyPrepare,
                 Commit,
@@ -31,7 +31,6 @@ public sealed interface Message extends Encodable
                 RangeReply,
                 PayloadRequest,
                 PayloadReply,
-                ChunkReply,
                 HistoryMissing,
                 SnapshotRequest,
                 SnapshotReply,
@@ -67,9 +66,27 @@ public sealed interface Message extends Encodable
             .register(26, SnapshotReply.class, SnapshotReply::readFrom, SnapshotReply.MAX_SNAPSHOT_BYTES)
             .register(27, VoteRequest.class, decoder -> new VoteRequest())
             .register(28, TentativeCheckpointVote.class, TentativeCheckpointVote::readFrom)
-            .register(29, EarlyPrepare.class, EarlyPrepare::readFrom);
+            .register(29, EarlyPrepare.class, EarlyPrepare::readFrom)
+            .register(30, Heartbeat.class, Heartbeat::readFrom)
+            .register(31, ChunkRequest.class, ChunkRequest::readFrom);
+
+    int PACKET_BYTES = 1500;
 
     default Delivery getDelivery() {
         return Delivery.CONTROL;
+    }
+
+    default Priority getPriority() {
+        return Priority.CONTROL;
+    }
+
+    /** Returns the length of the entries or the chunk that it carries. */
+    default int getDataLength() {
+        return 0;
+    }
+
+    /** Returns about what it takes of a link: data comes with a header and a packet of parity, and a vote is a short packet. */
+    default int estimateWireBytes() {
+        return getDataLength() + (getPriority() == Priority.CONTROL ? PACKET_BYTES / 8 : PACKET_BYTES);
     }
 }

@@ -19,6 +19,16 @@ public record PayloadReply(SignedHeader header, Bytes payload) implements Messag
     }
 
     @Override
+    public Priority getPriority() {
+        return Priority.CATCH_UP;
+    }
+
+    @Override
+    public int getDataLength() {
+        return payload.length();
+    }
+
+    @Override
     public void writeTo(Encoder encoder) {
         encoder.write(header).write(payload);
     }

@@ -7,7 +7,7 @@ import org.balvane.auditlog.format.Limits;
 import org.balvane.auditlog.format.SignedHeader;
 
 /** A whole block from its leader. A term-start block follows its election on the same ordered connection. */
-public record Proposal(SignedHeader header, Bytes payload) implements Message {
+public record Proposal(SignedHeader header, Bytes payload) implements DisseminationMessage {
 
     static Proposal readFrom(Decoder decoder) {
         return new Proposal(SignedHeader.readFrom(decoder), decoder.readBytes("payload", Limits.MAX_PAYLOAD_BYTES));
@@ -18,6 +18,16 @@ public record Proposal(SignedHeader header, Bytes payload) implements Message {
         return header.header().isTermStart()
                 ? Delivery.CONTROL
                 : payload.length() <= 128 * 1024 ? Delivery.FORWARD : Delivery.BULK;
+    }
+
+    @Override
+    public Priority getPriority() {
+        return header.header().isTermStart() ? Priority.CONTROL : Priority.LIVE;
+    }
+
+    @Override
+    public int getDataLength() {
+        return payload.length();
     }
 
     @Override

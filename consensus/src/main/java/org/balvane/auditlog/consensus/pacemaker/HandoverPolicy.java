@@ -3,11 +3,14 @@ package org.balvane.auditlog.consensus.pacemaker;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.balvane.auditlog.consensus.congestion.Uplink;
 import org.balvane.auditlog.consensus.leader.Proposer;
-import org.balvane.auditlog.consensus.progress.Peers;
-import org.balvane.auditlog.consensus.progress.PipelineMetrics;
+import org.balvane.auditlog.consensus.progress.Debouncer;
+import org.balvane.auditlog.consensus.progress.NetworkEstimator;
+import org.balvane.auditlog.consensus.progress.ProgressTracker;
 import org.balvane.auditlog.consensus.runtime.Context;
 import org.balvane.auditlog.consensus.safety.BlockTree;
+import org.balvane.auditlog.consensus.safety.Committer;
 import org.balvane.auditlog.consensus.safety.VoteJournal;
 import org.balvane.auditlog.format.Block;
 import org.balvane.auditlog.format.BlockHeader;
@@ -18,10 +21,6 @@ import org.balvane.auditlog.format.Report;
 
 /** Makes the leader hand over when its own disk or link is slow, and renew its term when a node has an old disk. */
 public final class HandoverPolicy {
-    private static final long SLOW_WRITE_MILLIS = 250;
-    private static final long SLOW_DISSEMINATION_MILLIS = 400;
-    /** Well below {@link #DEGRADED_FOR_MILLIS}, so that a split without any quorum causes no handover. */
-    private static final long RECENT_CHECKPOINT_MILLIS = 2500;
 
     /** Degraded time counts up and other time counts down, so occasional stalls never add up to this. */
     private static final long DEGRADED_FOR_MILLIS = 4000;
@@ -29,44 +28,52 @@ public final class HandoverPolicy {
     /** If the previous leader also left for slowness, the cause is probably not this one. */
     private static final long MIN_SPACING_MILLIS = 60_000;
 
-    private static final long MAX_SPACING_MILLIS = 16 * 60_000;
+    private static final long MAX_SPACING_MILLIS = 16 * MIN_SPACING_MILLIS;
 
     /** A liar can claim a rollback, so each member's claim ends at most one term a day. */
     private static final long ROLLBACK_SPACING_MILLIS = 24 * 3_600_000;
 
+    /** More than the pacing rates of nodes on equal links differ. */
+    private static final int NARROW_LINK_FACTOR = 4;
+
     private final Context context;
-    private final Peers peers;
+    private final Uplink uplink;
+    private final Committer committer;
+    private final ProgressTracker progress;
     private final BlockTree tree;
     private final VoteJournal votes;
-    private final PipelineMetrics metrics;
+    private final NetworkEstimator estimator;
     private final Proposer proposer;
     private final Map<Integer, Long> rollbackHandoverMillis = new HashMap<>();
     private MemberSet rolledBack = MemberSet.EMPTY;
     private BlockHeader previousHeader;
     private long tenureStartMillis;
     private long spacingMillis;
-    private long degradedMillis;
-    private long checkpointMillis = Context.NEVER;
+    private Debouncer degraded = new Debouncer(DEGRADED_FOR_MILLIS);
 
     public HandoverPolicy(
             Context context,
-            Peers peers,
+            Uplink uplink,
+            Committer committer,
+            ProgressTracker progress,
             BlockTree tree,
             VoteJournal votes,
-            PipelineMetrics metrics,
+            NetworkEstimator estimator,
             Proposer proposer) {
         this.context = context;
-        this.peers = peers;
+        this.uplink = uplink;
+        this.committer = committer;
+        this.progress = progress;
         this.tree = tree;
         this.votes = votes;
-        this.metrics = metrics;
+        this.estimator = estimator;
         this.proposer = proposer;
         this.previousHeader = tree.getRoot().getHeader();
     }
 
     public void onCheckpoint(List<Block> blocks) {
         long now = context.getTimeMillis();
-        checkpointMillis = now;
+
         for (Block block : blocks) {
             Handover handover = block.header().handover();
             if (handover == Handover.ROLLBACK) {
@@ -80,7 +87,7 @@ public final class HandoverPolicy {
                 rolledBack = MemberSet.EMPTY;
                 if (!previousHeader.isTermRenewedBy(block.header().leader())) {
                     tenureStartMillis = now;
-                    degradedMillis = 0;
+                    degraded = new Debouncer(DEGRADED_FOR_MILLIS);
                 }
             }
             previousHeader = block.header();
@@ -101,10 +108,8 @@ public final class HandoverPolicy {
         if (!proposer.isLeader() || tree.getRoot().getHeader().term() != votes.getTerm()) {
             return;
         }
-        long stepMillis =
-                isDiskSlow() || isLinkSlow() || isPartlyCutOff() ? Context.TICK_MILLIS : -Context.TICK_MILLIS / 2;
-        degradedMillis = Math.clamp(degradedMillis + stepMillis, 0, DEGRADED_FOR_MILLIS);
-        if (degradedMillis == DEGRADED_FOR_MILLIS && now - tenureStartMillis >= spacingMillis) {
+        degraded.update(isSlow() || isLinkNarrow() || isPartlyCutOff());
+        if (degraded.isSet() && now - tenureStartMillis >= spacingMillis) {
             proposer.requestHandover(Handover.DEGRADED);
         }
         if (!rolledBack.isEmpty() && tree.getRoot().canRenewTerm()) {
@@ -112,29 +117,28 @@ public final class HandoverPolicy {
         }
     }
 
-    /** The quorum finished voting on a block long before this node's disk finished one write. */
-    private boolean isDiskSlow() {
-        return context.getOldestWriteAgeMillis() >= SLOW_WRITE_MILLIS
-                && tree.getBlocks().stream()
-                        .anyMatch(block -> block.findCheckpointSignatures() != null
-                                && context.getTimeMillis() - block.getCertifiedMillis() >= SLOW_WRITE_MILLIS / 2);
-    }
-
     /**
      * Relays keep this node's blocks committing, although many home nodes cannot forward to it. Liars and one lossy link
      * are too few for that.
      */
     private boolean isPartlyCutOff() {
-        int silentCount = context.others.subtract(peers.getReachable()).size();
+        int silentCount = context.others.subtract(progress.getReachable()).size();
         return silentCount > context.getCommittee().getFaultLimit() + 1 + context.getStragglerLimit()
-                && context.getTimeMillis() - checkpointMillis < RECENT_CHECKPOINT_MILLIS;
+                && context.getTimeMillis() - committer.getCommittedMillis()
+                        < DEGRADED_FOR_MILLIS - ProgressTracker.SILENCE_MILLIS;
     }
 
-    /** The quorum prepares long after this node, which then votes quickly, and overload does not explain it. */
-    private boolean isLinkSlow() {
-        long disseminationMillis = metrics.getVoteMillis() - metrics.getCommitMillis();
-        return disseminationMillis >= SLOW_DISSEMINATION_MILLIS
-                && disseminationMillis >= 8 * metrics.getCommitMillis()
-                && !metrics.isThroughputSufficient();
+    /** Most members reach their quorum, and sync, in under half of this node's time and by a noticeable margin. */
+    private boolean isSlow() {
+        long limitMillis = estimator.getHopMillis() / 2 - Context.TICK_MILLIS;
+        return 2 * estimator.countPeers(heartbeat -> heartbeat.hopMillis() < limitMillis)
+                > context.getCommittee().getMemberCount();
+    }
+
+    /** This node's link limits the shard, and a whole quorum without this node could send several times as fast. */
+    private boolean isLinkNarrow() {
+        return uplink.isSaturated()
+                && estimator.countPeers(heartbeat -> heartbeat.pacingRate() > NARROW_LINK_FACTOR * uplink.getRate())
+                        >= context.getQuorum();
     }
 }

@@ -3,15 +3,16 @@ package org.balvane.auditlog.consensus.pacemaker;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Deque;
-import org.balvane.auditlog.consensus.mempool.Forwarder;
+import org.balvane.auditlog.consensus.mempool.CensorshipDetector;
 import org.balvane.auditlog.consensus.mempool.RecordPool;
 import org.balvane.auditlog.consensus.progress.HealthClock;
-import org.balvane.auditlog.consensus.progress.Peers;
-import org.balvane.auditlog.consensus.progress.PipelineMetrics;
+import org.balvane.auditlog.consensus.progress.PeerState;
+import org.balvane.auditlog.consensus.progress.ProgressTracker;
 import org.balvane.auditlog.consensus.recovery.Recovery;
 import org.balvane.auditlog.consensus.runtime.Context;
 import org.balvane.auditlog.consensus.safety.BlockTree;
 import org.balvane.auditlog.consensus.safety.CertifiedHead;
+import org.balvane.auditlog.consensus.safety.PendingBlock;
 import org.balvane.auditlog.consensus.safety.VoteJournal;
 import org.balvane.auditlog.format.MemberSet;
 import org.balvane.auditlog.format.Observation;
@@ -21,26 +22,19 @@ import org.jspecify.annotations.Nullable;
 
 /** Observes how far each peer's own votes trail this node's checkpoints, and signs one report per scoring window. */
 public final class Reporter {
-    private static final long FRESH_MILLIS = 1000;
-    private static final long LAGGING_MILLIS = 2000;
-    private static final long SLOW_TURNAROUND_MILLIS = 1000;
-    private static final long UNCONGESTED_BLOCK_MILLIS = 350;
-
-    private record HeightSample(long healthMillis, long height) {}
 
     private record OpenWindow(long window, long dueMillis) {}
 
     private final Context context;
-    private final Peers peers;
+    private final ProgressTracker progress;
     private final BlockTree tree;
     private final VoteJournal votes;
     private final CertifiedHead head;
     private final HealthClock health;
-    private final PipelineMetrics metrics;
+    private final Timeouts timeouts;
     private final RecordPool records;
-    private final Forwarder forwarder;
+    private final CensorshipDetector censorship;
     private final Recovery recovery;
-    private final Deque<HeightSample> heights = new ArrayDeque<>();
     private final Deque<OpenWindow> unreported = new ArrayDeque<>();
     private final int[] freshCounts;
     private final int[] laggingCounts;
@@ -55,24 +49,24 @@ public final class Reporter {
 
     public Reporter(
             Context context,
-            Peers peers,
+            ProgressTracker progress,
             BlockTree tree,
             VoteJournal votes,
             CertifiedHead head,
             HealthClock health,
-            PipelineMetrics metrics,
+            Timeouts timeouts,
             RecordPool records,
-            Forwarder forwarder,
+            CensorshipDetector censorship,
             Recovery recovery) {
         this.context = context;
-        this.peers = peers;
+        this.progress = progress;
         this.tree = tree;
         this.votes = votes;
         this.head = head;
         this.health = health;
-        this.metrics = metrics;
+        this.timeouts = timeouts;
         this.records = records;
-        this.forwarder = forwarder;
+        this.censorship = censorship;
         this.recovery = recovery;
         this.freshCounts = new int[context.getCommittee().getMemberCount()];
         this.laggingCounts = new int[freshCounts.length];
@@ -99,7 +93,7 @@ public final class Reporter {
     }
 
     public void tick() {
-        if (health.isRunning() && head.getHeight() - tree.getRootHeight() <= 8) {
+        if (health.isRunning() && progress.classify(tree.getRootHeight()) == PeerState.CURRENT) {
             recordSample();
         }
         if (context.canVote()
@@ -110,27 +104,18 @@ public final class Reporter {
     }
 
     private void recordSample() {
-        long now = health.getMillis();
-        slowTurnaround |=
-                pendingReport != null && now - pendingSinceMillis > SLOW_TURNAROUND_MILLIS + metrics.getStretchMillis();
-        heights.add(new HeightSample(now, tree.getRootHeight()));
-        long laggingHeight = -1;
-        while (heights.getFirst().healthMillis() <= now - LAGGING_MILLIS) {
-            laggingHeight = heights.removeFirst().height();
-        }
-        if (laggingHeight < 0) {
+        slowTurnaround |= pendingReport != null
+                && health.getMillis() - pendingSinceMillis
+                        > timeouts.getTurnaroundMillis(tree.sumPayloadBytes(PendingBlock::isProposed));
+        // A node that has just started has not seen any peer lag yet.
+        if (health.getMillis() < ProgressTracker.MAX_LAG_MILLIS) {
             return;
         }
-        long freshHeight = heights.stream()
-                .filter(sample -> sample.healthMillis() >= now - FRESH_MILLIS)
-                .findFirst()
-                .orElseThrow()
-                .height();
         sampleCount++;
-        for (int member = 0; member < freshCounts.length; member++) {
-            long votedHeight = peers.get(member).votedHeight;
-            freshCounts[member] += votedHeight >= freshHeight ? 1 : 0;
-            laggingCounts[member] += votedHeight < laggingHeight ? 1 : 0;
+        for (int member : context.others) {
+            long lagMillis = progress.getLagMillis(member);
+            freshCounts[member] += lagMillis <= ProgressTracker.MAX_LAG_MILLIS / 2 ? 1 : 0;
+            laggingCounts[member] += lagMillis > ProgressTracker.MAX_LAG_MILLIS ? 1 : 0;
         }
     }
 
@@ -142,7 +127,7 @@ public final class Reporter {
                 selectMajority(freshCounts),
                 selectMajority(laggingCounts),
                 votes.getTerm(),
-                isLeaderSlow(),
+                head.isTermEstablished() && (slowTurnaround || censorship.isMemberStarved()),
                 recovery.isRolledBack());
         Report report = Report.sign(context.getOrigin(), context.self, observation, context.getSigner());
         records.publish(report);
@@ -154,15 +139,6 @@ public final class Reporter {
         Arrays.fill(laggingCounts, 0);
         sampleCount = 0;
         slowTurnaround = false;
-    }
-
-    /** The leader is slow if it delays this node's report, or its bundles while blocks pass quickly and carry little. */
-    private boolean isLeaderSlow() {
-        Forwarder.Backlog backlog = forwarder.findBacklog(1);
-        boolean delaysBundles = backlog != null
-                && backlog.waitedMillis() > SLOW_TURNAROUND_MILLIS
-                && metrics.getBlockMillis() < UNCONGESTED_BLOCK_MILLIS;
-        return head.isTermEstablished() && !metrics.isThroughputSufficient() && (slowTurnaround || delaysBundles);
     }
 
     private MemberSet selectMajority(int[] counts) {

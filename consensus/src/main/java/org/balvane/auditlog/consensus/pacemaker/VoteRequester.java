@@ -2,7 +2,8 @@ package org.balvane.auditlog.consensus.pacemaker;
 
 import org.balvane.auditlog.consensus.message.Commit;
 import org.balvane.auditlog.consensus.message.VoteRequest;
-import org.balvane.auditlog.consensus.progress.Peers;
+import org.balvane.auditlog.consensus.progress.NetworkEstimator;
+import org.balvane.auditlog.consensus.progress.ProgressTracker;
 import org.balvane.auditlog.consensus.runtime.Context;
 import org.balvane.auditlog.consensus.safety.CertifiedHead;
 import org.balvane.auditlog.consensus.safety.CheckpointTally;
@@ -21,11 +22,10 @@ import org.jspecify.annotations.Nullable;
  * the periodic retransmission alone lets a block take a second (journal/vote-requests.md).
  */
 public final class VoteRequester {
-    /** While checkpoints come faster than this, later votes replace lost ones sooner than a request would. */
-    private static final long MIN_STALL_MILLIS = 100;
 
     private final Context context;
-    private final Peers peers;
+    private final NetworkEstimator estimator;
+    private final ProgressTracker progress;
     private final CertifiedHead head;
     private final Committer committer;
     private final PrepareVoter prepareVoter;
@@ -34,6 +34,8 @@ public final class VoteRequester {
     private final CheckpointVoter checkpointVoter;
     private final CheckpointTally checkpointTally;
 
+    private long requestedMillis = Context.NEVER;
+
     // This node's votes as of the previous tick: its peers have had time to cast the same.
     private @Nullable BlockId prepared;
     private @Nullable Commit commit;
@@ -41,7 +43,8 @@ public final class VoteRequester {
 
     public VoteRequester(
             Context context,
-            Peers peers,
+            NetworkEstimator estimator,
+            ProgressTracker progress,
             CertifiedHead head,
             Committer committer,
             PrepareVoter prepareVoter,
@@ -50,7 +53,8 @@ public final class VoteRequester {
             CheckpointVoter checkpointVoter,
             CheckpointTally checkpointTally) {
         this.context = context;
-        this.peers = peers;
+        this.estimator = estimator;
+        this.progress = progress;
         this.head = head;
         this.committer = committer;
         this.prepareVoter = prepareVoter;
@@ -61,7 +65,11 @@ public final class VoteRequester {
     }
 
     public void tick() {
-        if (context.getTimeMillis() - committer.getCommittedMillis() >= MIN_STALL_MILLIS) {
+        long now = context.getTimeMillis();
+        // While checkpoints come this often, later votes replace lost ones sooner than a request would.
+        if (now - committer.getCommittedMillis() >= 2 * Context.TICK_MILLIS
+                && now - requestedMillis >= estimator.getHopMillis()) {
+            requestedMillis = now;
             context.send(findAwaitedPeers(), new VoteRequest());
         }
         prepared = prepareVoter.getHighestVoted();
@@ -91,7 +99,7 @@ public final class VoteRequester {
                         && !voters.isEmpty()
                         && shortfall > 0
                         && shortfall <= 1 + context.getQuorum() / 10
-                ? peers.getReachable().subtract(voters)
+                ? progress.getReachable().subtract(voters)
                 : MemberSet.EMPTY;
     }
 }

@@ -9,59 +9,48 @@ import org.balvane.auditlog.consensus.safety.CertifiedHead;
  * node alike therefore starts no election.
  */
 public final class HealthClock {
-
-    /** Longer than the gap between two checkpoints under load. */
-    private static final long STALL_MILLIS = 200;
-
     private static final long STALLED_WRITE_MILLIS = 250;
-    private static final long QUORUM_SILENCE_MILLIS = 800;
-    private static final long MAX_LOOP_DELAY_MILLIS = 1000;
 
     private final Context context;
-    private final Peers peers;
+    private final ProgressTracker progress;
     private long previousTickMillis = Context.NEVER;
     private long healthyMillis;
-    private long isolatedMillis;
+    private long unpausedMillis;
     private long rejoinedMillis;
-    private long loopDelayMillis;
     private boolean running;
 
-    public HealthClock(Context context, Peers peers) {
+    public HealthClock(Context context, ProgressTracker progress) {
         this.context = context;
-        this.peers = peers;
+        this.progress = progress;
     }
 
     public long getMillis() {
         return healthyMillis;
     }
 
+    /** Returns a time that stops only while the process is paused. */
+    public long getUnpausedMillis() {
+        return unpausedMillis;
+    }
+
     public boolean isRunning() {
         return running;
     }
 
-    /** Returns when, on this clock, a quorum was last heard after a long absence. Connections return one by one. */
+    /** Returns when, on this clock, a quorum was last missing. */
     public long getRejoinedMillis() {
         return rejoinedMillis;
-    }
-
-    /** Returns how late recent ticks were. A message may have waited as long in this node's own socket. */
-    public long getLoopDelayMillis() {
-        return loopDelayMillis;
     }
 
     public void tick() {
         long now = context.getTimeMillis();
         long elapsedMillis = Math.min(now - previousTickMillis, 2 * Context.TICK_MILLIS);
-        long latenessMillis = previousTickMillis == Context.NEVER
-                ? 0
-                : Math.min(now - previousTickMillis - Context.TICK_MILLIS, MAX_LOOP_DELAY_MILLIS);
-        loopDelayMillis = Math.max(latenessMillis, loopDelayMillis * 7 / 8);
         previousTickMillis = now;
-        boolean hearsQuorum = peers.getHeard(QUORUM_SILENCE_MILLIS).size() + 1 >= context.getQuorum();
-        if (hearsQuorum && isolatedMillis >= QUORUM_SILENCE_MILLIS) {
+        unpausedMillis += elapsedMillis;
+        boolean hearsQuorum = progress.getReachable().size() + 1 >= context.getQuorum();
+        if (!hearsQuorum) {
             rejoinedMillis = healthyMillis;
         }
-        isolatedMillis = hearsQuorum ? 0 : isolatedMillis + elapsedMillis;
         running = hearsQuorum && context.getOldestWriteAgeMillis() < STALLED_WRITE_MILLIS;
         if (running) {
             healthyMillis += elapsedMillis;
@@ -70,6 +59,6 @@ public final class HealthClock {
 
     /** Returns whether checkpoints have paused, so that the quorum may be waiting for this node. */
     public boolean isStalled(CertifiedHead head) {
-        return healthyMillis - head.getAdvancedHealthMillis() >= STALL_MILLIS;
+        return healthyMillis - head.getAdvancedHealthMillis() >= 4 * Context.TICK_MILLIS;
     }
 }

@@ -4,8 +4,14 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.balvane.auditlog.consensus.congestion.BlockWindow;
+import org.balvane.auditlog.consensus.message.Chunk;
+import org.balvane.auditlog.consensus.message.ChunkReply;
+import org.balvane.auditlog.consensus.message.Message;
+import org.balvane.auditlog.consensus.message.PayloadReply;
 import org.balvane.auditlog.consensus.message.Prepare;
 import org.balvane.auditlog.consensus.runtime.Context;
+import org.balvane.auditlog.consensus.safety.CertifiedHead;
 import org.balvane.auditlog.consensus.safety.PeerClaims;
 import org.balvane.auditlog.format.BlockId;
 import org.balvane.auditlog.format.Checkpoint;
@@ -14,14 +20,6 @@ import org.jspecify.annotations.Nullable;
 
 /** What this node has heard from each peer. All of it is unproven and steers only timing and the choice of sources. */
 public final class Peers implements PeerClaims {
-
-    static final long SILENCE_MILLIS = 1200;
-
-    /** Allows for lost votes and for a distant or busy peer. */
-    private static final int MAX_VOTING_LAG_BLOCKS = 8;
-
-    /** At peak load this many blocks about fill a node's buffer for proposals. */
-    private static final int MAX_SUPPLIED_LAG_BLOCKS = 128;
 
     private static final long AVOID_MILLIS = 5000;
     private static final long SERVED_BYTES_PER_MILLISECOND = 32 * 1024;
@@ -33,11 +31,8 @@ public final class Peers implements PeerClaims {
 
         public @Nullable Prepare newestPrepare;
 
-        /** The highest block that it claims to hold, by a commit vote or a prepare vote that is not early. */
+        /** The block that it last claimed to hold, by a commit vote or a prepare vote that is not early. */
         private @Nullable BlockId newestHeld;
-
-        /** The highest block for which it has sent a vote of its own. */
-        public long votedHeight;
 
         public long committedHeight;
         public long probedMillis = Context.NEVER;
@@ -50,12 +45,6 @@ public final class Peers implements PeerClaims {
         private long bulkRequestedUntilMillis = Context.NEVER;
         private @Nullable Long previousBootId;
         private boolean isBootIdRepeated;
-
-        void recordHeld(BlockId block) {
-            if (newestHeld == null || block.isAfter(newestHeld)) {
-                newestHeld = block;
-            }
-        }
 
         public void recordBootId(long reportedBootId) {
             if (!Objects.equals(bootId, reportedBootId)) {
@@ -72,10 +61,16 @@ public final class Peers implements PeerClaims {
     }
 
     private final Context context;
+    private final ProgressTracker progress;
+    private final CertifiedHead head;
+    private final BlockWindow window;
     private final List<Peer> peers;
 
-    public Peers(Context context) {
+    public Peers(Context context, ProgressTracker progress, CertifiedHead head, BlockWindow window) {
         this.context = context;
+        this.progress = progress;
+        this.head = head;
+        this.window = window;
         this.peers = Stream.generate(Peer::new)
                 .limit(context.getCommittee().getMemberCount())
                 .toList();
@@ -84,51 +79,6 @@ public final class Peers implements PeerClaims {
 
     public Peer get(int member) {
         return peers.get(member);
-    }
-
-    /** Notes a message from {@code member}. Returns false if the member is muted. */
-    public boolean recordMessage(int member) {
-        Peer peer = peers.get(member);
-        long now = context.getTimeMillis();
-        if (context.isMuted(member)) {
-            return false;
-        }
-        peer.heardMillis = now;
-        return true;
-    }
-
-    /** Returns the peers heard within the last {@code periodMillis}. */
-    public MemberSet getHeard(long periodMillis) {
-        long since = context.getTimeMillis() - periodMillis;
-        return select(peer -> peer.heardMillis >= since);
-    }
-
-    public MemberSet getReachable() {
-        return getHeard(SILENCE_MILLIS);
-    }
-
-    /** Returns the peers whose own votes have about reached {@code rootHeight}. */
-    public MemberSet getVoting(long rootHeight) {
-        return select(peer -> peer.votedHeight >= rootHeight - MAX_VOTING_LAG_BLOCKS);
-    }
-
-    /** Returns how many running peers have not committed up to {@code lagBlocks} below {@code rootHeight}. */
-    public int countLagging(long rootHeight, int lagBlocks) {
-        return select(peer -> peer.committedHeight < rootHeight - lagBlocks)
-                .intersect(getReachable())
-                .size();
-    }
-
-    /**
-     * Returns the peers that are too far below {@code rootHeight} to hold new blocks until they get there. Chunks for
-     * them would only take the bandwidth that their catch-up needs.
-     */
-    public MemberSet getFarBehind(long rootHeight) {
-        return select(peer -> Math.max(peer.votedHeight, peer.committedHeight) < rootHeight - MAX_SUPPLIED_LAG_BLOCKS);
-    }
-
-    public boolean isReachable(int member) {
-        return peers.get(member).heardMillis >= context.getTimeMillis() - SILENCE_MILLIS;
     }
 
     /** Returns the peers that claim to hold {@code block} or a later one. */
@@ -154,31 +104,30 @@ public final class Peers implements PeerClaims {
 
     /** Returns the reachable peers that are not muted. */
     public MemberSet getUsable() {
-        return getReachable().subtract(MemberSet.select(peers.size(), context::isMuted));
+        return progress.getReachable().subtract(MemberSet.select(peers.size(), context::isMuted));
     }
 
     @Override
     public void recordPrepare(int voter, Prepare vote, boolean holdsBlock) {
         Peer peer = peers.get(voter);
-        peer.votedHeight = Math.max(peer.votedHeight, vote.block().height());
+        progress.recordVote(voter, vote.block().height(), head.getHeight());
         if (peer.newestPrepare == null || vote.block().isAfter(peer.newestPrepare.block())) {
             peer.newestPrepare = vote;
         }
         if (holdsBlock) {
-            peer.recordHeld(vote.block());
+            peer.newestHeld = vote.block();
         }
     }
 
     @Override
     public void recordCommit(int voter, BlockId block) {
-        peers.get(voter).recordHeld(block);
+        peers.get(voter).newestHeld = block;
     }
 
     @Override
     public void recordCheckpointVote(int voter, Checkpoint checkpoint, long committedHeight) {
-        Peer peer = peers.get(voter);
-        peer.votedHeight = Math.max(peer.votedHeight, checkpoint.height());
-        peer.committedHeight = Math.max(peer.committedHeight, committedHeight);
+        progress.recordVote(voter, checkpoint.height(), head.getHeight());
+        peers.get(voter).committedHeight = committedHeight;
     }
 
     @Override
@@ -200,7 +149,7 @@ public final class Peers implements PeerClaims {
         return -1;
     }
 
-    /** Charges {@code byteCount} to the member's token bucket for replies. Returns false if the bucket is empty. */
+    /** A peer may draw replies as fast as the block window moves, and at most one per millisecond. */
     @Override
     public boolean tryServe(int member, long byteCount) {
         Peer peer = peers.get(member);
@@ -208,7 +157,8 @@ public final class Peers implements PeerClaims {
         if (peer.servedUntilMillis > now + SERVED_BURST_MILLIS) {
             return false;
         }
-        peer.servedUntilMillis = Math.max(peer.servedUntilMillis, now) + computeCostMillis(byteCount);
+        peer.servedUntilMillis =
+                Math.max(peer.servedUntilMillis, now) + 1 + byteCount * window.getPeriodMillis() / window.getBytes();
         return true;
     }
 
@@ -242,6 +192,39 @@ public final class Peers implements PeerClaims {
         peer.bulkRequestedUntilMillis =
                 Math.max(peer.bulkRequestedUntilMillis, now) + 1 + computeCostMillis(byteCount + byteCount / 8);
         return true;
+    }
+
+    /** Takes what a status or a heartbeat says about its sender. */
+    public void recordStatus(int member, long bootId, long committedHeight) {
+        Peer peer = peers.get(member);
+        if (peer.hasRestartedSince(bootId)) {
+            progress.recordRestart(member);
+            peer.newestHeld = null;
+        }
+        peer.recordBootId(bootId);
+        peer.committedHeight = committedHeight;
+        progress.recordHeight(member, committedHeight, head.getHeight());
+    }
+
+    public boolean hasRestartedSince(int member, long bootId) {
+        return peers.get(member).hasRestartedSince(bootId);
+    }
+
+    /** Returns whether {@code message} carries a block that {@code member} has obtained since it was queued. */
+    public boolean isRedundant(int member, Message message) {
+        Peer peer = peers.get(member);
+        return switch (message) {
+            case Chunk chunk ->
+                peer.newestHeld != null
+                        && peer.newestHeld.term() == chunk.header().header().term()
+                        && peer.newestHeld.height() >= chunk.header().header().height();
+            case ChunkReply reply ->
+                peer.committedHeight >= reply.height()
+                        || (peer.newestHeld != null && peer.newestHeld.hash().equals(reply.hash()));
+            case PayloadReply reply ->
+                peer.committedHeight >= reply.header().header().height();
+            default -> false;
+        };
     }
 
     private static long computeCostMillis(long byteCount) {

@@ -128,7 +128,7 @@ public final class Recovery {
     public void onRequest(int sender, RecoveryRequest request) {
         Peers.Peer peer = peers.get(sender);
         peer.recordBootId(request.bootId());
-        if (peers.tryServe(sender, 256 * 1024)) {
+        if (peers.tryServe(sender, StatusExchange.REPLY_BYTES)) {
             context.send(
                     sender,
                     new RecoveryReply(

@@ -1,10 +1,9 @@
 package org.balvane.auditlog.consensus.runtime;
 
 import java.util.Arrays;
-import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.SplittableRandom;
-import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
@@ -44,9 +43,11 @@ public final class Context {
     public final RandomGenerator random;
 
     private final ReplicaHost host;
+    private final long startMillis;
     private final long[] mutedUntilMillis;
-    private final NavigableMap<Long, Long> writeStartMillisBySequence = new TreeMap<>();
-    private long nextWriteSequence;
+    private final WorkMeter writes = new WorkMeter();
+    private final WorkMeter computations = new WorkMeter();
+    private BiConsumer<MemberSet, Message> outlet;
     private Runnable advance = () -> {};
     private Committee committee;
     private @Nullable Signer signer;
@@ -58,6 +59,8 @@ public final class Context {
     public Context(ReplicaConfig config, ReplicaHost host, ReplicaStore store, ReplicaListener listener) {
         this.config = config;
         this.host = host;
+        this.startMillis = host.getTimeMillis();
+        this.outlet = host::send;
         this.store = store;
         this.listener = listener;
         this.self = config.member();
@@ -69,7 +72,7 @@ public final class Context {
     }
 
     public long getTimeMillis() {
-        return host.getTimeMillis();
+        return host.getTimeMillis() - startMillis;
     }
 
     public long getWallClockMillis() {
@@ -143,12 +146,12 @@ public final class Context {
     public void send(MemberSet recipients, Message message) {
         MemberSet remote = recipients.intersect(others);
         if (!remote.isEmpty()) {
-            host.send(remote, message);
+            outlet.accept(remote, message);
         }
     }
 
     public void broadcast(Message message) {
-        host.send(others, message);
+        outlet.accept(others, message);
     }
 
     /** Mutes a peer whose message no honest node sends, which bounds the work that it can cause. */
@@ -180,7 +183,11 @@ public final class Context {
     }
 
     public <T> void compute(Supplier<T> task, Consumer<T> callback) {
-        host.compute(task, result -> asEvent(() -> callback.accept(result)).run());
+        long sequence = computations.startTask(getTimeMillis());
+        host.compute(task, result -> {
+            computations.finishTask(sequence, getTimeMillis());
+            asEvent(() -> callback.accept(result)).run();
+        });
     }
 
     /** Wraps a callback from the host or the store so that the replica acts on its effects. */
@@ -226,18 +233,25 @@ public final class Context {
 
     /** Notes the start of a write, and returns the callback for its end. */
     public Runnable trackWrite(Runnable onDurable) {
-        long sequence = nextWriteSequence++;
-        writeStartMillisBySequence.put(sequence, getTimeMillis());
+        long sequence = writes.startTask(getTimeMillis());
         return asEvent(() -> {
-            writeStartMillisBySequence.remove(sequence);
+            writes.finishTask(sequence, getTimeMillis());
             onDurable.run();
         });
     }
 
     public long getOldestWriteAgeMillis() {
-        return writeStartMillisBySequence.isEmpty()
-                ? 0
-                : getTimeMillis() - writeStartMillisBySequence.firstEntry().getValue();
+        return writes.getOldestAgeMillis(getTimeMillis());
+    }
+
+    /** Returns how long a computation and a write take at present. */
+    public long getWorkMillis() {
+        return computations.getDurationMillis(getTimeMillis()) + writes.getDurationMillis(getTimeMillis());
+    }
+
+    /** Sends all later messages through {@code newOutlet}. */
+    public void setOutlet(BiConsumer<MemberSet, Message> newOutlet) {
+        outlet = newOutlet;
     }
 
     public boolean isMuted(int member) {

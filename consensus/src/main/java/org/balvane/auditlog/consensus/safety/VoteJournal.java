@@ -70,7 +70,7 @@ public final class VoteJournal {
         return intact && !dirty && !writing;
     }
 
-    void update(VoteState state) {
+    public void update(VoteState state) {
         current = state;
         dirty = true;
         context.markChanged();

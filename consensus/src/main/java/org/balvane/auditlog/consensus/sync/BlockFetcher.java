@@ -1,12 +1,11 @@
 package org.balvane.auditlog.consensus.sync;
 
-import java.util.Objects;
-import org.balvane.auditlog.consensus.dissemination.ChunkState;
+import org.balvane.auditlog.consensus.congestion.BlockWindow;
+import org.balvane.auditlog.consensus.dissemination.Dissemination;
 import org.balvane.auditlog.consensus.message.HeaderRequest;
 import org.balvane.auditlog.consensus.message.PayloadRequest;
 import org.balvane.auditlog.consensus.progress.HealthClock;
 import org.balvane.auditlog.consensus.progress.Peers;
-import org.balvane.auditlog.consensus.progress.PipelineMetrics;
 import org.balvane.auditlog.consensus.runtime.Alarm;
 import org.balvane.auditlog.consensus.runtime.Context;
 import org.balvane.auditlog.consensus.safety.BlockKey;
@@ -24,8 +23,6 @@ import org.balvane.auditlog.format.MemberSet;
 /** Pulls the headers and payloads that dissemination did not deliver, lowest first and from several peers at once. */
 public final class BlockFetcher implements BlockTree.Observer {
     private static final long HEADER_DELAY_MILLIS = 60;
-    private static final long REQUIRED_DELAY_MILLIS = 40;
-    private static final long UNREQUIRED_DELAY_MILLIS = 300;
     private static final long REQUEST_TIMEOUT_MILLIS = 250;
     private static final long MIN_BYTES_PER_MILLISECOND = 2000;
 
@@ -46,12 +43,12 @@ public final class BlockFetcher implements BlockTree.Observer {
     private static final long RANGE_WAIT_MILLIS = 500;
 
     private final Context context;
+    private final Dissemination dissemination;
     private final Peers peers;
-    private final BlockTable<ChunkState> chunkStates;
     private final BlockTree tree;
     private final VoteJournal votes;
     private final HealthClock health;
-    private final PipelineMetrics metrics;
+    private final BlockWindow metrics;
     private final CertifiedHead head;
     private final CatchUpPacer pacer;
     private final HedgePolicy hedgePolicy;
@@ -61,17 +58,17 @@ public final class BlockFetcher implements BlockTree.Observer {
 
     public BlockFetcher(
             Context context,
+            Dissemination dissemination,
             Peers peers,
-            BlockTable<ChunkState> chunkStates,
             BlockTree tree,
             VoteJournal votes,
             HealthClock health,
-            PipelineMetrics metrics,
+            BlockWindow metrics,
             CertifiedHead head,
             CatchUpPacer pacer) {
         this.context = context;
+        this.dissemination = dissemination;
         this.peers = peers;
-        this.chunkStates = chunkStates;
         this.tree = tree;
         this.votes = votes;
         this.metrics = metrics;
@@ -80,7 +77,7 @@ public final class BlockFetcher implements BlockTree.Observer {
         this.pacer = pacer;
         this.window = new PayloadWindow(context);
         this.fetches = tree.createTable(FetchState::new);
-        this.hedgePolicy = new HedgePolicy(context, fetches, tree, health, window);
+        this.hedgePolicy = new HedgePolicy(context, fetches, tree, window);
         this.alarm = new Alarm(context);
     }
 
@@ -98,6 +95,7 @@ public final class BlockFetcher implements BlockTree.Observer {
             precedingBytes += block.getPayloadLength();
             boolean isMissing = block.findBlock() == null
                     && !block.isBusy()
+                    && !dissemination.isReceiving(block)
                     && isNeeded(block)
                     && isInReach(block, precedingBytes, passedCheckpoint);
             passedCheckpoint |= block.findCheckpointSignatures() != null;
@@ -141,7 +139,7 @@ public final class BlockFetcher implements BlockTree.Observer {
                         fetches.get(block).askedLockHolders.with(holder);
                 context.send(
                         holder,
-                        new PayloadRequest(block.getHeight(), block.getKey().hash(), MemberSet.EMPTY));
+                        new PayloadRequest(block.getHeight(), block.getKey().hash()));
             }
             block = block.findParent();
         }
@@ -187,14 +185,6 @@ public final class BlockFetcher implements BlockTree.Observer {
         }
     }
 
-    public boolean isSource(PendingBlock block, int peer) {
-        return fetches.get(block).source == peer;
-    }
-
-    public void retryNow(PendingBlock block) {
-        fetches.get(block).retryMillis = Context.NEVER;
-    }
-
     @Override
     public void onHeader(PendingBlock block) {
         fetches.get(block).resetFetch();
@@ -238,58 +228,27 @@ public final class BlockFetcher implements BlockTree.Observer {
                         : block.isInTerm(context.getEpoch(), votes.getTerm()));
     }
 
-    /**
-     * Pulled chunks have no path, so after two failures only a whole block is worth asking for. An endorsed block of which
-     * no chunk has arrived is part of a backlog, and only whole payloads are paced.
-     */
-    private boolean needsWholePayload(PendingBlock block) {
-        return block.findHeader() != null
-                && (chunkStates.get(block).chunks == null
-                        || fetches.get(block).attemptCount >= 2
-                        || (block.isEndorsed()
-                                && Objects.requireNonNull(chunkStates.get(block).chunks)
-                                                .getMissingCount()
-                                        == block.findHeader().payload().dataChunkCount()));
-    }
-
-    private long getRequestedBytes(PendingBlock block) {
-        return chunkStates.get(block).chunks == null || needsWholePayload(block)
-                ? block.getPayloadLength()
-                : (long) block.getPayloadLength()
-                        * Objects.requireNonNull(chunkStates.get(block).chunks).getMissingCount()
-                        / block.getHeader().payload().dataChunkCount();
+    private static boolean needsWholePayload(PendingBlock block) {
+        return block.findHeader() != null;
     }
 
     private long getRetryMillis(PendingBlock block, int precedingCount) {
         if (fetches.get(block).source < 0 || fetches.get(block).retryMillis == Context.NEVER) {
             return fetches.get(block).retryMillis;
         }
-        long retryMillis =
-                fetches.get(block).retryMillis + precedingCount * QUEUED_MILLIS_PER_BLOCK + health.getLoopDelayMillis();
+        long retryMillis = fetches.get(block).retryMillis + precedingCount * QUEUED_MILLIS_PER_BLOCK;
         // The window's timeout may stem from a delay that has ended, and repeating one request cannot cause a storm.
         return fetches.get(block).pulledMillis == Context.NEVER || (precedingCount == 0 && health.isStalled(head))
                 ? retryMillis
                 : Math.max(retryMillis, fetches.get(block).pulledMillis + window.getTimeoutMillis());
     }
 
-    /** Chunks that are merely late are worth waiting for, the more so the more congested the shard is. */
     private long getFirstDueMillis(PendingBlock block) {
-        long congestionMillis = metrics.getBlockMillis() / 4;
-        if (block.findHeader() == null) {
-            return block.getFirstSeenMillis() + (isRequired(block) ? 0 : HEADER_DELAY_MILLIS) + congestionMillis;
-        }
-        if (chunkStates.get(block).chunks == null
-                && (isRequired(block) || block.findHeader().payload().dataChunkCount() == 0)) {
-            return Context.NEVER;
-        }
-        long unrequiredDueMillis = block.getFirstSeenMillis() + UNREQUIRED_DELAY_MILLIS + 4 * congestionMillis;
-        // Early votes can certify a block before anyone has decoded it, and every follower would then ask the leader.
-        boolean isWidelyHeld =
-                block.getHolders().size() > context.getCommittee().getFaultLimit();
-        long dueMillis = isRequired(block) && isWidelyHeld
-                ? Math.min(unrequiredDueMillis, block.getRequiredMillis() + REQUIRED_DELAY_MILLIS + congestionMillis)
-                : unrequiredDueMillis;
-        return dueMillis + health.getLoopDelayMillis();
+        return block.findHeader() != null
+                ? Context.NEVER
+                : block.getFirstSeenMillis()
+                        + (isRequired(block) ? 0 : HEADER_DELAY_MILLIS)
+                        + metrics.getBlockMillis() / 4;
     }
 
     /** Asks one more peer, and leaves the regular request and its timeout as they are. */
@@ -301,7 +260,7 @@ public final class BlockFetcher implements BlockTree.Observer {
         MemberSet candidates = holders.subtract(fetches.get(block).lackingPeers).intersect(peers.getUsable());
         if (!candidates.isEmpty()) {
             pacer.recordRequest(block.getPayloadLength());
-            send(block, fetches.get(block).rotation.chooseSource(peers, candidates), MemberSet.EMPTY);
+            send(block, fetches.get(block).rotation.chooseSource(peers, candidates));
         }
     }
 
@@ -310,13 +269,13 @@ public final class BlockFetcher implements BlockTree.Observer {
                 .union(peers.select(peer -> isRequired(block) && peer.committedHeight >= block.getHeight()));
     }
 
-    private void send(PendingBlock block, int peer, MemberSet chunkIndexes) {
+    private void send(PendingBlock block, int peer) {
         fetches.get(block).rotation.recordRequest(peer);
         context.send(
                 peer,
                 block.findHeader() == null
                         ? new HeaderRequest(block.getHeight(), block.getKey().hash(), tree.getRootHeight())
-                        : new PayloadRequest(block.getHeight(), block.getKey().hash(), chunkIndexes));
+                        : new PayloadRequest(block.getHeight(), block.getKey().hash()));
     }
 
     private boolean tryRequestPayload(PendingBlock block) {
@@ -350,19 +309,14 @@ public final class BlockFetcher implements BlockTree.Observer {
         }
         fetches.get(block).retryMillis = now
                 + (REQUEST_TIMEOUT_MILLIS << Math.min(fetches.get(block).attemptCount / 4, 3))
-                + getRequestedBytes(block) / MIN_BYTES_PER_MILLISECOND
+                + block.getPayloadLength() / MIN_BYTES_PER_MILLISECOND
                 + (isWholePayload
                         ? Math.min(block.getPayloadLength() / SLOW_START_BYTES_PER_MILLISECOND, MAX_SLOW_START_MILLIS)
                         : 0);
         if (fetches.get(block).source < 0) {
             return;
         }
-        send(
-                block,
-                fetches.get(block).source,
-                chunkStates.get(block).chunks == null || isWholePayload
-                        ? MemberSet.EMPTY
-                        : Objects.requireNonNull(chunkStates.get(block).chunks).selectMissingIndexes());
+        send(block, fetches.get(block).source);
         fetches.get(block).requestedMillis = now;
         if (isWholePayload && fetches.get(block).pulledMillis == Context.NEVER) {
             fetches.get(block).pulledMillis = now;

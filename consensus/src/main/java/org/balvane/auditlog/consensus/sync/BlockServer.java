@@ -4,10 +4,6 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
-import org.balvane.auditlog.consensus.dissemination.BlockPacer;
-import org.balvane.auditlog.consensus.dissemination.ChunkSet;
-import org.balvane.auditlog.consensus.dissemination.ChunkState;
-import org.balvane.auditlog.consensus.message.ChunkReply;
 import org.balvane.auditlog.consensus.message.HeaderReply;
 import org.balvane.auditlog.consensus.message.HeaderRequest;
 import org.balvane.auditlog.consensus.message.HistoryMissing;
@@ -20,17 +16,14 @@ import org.balvane.auditlog.consensus.message.SnapshotRequest;
 import org.balvane.auditlog.consensus.progress.Peers;
 import org.balvane.auditlog.consensus.runtime.Context;
 import org.balvane.auditlog.consensus.safety.BlockKey;
-import org.balvane.auditlog.consensus.safety.BlockTable;
 import org.balvane.auditlog.consensus.safety.BlockTree;
 import org.balvane.auditlog.consensus.safety.HeaderRegistry;
 import org.balvane.auditlog.consensus.safety.PendingBlock;
 import org.balvane.auditlog.format.Block;
 import org.balvane.auditlog.format.BlockHeader;
-import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.CertifiedHeader;
 import org.balvane.auditlog.format.CertifiedRange;
 import org.balvane.auditlog.format.SignedHeader;
-import org.balvane.auditlog.format.coding.ReedSolomon;
 import org.jspecify.annotations.Nullable;
 
 /** Answers peers' requests for headers, payloads and snapshots, within each peer's token bucket. */
@@ -44,24 +37,14 @@ public final class BlockServer {
 
     private final Context context;
     private final Peers peers;
-    private final BlockTable<ChunkState> chunkStates;
     private final BlockTree tree;
     private final HeaderRegistry headers;
-    private final BlockPacer pacer;
     private final Deque<BlockHeader> recentHeaders = new ArrayDeque<>();
     private final int[] readCounts;
 
-    public BlockServer(
-            Context context,
-            Peers peers,
-            BlockTable<ChunkState> chunkStates,
-            BlockTree tree,
-            HeaderRegistry headers,
-            BlockPacer pacer) {
-        this.pacer = pacer;
+    public BlockServer(Context context, Peers peers, BlockTree tree, HeaderRegistry headers) {
         this.context = context;
         this.peers = peers;
-        this.chunkStates = chunkStates;
         this.tree = tree;
         this.headers = headers;
         this.readCounts = new int[context.getCommittee().getMemberCount()];
@@ -127,16 +110,9 @@ public final class BlockServer {
 
     public void onPayloadRequest(int sender, PayloadRequest request) {
         PendingBlock pending = tree.find(new BlockKey(request.height(), request.hash()));
-        if (pending != null
-                && isLostByLeader(pending, request)
-                && !chunkStates.get(pending).resuppliedFollowers.contains(sender)) {
-            context.send(sender, chunkStates.get(pending).sentChunks.get(ChunkSet.getChunkIndex(sender, context.self)));
-            pacer.recordResupply(pending, sender);
-        } else if (pending != null && pending.findBlock() != null) {
-            sendPayload(sender, pending.findBlock(), request);
-            if (!request.chunkIndexes().isEmpty()) {
-                pacer.recordChunkRequest(pending, sender);
-            }
+        if (pending != null && pending.findBlock() != null) {
+            sendPayload(sender, pending.findBlock());
+
         } else if (request.height() >= 1
                 && request.height() <= tree.getRootHeight()
                 && peers.tryServeBulk(sender, 0)
@@ -146,7 +122,7 @@ public final class BlockServer {
                 if (block == null) {
                     context.send(sender, new HistoryMissing(request.height()));
                 } else if (block.header().computeHash().equals(request.hash())) {
-                    sendPayload(sender, block, request);
+                    sendPayload(sender, block);
                 } else {
                     peers.tryServeBulk(sender, block.encodedPayload().length());
                 }
@@ -163,16 +139,6 @@ public final class BlockServer {
         }
     }
 
-    /**
-     * If a burst of loss took this leader's chunks, every follower lacks many. Each then gets only its own chunk again,
-     * and relays it: answering in full would send the block n - 1 times.
-     */
-    private boolean isLostByLeader(PendingBlock block, PayloadRequest request) {
-        return !chunkStates.get(block).sentChunks.isEmpty()
-                && block.getHolders().size() <= context.getCommittee().getFaultLimit()
-                && request.chunkIndexes().size() > 1 + context.getStragglerLimit();
-    }
-
     private boolean tryStartRead(int sender) {
         if (readCounts[sender] >= Math.max(MAX_READS_PER_PEER, 256 / readCounts.length)) {
             return false;
@@ -186,25 +152,9 @@ public final class BlockServer {
         return block != null && block.findSignedHeader() != null ? block.findSignedHeader() : headers.find(key);
     }
 
-    private void sendPayload(int recipient, Block block, PayloadRequest request) {
-        Bytes payload = block.encodedPayload();
-        int dataChunkCount = block.header().payload().dataChunkCount();
-        if (request.chunkIndexes().isEmpty() || dataChunkCount == 0) {
-            if (peers.tryServeBulk(recipient, payload.length())) {
-                context.send(recipient, new PayloadReply(block.signedHeader(), payload));
-            }
-            return;
-        }
-        int chunkLength = ReedSolomon.getChunkLength(payload.length(), dataChunkCount);
-        for (int index : request.chunkIndexes()) {
-            if (index < dataChunkCount && peers.tryServeBulk(recipient, chunkLength)) {
-                byte[] padded = new byte[chunkLength];
-                int start = Math.min(index * chunkLength, payload.length());
-                payload.slice(start, Math.min(chunkLength, payload.length() - start))
-                        .asByteBuffer()
-                        .get(padded, 0, Math.min(chunkLength, payload.length() - start));
-                context.send(recipient, new ChunkReply(request.height(), request.hash(), index, Bytes.wrap(padded)));
-            }
+    private void sendPayload(int recipient, Block block) {
+        if (peers.tryServeBulk(recipient, block.encodedPayload().length())) {
+            context.send(recipient, new PayloadReply(block.signedHeader(), block.encodedPayload()));
         }
     }
 }

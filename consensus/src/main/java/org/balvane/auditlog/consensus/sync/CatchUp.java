@@ -3,7 +3,7 @@ package org.balvane.auditlog.consensus.sync;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import org.balvane.auditlog.consensus.dissemination.BlockPacer;
+import org.balvane.auditlog.consensus.congestion.DeliveryWindow;
 import org.balvane.auditlog.consensus.message.HistoryMissing;
 import org.balvane.auditlog.consensus.message.Message;
 import org.balvane.auditlog.consensus.message.RangeRequest;
@@ -37,7 +37,7 @@ public final class CatchUp {
     private static final long MIN_STALL_MILLIS = 300;
 
     /** No honest node leaves more than this between two stored checkpoints. */
-    static final long MAX_RANGE_BYTES = 4 * BlockPacer.MAX_WINDOW_BYTES;
+    static final long MAX_RANGE_BYTES = 4 * DeliveryWindow.MAX_BYTES;
 
     /** Beyond this without a checkpoint, ranges are worth requesting: they let the root advance during the fetch. */
     private static final long MAX_UNRANGED_BYTES = 8 * 1024 * 1024;
@@ -190,9 +190,7 @@ public final class CatchUp {
                 || context.getTimeMillis() - committer.getCommittedMillis() >= SNAPSHOT_TIMEOUT_MILLIS;
         return lacking.size() > context.getCommittee().getFaultLimit()
                 || (isBehind
-                        && ahead.intersect(peers.getReachable())
-                                .subtract(lacking)
-                                .isEmpty());
+                        && ahead.intersect(peers.getUsable()).subtract(lacking).isEmpty());
     }
 
     /** A peer that is stuck at the same root may have committed a few more blocks, so being slightly ahead shows little. */

@@ -1,7 +1,8 @@
 package org.balvane.auditlog.consensus.sync;
 
 import org.balvane.auditlog.consensus.progress.HealthClock;
-import org.balvane.auditlog.consensus.progress.Peers;
+import org.balvane.auditlog.consensus.progress.PeerState;
+import org.balvane.auditlog.consensus.progress.ProgressTracker;
 import org.balvane.auditlog.consensus.runtime.Context;
 import org.balvane.auditlog.consensus.safety.CertifiedHead;
 
@@ -26,13 +27,13 @@ public final class CatchUpPacer {
     private static final long RESET_MILLIS = 2000;
 
     private final Context context;
-    private final Peers peers;
+    private final ProgressTracker peers;
     private final CertifiedHead head;
     private final HealthClock health;
     private long startMillis;
     private double requestedUntilMillis = Context.NEVER;
 
-    public CatchUpPacer(Context context, Peers peers, CertifiedHead head, HealthClock health) {
+    public CatchUpPacer(Context context, ProgressTracker peers, CertifiedHead head, HealthClock health) {
         this.context = context;
         this.peers = peers;
         this.head = head;
@@ -58,7 +59,7 @@ public final class CatchUpPacer {
         // A peer that is down counts too, since it may be starting.
         int laggingPeerCount = health.getMillis() - head.getAdvancedHealthMillis() > STALL_MILLIS
                 ? 0
-                : context.others.subtract(peers.getVoting(head.getHeight())).size();
+                : context.others.subtract(peers.getPeers(PeerState.CURRENT)).size();
         long bytesPerMillisecond = Math.max(
                 SHARED_BYTES_PER_MILLISECOND / (laggingPeerCount + 1),
                 MIN_BYTES_PER_MILLISECOND

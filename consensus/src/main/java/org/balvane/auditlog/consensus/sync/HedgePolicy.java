@@ -1,7 +1,6 @@
 package org.balvane.auditlog.consensus.sync;
 
 import org.balvane.auditlog.consensus.message.HeaderReply;
-import org.balvane.auditlog.consensus.progress.HealthClock;
 import org.balvane.auditlog.consensus.runtime.Context;
 import org.balvane.auditlog.consensus.safety.BlockTable;
 import org.balvane.auditlog.consensus.safety.BlockTree;
@@ -25,16 +24,13 @@ final class HedgePolicy {
     private final Context context;
     private final BlockTable<FetchState> fetches;
     private final BlockTree tree;
-    private final HealthClock health;
     private final PayloadWindow window;
     private long spentUntilMillis = Context.NEVER;
 
-    HedgePolicy(
-            Context context, BlockTable<FetchState> fetches, BlockTree tree, HealthClock health, PayloadWindow window) {
+    HedgePolicy(Context context, BlockTable<FetchState> fetches, BlockTree tree, PayloadWindow window) {
         this.context = context;
         this.fetches = fetches;
         this.tree = tree;
-        this.health = health;
         this.window = window;
     }
 
@@ -60,7 +56,7 @@ final class HedgePolicy {
                 block.getFirstSeenMillis() + MIN_DELAY_MILLIS,
                 Math.max(fetches.get(block).requestedMillis, fetches.get(block).hedgedMillis));
         long delayMillis = Math.max(MIN_DELAY_MILLIS, window.getFastestReplyMillis() * 3 / 2);
-        return context.getTimeMillis() - sinceMillis >= delayMillis + health.getLoopDelayMillis();
+        return context.getTimeMillis() - sinceMillis >= delayMillis;
     }
 
     private long estimateReplyBytes(PendingBlock block) {

@@ -19,7 +19,7 @@ final class PayloadWindow {
     private static final long MAX_TIMEOUT_MILLIS = 4000;
 
     private final Context context;
-    private final SlidingSum receivedBytes = new SlidingSum(PERIOD_MILLIS);
+    private final SlidingSum receivedBytes = new SlidingSum();
     private final long[] sampleMillis = new long[SAMPLE_COUNT];
     private int nextSampleIndex;
     private long sampledMillis = Context.NEVER;
@@ -31,7 +31,7 @@ final class PayloadWindow {
     }
 
     boolean hasRoom(long outstandingBytes) {
-        return outstandingBytes < MIN_WINDOW_BYTES + receivedBytes.get(context.getTimeMillis());
+        return outstandingBytes < MIN_WINDOW_BYTES + receivedBytes.getSince(context.getTimeMillis() - PERIOD_MILLIS);
     }
 
     void recordPayload(long byteCount) {

@@ -17,7 +17,8 @@ import org.balvane.auditlog.format.CertifiedRange;
 public final class StatusExchange {
     public static final long INTERVAL_MILLIS = 200;
 
-    private static final int REPLY_BYTES = 256 * 1024;
+    /** About the size of a term's proof and a checkpoint. */
+    public static final int REPLY_BYTES = 16 * 1024;
 
     private final Context context;
     private final Peers peers;
@@ -56,9 +57,7 @@ public final class StatusExchange {
     }
 
     public void recordStatus(int sender, Status status) {
-        Peers.Peer peer = peers.get(sender);
-        peer.recordBootId(status.bootId());
-        peer.committedHeight = status.committedHeight();
+        peers.recordStatus(sender, status.bootId(), status.committedHeight());
     }
 
     public void onStatus(int sender, Status status) {

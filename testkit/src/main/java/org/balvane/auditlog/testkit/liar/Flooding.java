@@ -54,7 +54,7 @@ final class Flooding implements Behavior {
                 liar.drawHash());
         return switch (liar.random.nextInt(recorded.isEmpty() ? 8 : 12)) {
             case 0 -> new RangeRequest(oldHeight);
-            case 1 -> new PayloadRequest(oldHeight, unknown.hash(), MemberSet.EMPTY);
+            case 1 -> new PayloadRequest(oldHeight, unknown.hash());
             case 2 -> new SnapshotRequest(0);
             case 3 -> new RecoveryRequest(status.bootId());
             case 4 -> new LockRequest(liar.random.nextLong());

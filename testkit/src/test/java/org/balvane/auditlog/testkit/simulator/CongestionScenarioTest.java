@@ -99,7 +99,7 @@ class CongestionScenarioTest {
     }
 
     @Test
-    void rateLimitStopsFallingWhileTheSamePeerLags() {
+    void stragglerDoesNotLimitTheThroughput() {
         Settings settings = Scenario.createSettings(7);
         settings.network = NetworkProfile.WAN.withLossRate(0);
         settings.producerCount = 4;
@@ -121,7 +121,7 @@ class CongestionScenarioTest {
 
         assertThat(lengthByHeight.values().stream().mapToInt(Integer::intValue).sum() / 2)
                 .as("bytes per second")
-                .isBetween(25_000_000, 32_000_000);
+                .isGreaterThan(32_000_000);
     }
 
     @Test

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Set;
 import org.balvane.auditlog.consensus.message.Ballot;
 import org.balvane.auditlog.consensus.message.Chunk;
+import org.balvane.auditlog.consensus.message.ChunkRequest;
 import org.balvane.auditlog.consensus.message.EarlyPrepare;
 import org.balvane.auditlog.consensus.message.HeaderRequest;
 import org.balvane.auditlog.consensus.message.Message;
@@ -125,7 +126,8 @@ class EarlyPrepareScenarioTest {
                         || sender == leader
                         || recipient == holder
                         || liars.contains(recipient);
-            case PayloadRequest _ -> scenario.getStatus(sender).term() > 1 && !liars.contains(recipient);
+            case PayloadRequest _, ChunkRequest _ ->
+                scenario.getStatus(sender).term() > 1 && !liars.contains(recipient);
             case Ballot ballot when sender == holder -> locks.add(ballot.vote().lock());
             default -> true;
         });

@@ -52,13 +52,14 @@ enum PlantedBug {
                     .return_())),
     EVIDENCE_IGNORED("consensus.safety.Convictions", "accept", replaceBody(CodeBuilder::return_)),
     APPENDS_ACCEPTED_WITHOUT_A_QUORUM("consensus.Replica", "isAvailable", returnBoolean(true)),
-    TIMEOUTS_NEVER_EXPIRE("consensus.pacemaker.LeaderMonitor", "hasExpired", returnBoolean(false)),
+    TIMEOUTS_NEVER_EXPIRE("consensus.pacemaker.Pacemaker", "hasExpired", returnBoolean(false)),
     SNAPSHOTS_IGNORED("consensus.sync.CatchUp", "onSnapshot", replaceBody(CodeBuilder::return_)),
     BOOT_ID_REUSED(
             "consensus.ReplicaConfig",
             "bootId",
             replaceBody(code -> code.lconst_1().lreturn())),
-    INCLUSION_TIMER_NEVER_CANCELLED("consensus.mempool.Escalations$OpenEscalation", "isOpen", returnBoolean(true)),
+    INCLUSION_TIMER_NEVER_CANCELLED(
+            "consensus.mempool.CensorshipDetector$OpenEscalation", "isOpen", returnBoolean(true)),
     VOTES_NEVER_RELEASED("consensus.safety.SignatureTally", "removeThrough", replaceBody(CodeBuilder::return_));
 
     static final String PACKAGE = "org.balvane.auditlog.";

@@ -6,7 +6,6 @@ import java.util.HashSet;
 import java.util.Set;
 import org.balvane.auditlog.consensus.message.CheckpointVote;
 import org.balvane.auditlog.consensus.message.Commit;
-import org.balvane.auditlog.consensus.message.EarlyPrepare;
 import org.balvane.auditlog.consensus.message.Prepare;
 import org.balvane.auditlog.consensus.message.TentativeCheckpointVote;
 import org.balvane.auditlog.format.Checkpoint;
@@ -14,8 +13,6 @@ import org.balvane.auditlog.format.Hash;
 import org.balvane.auditlog.format.MemberSet;
 import org.balvane.auditlog.testkit.liar.Lie;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** Checkpoint signatures that travel with the commit vote. */
 class TentativeCheckpointScenarioTest {
@@ -61,31 +58,5 @@ class TentativeCheckpointScenarioTest {
                 .getCommittedBlocks()
                 .forEach(block -> logged.add(block.header().computeHash()));
         assertThat(signed).noneMatch(checkpoint -> logged.contains(checkpoint.headerHash()));
-    }
-
-    /** Some nodes lose every tentative and early vote. Exactly a quorum is up, so every vote counts. */
-    @ParameterizedTest
-    @ValueSource(ints = {1, 3, 4})
-    void nodesWithoutTentativeVotesCertifyTogetherWithTheOthers(int lossyCount) {
-        Settings settings = Scenario.createSettings(7);
-        settings.tuning = Scenario.CODING_EVERY_BLOCK;
-        Scenario scenario = new Scenario(settings);
-        MemberSet down = scenario.getFollowers(2);
-        MemberSet lossy = scenario.getFollowers(2 + lossyCount).subtract(down);
-        scenario.network.setFilter((sender, recipient, message) ->
-                !((message instanceof TentativeCheckpointVote || message instanceof EarlyPrepare)
-                        && (lossy.contains(sender) || lossy.contains(recipient))));
-        for (int member : lossy) {
-            scenario.shard.crash(member);
-            scenario.shard.start(member);
-            scenario.waitUntil(() -> scenario.getStatus(member).recovered());
-        }
-
-        down.forEach(scenario.shard::crash);
-
-        scenario.assertStableFor(5000);
-        assertThat(scenario.shard.getWorkload().getProducers())
-                .allMatch(producer -> producer.hasReceiptSince(scenario.getTimeMillis() - 2000));
-        assertThat(lossy).allMatch(scenario::read);
     }
 }

@@ -4,12 +4,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Stream;
-import org.balvane.auditlog.consensus.dissemination.BlockPacer;
 import org.balvane.auditlog.consensus.message.Escalation;
-import org.balvane.auditlog.consensus.pacemaker.TimeoutScale;
+import org.balvane.auditlog.consensus.pacemaker.Deadline;
+import org.balvane.auditlog.consensus.pacemaker.Timeouts;
 import org.balvane.auditlog.consensus.progress.HealthClock;
+import org.balvane.auditlog.consensus.progress.PeerState;
 import org.balvane.auditlog.consensus.progress.Peers;
-import org.balvane.auditlog.consensus.progress.PipelineMetrics;
+import org.balvane.auditlog.consensus.progress.ProgressTracker;
 import org.balvane.auditlog.consensus.runtime.Context;
 import org.balvane.auditlog.consensus.runtime.SlidingSum;
 import org.balvane.auditlog.consensus.safety.BlockTree;
@@ -20,18 +21,10 @@ import org.balvane.auditlog.format.Limits;
 import org.balvane.auditlog.ledger.LedgerState;
 
 /** Counters censorship: a home node shows a waiting bundle to all peers, and each of them times its inclusion. */
-public final class Escalations {
-    private static final long ESCALATION_DELAY_MILLIS = 1000;
-    private static final long NEW_LEADER_DELAY_MILLIS = 500;
-    private static final long REPEAT_MILLIS = 2000;
+public final class CensorshipDetector {
 
-    private static final int SHARE_PERIOD_MILLIS = 2000;
-
-    /** The size of a repeated escalation, and the least that a member must be given while one is open. */
+    /** The size of a repeated escalation. A member is owed twice this per scoring window, if the shard can carry that. */
     private static final long MIN_SHARE_BYTES = 128 * 1024;
-
-    /** Every peer gets a copy, so an escalation takes one bundle unless another of this term came this shortly before. */
-    private static final long FOLLOW_UP_MILLIS = 5000;
 
     private final Context context;
     private final Peers peers;
@@ -39,8 +32,8 @@ public final class Escalations {
 
     private final CertifiedHead head;
     private final HealthClock health;
-    private final PipelineMetrics metrics;
-    private final TimeoutScale scale;
+    private final Timeouts timeouts;
+    private final ProgressTracker progress;
     private final Forwarder forwarder;
     private final InclusionTimers timers;
 
@@ -48,7 +41,10 @@ public final class Escalations {
     private final Map<Integer, OpenEscalation> openBySender = new TreeMap<>();
 
     private final List<SlidingSum> servedByMember;
-    private long unestablishedMillis;
+    private long servedBytes;
+    /** On the health clock: when checkpoints last paused, or this node last lagged. */
+    private long pausedMillis;
+
     private long sentMillis = Context.NEVER;
 
     private final class OpenEscalation implements InclusionTimers.Claim {
@@ -74,8 +70,8 @@ public final class Escalations {
         }
 
         @Override
-        public boolean isLarge() {
-            return true;
+        public long getPrecedingBytes() {
+            return forwarder.computePrecedingBytes(escalation.bundle());
         }
 
         @Override
@@ -84,14 +80,14 @@ public final class Escalations {
         }
     }
 
-    public Escalations(
+    public CensorshipDetector(
             Context context,
             Peers peers,
             BlockTree tree,
             CertifiedHead head,
             HealthClock health,
-            PipelineMetrics metrics,
-            TimeoutScale scale,
+            Timeouts timeouts,
+            ProgressTracker progress,
             Forwarder forwarder,
             InclusionTimers timers) {
         this.context = context;
@@ -100,11 +96,11 @@ public final class Escalations {
 
         this.head = head;
         this.health = health;
-        this.metrics = metrics;
-        this.scale = scale;
+        this.timeouts = timeouts;
+        this.progress = progress;
         this.forwarder = forwarder;
         this.timers = timers;
-        this.servedByMember = Stream.generate(() -> new SlidingSum(SHARE_PERIOD_MILLIS))
+        this.servedByMember = Stream.generate(SlidingSum::new)
                 .limit(context.getCommittee().getMemberCount())
                 .toList();
     }
@@ -137,6 +133,9 @@ public final class Escalations {
                         .add(context.getTimeMillis(), bundle.getEncodedLength() + BundlePool.RUN_COST_BYTES);
             }
         }
+        servedBytes = servedByMember.stream()
+                .mapToLong(served -> served.getSince(context.getTimeMillis() - LedgerState.WINDOW_MILLIS))
+                .sum();
         // A new epoch may have invalidated the certificate.
         openBySender.values().forEach(open -> open.closed = isNewEpoch || !open.isOpen(tree.getRoot()));
         openBySender.values().removeIf(open -> open.closed);
@@ -144,47 +143,58 @@ public final class Escalations {
 
     public void tick() {
         long now = health.getMillis();
-        // While no checkpoints come, the progress timer applies, and every home node's bundles wait alike.
+        // While no checkpoints come, the pacemaker's timeout applies, and every home node's bundles wait alike.
         if (!head.isTermEstablished()
                 || now - head.getAdvancedHealthMillis()
-                        > metrics.getIdleIntervalMillis() + BlockPacer.IDLE_INTERVAL_MILLIS
-                || head.getHeight() > tree.getRootHeight() + 8) {
-            unestablishedMillis = now;
+                        > timeouts.getIdleIntervalMillis() + timeouts.getRetransmissionMillis()
+                || progress.classify(tree.getRootHeight()) != PeerState.CURRENT) {
+            pausedMillis = now;
         }
-        // In a stalled run no term lasts long enough.
-        boolean isTermSettled = now - unestablishedMillis >= NEW_LEADER_DELAY_MILLIS;
-        if (!context.canVote() || !(isTermSettled || scale.isInStalledRun())) {
+        if (!context.canVote()
+                || (now - pausedMillis < timeouts.getMillis(Deadline.INCLUSION, 0) && !timeouts.isSlackExhausted())) {
             return;
         }
         OpenEscalation open = openBySender.get(context.self);
-        boolean isFollowUp = sentMillis > unestablishedMillis && now - sentMillis < FOLLOW_UP_MILLIS;
-        Forwarder.Backlog backlog = open == null ? forwarder.findBacklog(isFollowUp ? MIN_SHARE_BYTES : 1) : null;
-        if (backlog != null
-                && backlog.waitedMillis()
-                        >= ESCALATION_DELAY_MILLIS
-                                + Math.max(metrics.getStretchMillis(), forwarder.getLeaderQueueMillis())
-                && !hasFairShare(backlog.certificate().client().member())) {
+        // Every peer gets a copy, so the first escalation takes only one bundle.
+        boolean isFollowUp = sentMillis > pausedMillis && now - sentMillis < Timeouts.STABLE_MILLIS;
+        Forwarder.Backlog backlog = open == null ? forwarder.findBacklog(isFollowUp ? getOwedBytes() / 2 : 1) : null;
+        if (backlog != null && isStarved(backlog)) {
             Escalation escalation = new Escalation(backlog.certificate(), Bundle.concatenate(backlog.run()));
             sentMillis = now;
             context.broadcast(escalation);
+
             onEscalation(context.self, escalation);
-        } else if (open != null && now - sentMillis >= REPEAT_MILLIS && !open.isExcused()) {
+        } else if (open != null
+                && now - sentMillis >= 2 * timeouts.getTurnaroundMillis(open.getPrecedingBytes())
+                && !open.isExcused()) {
             sentMillis = now;
             context.broadcast(open.escalation);
         }
     }
 
-    /** A leader cannot give each member the full minimum while the shard is saturated, or right after a pause. */
-    private long getMinServedBytes() {
-        return metrics.isSaturated() || health.getMillis() - unestablishedMillis < SHARE_PERIOD_MILLIS
-                ? 1
-                : 2 * MIN_SHARE_BYTES;
+    /** Returns whether a bundle of this node is overdue although its member gets less than a fair share. */
+    public boolean isMemberStarved() {
+        Forwarder.Backlog backlog = forwarder.findBacklog(1);
+        return backlog != null && isStarved(backlog);
     }
 
-    /** Returns whether the member got its minimum and half of an equal share of the log in the last two seconds. */
+    private boolean isStarved(Forwarder.Backlog backlog) {
+        return backlog.waitedMillis()
+                        >= timeouts.getTurnaroundMillis(
+                                forwarder.computePrecedingBytes(backlog.run().getFirst()))
+                && !hasFairShare(backlog.certificate().client().member());
+    }
+
+    /** Returns what the quorum's measured capacity allows each member per scoring window, up to twice {@link #MIN_SHARE_BYTES}. */
+    private long getOwedBytes() {
+        long transferMillis = timeouts.getTransferMillis(2 * MIN_SHARE_BYTES * servedByMember.size());
+        return 2 * MIN_SHARE_BYTES * LedgerState.WINDOW_MILLIS / Math.max(transferMillis, LedgerState.WINDOW_MILLIS);
+    }
+
+    /** Returns whether the member got what it is owed, and half of an equal share, in the length of a scoring window. */
     private boolean hasFairShare(int member) {
-        long equalShareBytes = 2 * metrics.getBytesPerSecond() / servedByMember.size();
-        return servedByMember.get(member).get(context.getTimeMillis())
-                >= Math.max(getMinServedBytes(), equalShareBytes / 2);
+        long owedBytes = health.getMillis() - pausedMillis < LedgerState.WINDOW_MILLIS ? 0 : getOwedBytes();
+        return servedByMember.get(member).getSince(context.getTimeMillis() - LedgerState.WINDOW_MILLIS)
+                > Math.max(owedBytes, servedBytes / servedByMember.size() / 2);
     }
 }

@@ -1,0 +1,66 @@
+package org.balvane.auditlog.consensus.congestion;
+
+import java.util.List;
+import org.balvane.auditlog.consensus.progress.ProgressTracker;
+import org.balvane.auditlog.consensus.runtime.Context;
+import org.balvane.auditlog.consensus.runtime.PeakAverage;
+import org.balvane.auditlog.consensus.safety.BlockTree;
+import org.balvane.auditlog.consensus.safety.PendingBlock;
+
+/** The shard's window of blocks in flight. Every node keeps it, so that a new leader goes on at the same pace. */
+public final class BlockWindow {
+    private final Context context;
+    private final BlockTree tree;
+    private final DeliveryWindow window = new DeliveryWindow();
+    private final PeakAverage blockMillis = new PeakAverage();
+
+    /** The time that a block takes when nothing queues. */
+    private long baseMillis;
+
+    public BlockWindow(Context context, BlockTree tree) {
+        this.context = context;
+        this.tree = tree;
+    }
+
+    /** Takes the blocks that one checkpoint commits, before they leave the tree. */
+    public void recordCommit(List<PendingBlock> chain) {
+        long now = context.getTimeMillis();
+        if (chain.getLast().isProposed()) {
+            blockMillis.add(Math.min(now - chain.getLast().getFirstSeenMillis(), ProgressTracker.MAX_LAG_MILLIS));
+            // If blocks become slower for another reason than load, the window shrinks until this measures them again.
+            boolean isUnloaded = tree.sumPayloadBytes(PendingBlock::isProposed) <= 2 * DeliveryWindow.MIN_BYTES;
+            baseMillis = isUnloaded || baseMillis == 0 ? blockMillis.get() : Math.min(baseMillis, blockMillis.get());
+        }
+        window.recordDelivery(
+                now,
+                chain.stream()
+                        .filter(PendingBlock::isProposed)
+                        .mapToLong(PendingBlock::getPayloadLength)
+                        .sum(),
+                getPeriodMillis());
+    }
+
+    public long getBytes() {
+        return window.getBytes(DeliveryWindow.MIN_BYTES);
+    }
+
+    /** Returns how long a block takes when the window is full. */
+    public long getPeriodMillis() {
+        return 2 * (baseMillis + Context.TICK_MILLIS);
+    }
+
+    /** Returns the time from first seeing a block to its commit. */
+    public long getBlockMillis() {
+        return blockMillis.get();
+    }
+
+    /** Returns how much longer blocks take than without load. */
+    public long getQueueMillis() {
+        return blockMillis.get() - baseMillis;
+    }
+
+    /** Returns whether blocks queue for a processor, a disk or a link for as long as the window allows. */
+    public boolean isSaturated() {
+        return blockMillis.get() >= getPeriodMillis();
+    }
+}

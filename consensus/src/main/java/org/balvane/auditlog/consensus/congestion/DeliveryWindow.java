@@ -1,0 +1,39 @@
+package org.balvane.auditlog.consensus.congestion;
+
+import org.balvane.auditlog.consensus.runtime.SlidingSum;
+import org.balvane.auditlog.format.Limits;
+
+/**
+ * Limits the bytes in flight to the most that were recently delivered within one period. Whichever resource is the
+ * slowest, its queue then holds at most that period, and the rest of an overload waits at the producers.
+ */
+public final class DeliveryWindow {
+    /** The least that a shard keeps in flight: one bundle. */
+    public static final long MIN_BYTES = Limits.MAX_SUBMITTED_BUNDLE_BYTES;
+
+    /** Bounds the memory of the blocks in flight. */
+    public static final long MAX_BYTES = 3L * Limits.MAX_PAYLOAD_BYTES;
+
+    /** A maximum is kept for one to two times this many periods, so that it outlasts a change of leader. */
+    private static final int RETAINED_PERIOD_COUNT = 6;
+
+    private final SlidingSum deliveredBytes = new SlidingSum();
+    private long maxBytes;
+    private long previousMaxBytes;
+    private long rotatedMillis;
+
+    public void recordDelivery(long nowMillis, long byteCount, long periodMillis) {
+        deliveredBytes.add(nowMillis, byteCount);
+        if (nowMillis - rotatedMillis >= RETAINED_PERIOD_COUNT * periodMillis) {
+            rotatedMillis = nowMillis;
+            previousMaxBytes = maxBytes;
+            maxBytes = 0;
+        }
+        maxBytes = Math.max(maxBytes, deliveredBytes.getSince(nowMillis - periodMillis));
+    }
+
+    /** Returns the window. It exceeds the deliveries by {@code initialBytes}, so it at least doubles while nothing queues. */
+    public long getBytes(long initialBytes) {
+        return Math.min(MAX_BYTES, initialBytes + Math.max(maxBytes, previousMaxBytes));
+    }
+}

@@ -1,0 +1,84 @@
+package org.balvane.auditlog.consensus.congestion;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedMap;
+import java.util.stream.Stream;
+import org.balvane.auditlog.consensus.message.Message;
+import org.balvane.auditlog.consensus.message.Priority;
+import org.balvane.auditlog.format.Limits;
+import org.jspecify.annotations.Nullable;
+
+/** The messages that wait for the pacing rate, in strict {@link Priority}. Within one priority the peers take turns. */
+final class SendQueue {
+    /** For one peer and priority. The windows keep honest traffic below it. */
+    private static final long MAX_QUEUE_BYTES = Limits.MAX_PAYLOAD_BYTES;
+
+    record Item(int recipient, Message message) {}
+
+    private static final class PeerQueue {
+        final Deque<Item> items = new ArrayDeque<>();
+        long byteCount;
+    }
+
+    /** By priority: the peers that have messages waiting, in the order of their turns. */
+    private final List<SequencedMap<Integer, PeerQueue>> queues = Stream.<SequencedMap<Integer, PeerQueue>>generate(
+                    LinkedHashMap::new)
+            .limit(Priority.values().length)
+            .toList();
+
+    /** Drops {@code message} if the queue is full or holds it already: a repeated request must not add traffic. */
+    void add(int recipient, Message message) {
+        PeerQueue queue = getQueues(message.getPriority()).computeIfAbsent(recipient, _ -> new PeerQueue());
+        Item item = new Item(recipient, message);
+        if (queue.byteCount < MAX_QUEUE_BYTES && !queue.items.contains(item)) {
+            queue.items.add(item);
+            queue.byteCount += message.estimateWireBytes();
+        }
+    }
+
+    @Nullable
+    Item poll() {
+        for (SequencedMap<Integer, PeerQueue> peerQueues : queues) {
+            Map.Entry<Integer, PeerQueue> next = peerQueues.pollFirstEntry();
+            if (next != null) {
+                PeerQueue queue = next.getValue();
+                Item item = queue.items.remove();
+                queue.byteCount -= item.message().estimateWireBytes();
+                if (!queue.items.isEmpty()) {
+                    peerQueues.put(next.getKey(), queue);
+                }
+                return item;
+            }
+        }
+        return null;
+    }
+
+    boolean isEmpty() {
+        for (SequencedMap<Integer, PeerQueue> peerQueues : queues) {
+            if (!peerQueues.isEmpty()) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    long getByteCount(Priority priority) {
+        return getQueues(priority).values().stream()
+                .mapToLong(queue -> queue.byteCount)
+                .sum();
+    }
+
+    long getByteCount(Priority priority, int recipient) {
+        PeerQueue queue = getQueues(priority).get(recipient);
+        return queue == null ? 0 : queue.byteCount;
+    }
+
+    @SuppressWarnings("EnumOrdinal") // Priorities are declared in their order.
+    private SequencedMap<Integer, PeerQueue> getQueues(Priority priority) {
+        return queues.get(priority.ordinal());
+    }
+}

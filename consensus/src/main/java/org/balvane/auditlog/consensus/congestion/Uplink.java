@@ -1,0 +1,181 @@
+package org.balvane.auditlog.consensus.congestion;
+
+import org.balvane.auditlog.consensus.ReplicaHost;
+import org.balvane.auditlog.consensus.message.Commit;
+import org.balvane.auditlog.consensus.message.Message;
+import org.balvane.auditlog.consensus.message.Priority;
+import org.balvane.auditlog.consensus.progress.NetworkEstimator;
+import org.balvane.auditlog.consensus.progress.PathSample;
+import org.balvane.auditlog.consensus.progress.Peers;
+import org.balvane.auditlog.consensus.progress.ProgressTracker;
+import org.balvane.auditlog.consensus.runtime.Context;
+import org.balvane.auditlog.consensus.safety.BlockTree;
+import org.balvane.auditlog.format.MemberSet;
+
+/** Carries every message that the replica sends. It paces them at the controller's rate, and adds the heartbeats. */
+public final class Uplink {
+    /** The credit that may accumulate. It is well below any buffer, and lets several messages share one wake-up. */
+    public static final long BURST_MILLIS = 4;
+
+    /** The longest time between heartbeats while no block is in flight. Otherwise it is two ticks. */
+    private static final long IDLE_HEARTBEAT_MILLIS = ProgressTracker.SILENCE_MILLIS / 4;
+
+    private final Context context;
+    private final ReplicaHost host;
+    private final BlockTree tree;
+    private final Peers peers;
+    private final NetworkEstimator estimator;
+    private final CongestionController controller;
+    private final SendQueue queue = new SendQueue();
+    private double creditBytes;
+    private double unpaidControlBytes;
+    private long creditedMillis = Context.NEVER;
+    private boolean isDrainScheduled;
+    private long heartbeatMillis = Context.NEVER;
+    private long roundStartMillis;
+    private long roundBytes;
+
+    public Uplink(Context context, ReplicaHost host, BlockTree tree, Peers peers, NetworkEstimator estimator) {
+        this.context = context;
+        this.host = host;
+        this.tree = tree;
+        this.peers = peers;
+        this.estimator = estimator;
+        this.controller = new CongestionController();
+    }
+
+    public void send(MemberSet recipients, Message message) {
+        if (message.getPriority() == Priority.CONTROL) {
+            transmit(recipients, message);
+            // A heartbeat that leaves with a vote shares its packet.
+            if (message instanceof Commit && recipients.equals(context.others)) {
+                sendHeartbeats(Context.TICK_MILLIS);
+            }
+        } else if (queue.isEmpty() && refillCredit() >= (long) message.estimateWireBytes() * (recipients.size() - 1)) {
+            transmit(recipients, message);
+        } else {
+            // Each node begins with another peer, so that the relays of one block do not reach a peer all at once.
+            int memberCount = context.getCommittee().getMemberCount();
+            for (int offset = 1; offset < memberCount; offset++) {
+                int member = (context.self + offset) % memberCount;
+                if (recipients.contains(member)) {
+                    queue.add(member, message);
+                }
+            }
+            drainQueue();
+        }
+    }
+
+    public void tick() {
+        long now = context.getTimeMillis();
+        PathSample sample = estimator.findSample(roundStartMillis);
+        if (sample != null && now > roundStartMillis) {
+            // The next sample must show the effect of a decrease, and not its cause again.
+            estimator.startSample(controller.finishRound(now - roundStartMillis, roundBytes, sample) ? now : 0);
+            if (Integer.getInteger("dbg", -1) == context.self
+                    || (Integer.getInteger("dbg", -1) == -2
+                            && tree.getRoot().getHeader().leader() == context.self))
+                System.out.printf(
+                        "D t=%d T=%d send=%d dlv=%d q=%d loss=%.2f -> R=%d thr=%d live=%d rep=%d blocks=%d hop=%d%n",
+                        now,
+                        now - roundStartMillis,
+                        roundBytes / (now - roundStartMillis),
+                        (long) sample.deliveryRate(),
+                        sample.queueMillis(),
+                        sample.lossRate(),
+                        controller.getRate(),
+                        controller.getQueueThresholdMillis(),
+                        queue.getByteCount(Priority.LIVE),
+                        queue.getByteCount(Priority.REPAIR),
+                        tree.getBlocks().size(),
+                        estimator.getHopMillis()); // DEBUG
+            roundStartMillis = now;
+            roundBytes = 0;
+        }
+        sendHeartbeats(tree.getBlocks().isEmpty() ? IDLE_HEARTBEAT_MILLIS : 2 * Context.TICK_MILLIS);
+    }
+
+    /** Returns the pacing rate in bytes per millisecond. */
+    public long getRate() {
+        return controller.getRate();
+    }
+
+    /** Returns whether this node sends about as much as the paths to the quorum carry. */
+    public boolean isSaturated() {
+        return controller.isLimiting();
+    }
+
+    /** Returns whether a queue stands on the path to {@code member}, which need not belong to the quorum. */
+    public boolean isPathCongested(int member) {
+        return estimator.getQueueMillis(member) > controller.getQueueThresholdMillis();
+    }
+
+    /** Returns how long the waiting messages of {@code priority} take at the pacing rate. */
+    public long getBacklogMillis(Priority priority) {
+        return queue.getByteCount(priority) / controller.getRate();
+    }
+
+    /** Returns whether a reply with history for {@code member} is worth reading from the disk. */
+    public boolean hasRoom(int member) {
+        return queue.getByteCount(Priority.CATCH_UP, member) < DeliveryWindow.MIN_BYTES;
+    }
+
+    private void drainQueue() {
+        while (refillCredit() >= 0) {
+            SendQueue.Item item = queue.poll();
+            if (item == null) {
+                return;
+            }
+            if (!peers.isRedundant(item.recipient(), item.message())) {
+                transmit(MemberSet.of(item.recipient()), item.message());
+            }
+        }
+        if (!isDrainScheduled && !queue.isEmpty()) {
+            isDrainScheduled = true;
+            host.schedule(
+                    Math.clamp((long) -creditBytes / controller.getRate() + BURST_MILLIS / 2, 1, Context.TICK_MILLIS),
+                    () -> {
+                        isDrainScheduled = false;
+                        drainQueue();
+                    });
+        }
+    }
+
+    private double refillCredit() {
+        long now = context.getTimeMillis();
+        double rate = (double) controller.getRate();
+        double earnedBytes = rate * (double) (now - creditedMillis);
+        // Control messages never wait, so they must not use up the whole rate: no block would leave to end the
+        // congestion.
+        double paidBytes = Math.min(unpaidControlBytes, earnedBytes / 2);
+        unpaidControlBytes = Math.min(unpaidControlBytes - paidBytes, rate * Context.TICK_MILLIS);
+        creditBytes = Math.min(creditBytes + earnedBytes - paidBytes, rate * BURST_MILLIS);
+        creditedMillis = now;
+        return creditBytes;
+    }
+
+    private void transmit(MemberSet recipients, Message message) {
+        long byteCount = (long) message.estimateWireBytes() * recipients.size();
+        roundBytes += byteCount;
+        if (message.getPriority() == Priority.CONTROL) {
+            unpaidControlBytes += (double) byteCount;
+        } else {
+            creditBytes -= (double) byteCount;
+        }
+        estimator.recordSent(recipients, message);
+        host.send(recipients, message);
+    }
+
+    private void sendHeartbeats(long intervalMillis) {
+        long now = context.getTimeMillis();
+        if (now - heartbeatMillis >= intervalMillis) {
+            heartbeatMillis = now;
+            long workMillis = context.getWorkMillis();
+            for (int member : context.others) {
+                transmit(
+                        MemberSet.of(member),
+                        estimator.createHeartbeat(member, now, tree.getRootHeight(), workMillis, controller.getRate()));
+            }
+        }
+    }
+}

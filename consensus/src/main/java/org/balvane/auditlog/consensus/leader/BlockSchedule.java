@@ -1,0 +1,84 @@
+package org.balvane.auditlog.consensus.leader;
+
+import org.balvane.auditlog.consensus.congestion.BlockWindow;
+import org.balvane.auditlog.consensus.congestion.DeliveryWindow;
+import org.balvane.auditlog.consensus.congestion.Uplink;
+import org.balvane.auditlog.consensus.dissemination.Dissemination;
+import org.balvane.auditlog.consensus.message.Priority;
+import org.balvane.auditlog.consensus.progress.PeerState;
+import org.balvane.auditlog.consensus.progress.ProgressTracker;
+import org.balvane.auditlog.consensus.runtime.Context;
+import org.balvane.auditlog.consensus.safety.BlockTree;
+import org.balvane.auditlog.consensus.safety.PendingBlock;
+import org.balvane.auditlog.ledger.LedgerState;
+
+/** Decides when the leader cuts a block, and how large it may be. */
+public final class BlockSchedule {
+    private static final int MAX_WINDOW_BLOCK_COUNT = 32;
+
+    /** The window holds at least this many blocks, so that all stages of the pipeline work at once. */
+    private static final int MIN_WINDOW_BLOCK_COUNT = 4;
+
+    private final Context context;
+    private final ProgressTracker progress;
+    private final BlockTree tree;
+    private final Uplink uplink;
+    private final BlockWindow window;
+    private final Dissemination dissemination;
+
+    public BlockSchedule(
+            Context context,
+            ProgressTracker progress,
+            BlockTree tree,
+            Uplink uplink,
+            BlockWindow window,
+            Dissemination dissemination) {
+        this.context = context;
+        this.progress = progress;
+        this.tree = tree;
+        this.uplink = uplink;
+        this.window = window;
+        this.dissemination = dissemination;
+    }
+
+    /**
+     * Signature checks and votes cost each node time in proportion to the member count, per block. Blocks are therefore
+     * rarer while they queue, and while several peers lag, who would never catch up at the full block rate. That bounds
+     * what faulty peers gain by pretending to lag.
+     */
+    long getIntervalMillis() {
+        int configuredMillis = context.config.tuning().blockIntervalMillis();
+        long minMillis =
+                configuredMillis > 0 ? configuredMillis : context.getCommittee().getMemberCount() * 5 / 9;
+        boolean hasStragglers = progress.getPeers(PeerState.LAGGING)
+                        .union(progress.getPeers(PeerState.CATCHING_UP))
+                        .size()
+                > context.getStragglerLimit();
+        long efficientMillis = Math.max(
+                hasStragglers ? MIN_WINDOW_BLOCK_COUNT * minMillis : 0,
+                window.getQueueMillis() / MIN_WINDOW_BLOCK_COUNT);
+        long evenMillis = window.getBlockMillis() / MAX_WINDOW_BLOCK_COUNT;
+        return Math.max(
+                minMillis,
+                Math.min(Math.max(evenMillis, efficientMillis), window.getPeriodMillis() / MIN_WINDOW_BLOCK_COUNT));
+    }
+
+    /** Returns how long the previous block's chunks still wait for the uplink. */
+    long getUplinkWaitMillis() {
+        return uplink.getBacklogMillis(Priority.LIVE);
+    }
+
+    /** Returns the bundle bytes that the block after {@code tip} may carry, or 0 if the window is full. */
+    long getByteLimit(LedgerState tip, long termStartHeight) {
+        boolean isFull =
+                tip.getHeader().height() - Math.max(tree.getRootHeight(), termStartHeight) >= MAX_WINDOW_BLOCK_COUNT
+                        || tree.sumPayloadBytes(PendingBlock::isProposed) >= window.getBytes() || tree.getBlocks().stream().filter(PendingBlock::isProposed).mapToLong(PendingBlock::getRetainedBytes).sum() >= DeliveryWindow.MAX_BYTES;
+        return isFull
+                ? 0
+                : Math.min(
+                        Math.min(
+                                window.getBytes() / (MIN_WINDOW_BLOCK_COUNT - 1),
+                                DeliveryWindow.MAX_BYTES / MIN_WINDOW_BLOCK_COUNT),
+                        dissemination.getMaxPayloadBytes());
+    }
+}

@@ -1,0 +1,11 @@
+package org.balvane.auditlog.consensus.pacemaker;
+
+/**
+ * Consecutive short terms. The time that they wasted counts against their successors, so that faulty leaders in a row share one allowance.
+ *
+ * @param termCount the terms that ended by suspicions, or by a handover after a stall
+ * @param stalledMillis how long this node waited in vain during the run
+ */
+record FailedRun(int termCount, long stalledMillis) {
+    static final FailedRun NONE = new FailedRun(0, 0);
+}

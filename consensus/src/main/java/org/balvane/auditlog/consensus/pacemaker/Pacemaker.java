@@ -1,0 +1,215 @@
+package org.balvane.auditlog.consensus.pacemaker;
+
+import org.balvane.auditlog.consensus.TermChange;
+import org.balvane.auditlog.consensus.mempool.InclusionTimers;
+import org.balvane.auditlog.consensus.message.Complaint;
+import org.balvane.auditlog.consensus.message.Suspicion;
+import org.balvane.auditlog.consensus.message.TermEndCause;
+import org.balvane.auditlog.consensus.progress.HealthClock;
+import org.balvane.auditlog.consensus.progress.Peers;
+import org.balvane.auditlog.consensus.progress.ProgressTracker;
+import org.balvane.auditlog.consensus.recovery.Recovery;
+import org.balvane.auditlog.consensus.runtime.Context;
+import org.balvane.auditlog.consensus.safety.BlockTree;
+import org.balvane.auditlog.consensus.safety.BlockValidator;
+import org.balvane.auditlog.consensus.safety.CertifiedHead;
+import org.balvane.auditlog.consensus.safety.Convictions;
+import org.balvane.auditlog.consensus.safety.Elector;
+import org.balvane.auditlog.consensus.safety.PendingBlock;
+import org.balvane.auditlog.consensus.safety.TermKeeper;
+import org.balvane.auditlog.consensus.safety.VoteJournal;
+import org.balvane.auditlog.consensus.sync.StatusExchange;
+import org.balvane.auditlog.format.BlockHeader;
+import org.balvane.auditlog.format.Election;
+import org.balvane.auditlog.format.Handover;
+import org.jspecify.annotations.Nullable;
+
+/** Decides when this node suspects the current term. A suspicion binds nothing: the node keeps voting. */
+public final class Pacemaker {
+    /** What the current term has to achieve next. */
+    private enum State {
+        /** A leader. */
+        ELECTING,
+        /** A second block that 2f + 1 nodes hold. The first carries no entries, and voting then needs no leader. */
+        STARTING,
+        /** Its next checkpoint. */
+        RUNNING
+    }
+
+    private final Context context;
+    private final Peers peers;
+    private final ProgressTracker progress;
+    private final BlockTree tree;
+    private final VoteJournal votes;
+    private final CertifiedHead head;
+    private final HealthClock health;
+    private final Timeouts timeouts;
+    private final TermKeeper terms;
+    private final Elector elector;
+    private final Recovery recovery;
+    private final Convictions convictions;
+    private final BlockValidator validator;
+    private final InclusionTimers inclusion;
+    private final StatusExchange status;
+    private State state = State.ELECTING;
+
+    // On the health clock.
+    private long enteredMillis;
+    private long progressMillis;
+
+    private long sentMillis = Context.NEVER;
+
+    public Pacemaker(
+            Context context,
+            Peers peers,
+            ProgressTracker progress,
+            BlockTree tree,
+            VoteJournal votes,
+            CertifiedHead head,
+            HealthClock health,
+            Timeouts timeouts,
+            TermKeeper terms,
+            Elector elector,
+            Recovery recovery,
+            Convictions convictions,
+            BlockValidator validator,
+            InclusionTimers inclusion,
+            StatusExchange status) {
+        this.context = context;
+        this.peers = peers;
+        this.progress = progress;
+        this.tree = tree;
+        this.votes = votes;
+        this.head = head;
+        this.health = health;
+        this.timeouts = timeouts;
+        this.terms = terms;
+        this.elector = elector;
+        this.recovery = recovery;
+        this.convictions = convictions;
+        this.validator = validator;
+        this.inclusion = inclusion;
+        this.status = status;
+    }
+
+    public void onTermChange(TermChange change) {
+        long now = health.getMillis();
+        FailedRun run = timeouts.getRun();
+        long stalledMillis = Math.max(now - Math.max(progressMillis, getResumedMillis()), inclusion.getOverdueMillis());
+        if (change.handover() == Handover.NONE || stalledMillis > TimeoutFunction.FULL_SLACK_MILLIS) {
+
+            timeouts.setRun(new FailedRun(run.termCount() + 1, run.stalledMillis() + stalledMillis));
+        }
+        state = State.ELECTING;
+        enteredMillis = now;
+        progressMillis = now;
+    }
+
+    public void advance() {
+        updateState();
+        TermEndCause cause = context.canVote() && votes.isTermDurable() ? findCause() : null;
+        if (cause == null) {
+            return;
+        }
+        Complaint complaint = createComplaint();
+        Suspicion suspicion = terms.findSuspicion(context.self);
+        if (suspicion == null || !suspicion.complaint().equals(complaint)) {
+            suspicion = new Suspicion(
+                    complaint, cause, context.getSigner().sign(complaint.getSignedMessage(context.getOrigin())));
+        } else if (context.getTimeMillis() - sentMillis < 2 * timeouts.getRetransmissionMillis()) {
+            return;
+        }
+        sentMillis = context.getTimeMillis();
+        // Peers answer the status with their newest checkpoint, so that suspicions converge on one window.
+        context.broadcast(status.createStatus());
+        context.broadcast(suspicion);
+        terms.onSuspicion(context.self, suspicion);
+    }
+
+    private void updateState() {
+        if (state == State.ELECTING && votes.getElection() != null) {
+            state = State.STARTING;
+        }
+        if (state == State.STARTING) {
+            BlockHeader held = head.isTermEstablished() && !head.getHeader().isTermStart()
+                    ? head.getHeader()
+                    : tree.getPreparedState(votes.getTerm()).getHeader();
+            if (votes.isCurrent(held.epoch(), held.term()) && !held.isTermStart()) {
+                state = State.RUNNING;
+                progressMillis = health.getMillis();
+            }
+        }
+        if (state == State.RUNNING && head.getAdvancedHealthMillis() > progressMillis) {
+            progressMillis = head.getAdvancedHealthMillis();
+            if (progressMillis - enteredMillis >= Timeouts.STABLE_MILLIS) {
+                timeouts.setRun(FailedRun.NONE);
+            }
+        }
+    }
+
+    private @Nullable TermEndCause findCause() {
+        Election election = votes.getElection();
+        int candidate = elector.getCandidate();
+        if (election == null && recovery.isInRecoveredTerm()) {
+            return TermEndCause.NO_LEADER;
+        }
+        if (candidate >= 0 && convictions.isConvicted(candidate)) {
+            return TermEndCause.EQUIVOCATION;
+        }
+        if (validator.hasInvalidBlock(context.getEpoch(), votes.getTerm())) {
+            return TermEndCause.INVALID_BLOCK;
+        }
+        boolean isPeer = candidate >= 0 && candidate != context.self;
+        boolean isSilent = isPeer && !progress.isReachable(candidate);
+        if (election == null) {
+            if (isSilent && health.isRunning()) {
+                return TermEndCause.CANDIDATE_SILENT;
+            }
+            if (isPeer && terms.findSuspicion(candidate) != null) {
+                return TermEndCause.CANDIDATE_UNAVAILABLE;
+            }
+        } else if (peers.hasRestartedSince(candidate, election.candidacy().bootId())) {
+            return TermEndCause.LEADER_RESTARTED;
+        } else if (isSilent
+                && 2 * terms.countSuspicions(createComplaint())
+                        > context.getCommittee().getMemberCount()) {
+            // The health clock of a starved node runs slowly, and a minimal quorum would wait for it to notice a crash.
+            return TermEndCause.NO_PROGRESS;
+        }
+        // A backlog explains late checkpoints, but not a leader that sends no message at all.
+        if (!hasExpired(getTimeoutMillis(0))
+                || (!isSilent && !hasExpired(getTimeoutMillis(tree.sumPayloadBytes(PendingBlock::isProposed))))) {
+            return state == State.RUNNING && inclusion.hasExpiredTimer() ? TermEndCause.CENSORSHIP : null;
+        }
+        return switch (state) {
+            case ELECTING -> TermEndCause.NO_ELECTION;
+            case STARTING -> TermEndCause.TERM_START_NOT_CHECKPOINTED;
+            case RUNNING -> TermEndCause.NO_PROGRESS;
+        };
+    }
+
+    private long getTimeoutMillis(long payloadBytes) {
+        return Math.min(
+                Timeouts.STABLE_MILLIS,
+                switch (state) {
+                    case ELECTING -> timeouts.getMillis(Deadline.ELECTION, payloadBytes);
+                    case STARTING -> timeouts.getMillis(Deadline.TERM_START, payloadBytes);
+                    case RUNNING ->
+                        timeouts.getIdleIntervalMillis() + timeouts.getMillis(Deadline.CHECKPOINT, payloadBytes);
+                });
+    }
+
+    private boolean hasExpired(long timeoutMillis) {
+        return health.getMillis() - Math.max(progressMillis, getResumedMillis()) >= timeoutMillis;
+    }
+
+    /** Returns when this node last became able to see progress. */
+    private long getResumedMillis() {
+        return Math.max(health.getRejoinedMillis(), recovery.getRecoveredHealthMillis());
+    }
+
+    private Complaint createComplaint() {
+        return new Complaint(
+                context.getEpoch(), votes.getTerm(), head.getHeader().summary().window());
+    }
+}

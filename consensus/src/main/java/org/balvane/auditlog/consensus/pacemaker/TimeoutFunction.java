@@ -1,0 +1,31 @@
+package org.balvane.auditlog.consensus.pacemaker;
+
+/** The length of every timeout that can end a term (journal/pacemaker.md). */
+final class TimeoutFunction {
+    /** Rides out a pause of the leader's process. */
+    static final long FULL_SLACK_MILLIS = 640;
+
+    /** Covers one retransmission. */
+    static final long MIN_SLACK_MILLIS = 120;
+
+    private static final int MAX_DOUBLING_COUNT = 2;
+
+    private TimeoutFunction() {}
+
+    /**
+     * @param hopMillis the measured delay of one message to the quorum
+     * @param transferMillis the time that the quorum's links and disks need for the bytes involved
+     * @param run the terms that have failed since one last lasted
+     */
+    static long computeTimeoutMillis(
+            Deadline deadline, long hopMillis, long transferMillis, FailedRun run, int faultLimit) {
+        // After f failures the leader is honest or the timeouts were too short, and longer ones cost nothing in either
+        // case.
+        int doublingCount = Math.min((run.termCount() + 1) / (faultLimit + 1), MAX_DOUBLING_COUNT);
+        // Until then the slack falls, but not for the first timeout: one failure says nothing about the next leader.
+        long slackMillis = doublingCount > 0
+                ? FULL_SLACK_MILLIS << doublingCount
+                : Math.clamp(2 * FULL_SLACK_MILLIS - run.stalledMillis() / 2, MIN_SLACK_MILLIS, FULL_SLACK_MILLIS);
+        return slackMillis + deadline.getHopCount() * hopMillis + transferMillis;
+    }
+}

@@ -1,0 +1,90 @@
+package org.balvane.auditlog.consensus.pacemaker;
+
+import org.balvane.auditlog.consensus.congestion.DeliveryWindow;
+import org.balvane.auditlog.consensus.congestion.Uplink;
+import org.balvane.auditlog.consensus.progress.NetworkEstimator;
+import org.balvane.auditlog.consensus.runtime.Context;
+import org.balvane.auditlog.format.BlockHeader;
+
+/** Evaluates the {@link TimeoutFunction} on present measurements, none of which the leader controls. */
+public final class Timeouts {
+    /** The time between blocks without entries. It doubles in a shard that has logged none for {@link #STABLE_MILLIS}. */
+    public static final long IDLE_INTERVAL_MILLIS = 250;
+
+    /** A term that lasts this long ends a {@link FailedRun}. No timeout is longer, so that the shard resumes within P8's 10 s. */
+    public static final long STABLE_MILLIS = 5000;
+
+    /** The bytes that a node sends per payload byte, which is about 2, times a margin of 2. */
+    private static final int TRANSFER_FACTOR = 4;
+
+    private final Context context;
+    private final NetworkEstimator estimator;
+    private final Uplink uplink;
+    private FailedRun run = FailedRun.NONE;
+    private long treeSize;
+    private long treeGrownMillis = Context.NEVER;
+
+    public Timeouts(Context context, NetworkEstimator estimator, Uplink uplink) {
+        this.context = context;
+        this.estimator = estimator;
+        this.uplink = uplink;
+    }
+
+    public void onCheckpoint(BlockHeader header) {
+        if (header.treeSize() > treeSize) {
+            treeSize = header.treeSize();
+            treeGrownMillis = context.getTimeMillis();
+        }
+    }
+
+    public long getIdleIntervalMillis() {
+        return context.getTimeMillis() - treeGrownMillis >= STABLE_MILLIS
+                ? 2 * IDLE_INTERVAL_MILLIS
+                : IDLE_INTERVAL_MILLIS;
+    }
+
+    /** Returns the current leader's time for {@code deadline} if it has to move {@code payloadBytes}. */
+    public long getMillis(Deadline deadline, long payloadBytes) {
+        return computeMillis(deadline, payloadBytes, run);
+    }
+
+    /** Returns how long an item behind {@code payloadBytes} may wait for the log in all, under any number of leaders. */
+    public long getTurnaroundMillis(long payloadBytes) {
+        return IDLE_INTERVAL_MILLIS + computeMillis(Deadline.INCLUSION, payloadBytes, FailedRun.NONE);
+    }
+
+    /** Returns the time after which a message is taken for lost if its answer has not come. */
+    public long getRetransmissionMillis() {
+        return 2 * (Context.TICK_MILLIS + estimator.getHopMillis());
+    }
+
+    /** Returns the time that the quorum's links, processors and disks may need for {@code payloadBytes}. */
+    public long getTransferMillis(long payloadBytes) {
+        return payloadBytes * TRANSFER_FACTOR / Math.max(1, Math.min(uplink.getRate(), estimator.getPeerPacingRate()))
+                + payloadBytes * estimator.getWorkMillis() / DeliveryWindow.MIN_BYTES;
+    }
+
+    FailedRun getRun() {
+        return run;
+    }
+
+    void setRun(FailedRun newRun) {
+        run = newRun;
+    }
+
+    /** Returns whether earlier leaders have used up the slack, so that the current one has only the measured delays. */
+    public boolean isSlackExhausted() {
+        return TimeoutFunction.computeTimeoutMillis(
+                        Deadline.INCLUSION, 0, 0, run, context.getCommittee().getFaultLimit())
+                == TimeoutFunction.MIN_SLACK_MILLIS;
+    }
+
+    private long computeMillis(Deadline deadline, long payloadBytes, FailedRun failedRun) {
+        return TimeoutFunction.computeTimeoutMillis(
+                deadline,
+                estimator.getHopMillis(),
+                getTransferMillis(payloadBytes),
+                failedRun,
+                context.getCommittee().getFaultLimit());
+    }
+}

@@ -1,0 +1,172 @@
+package org.balvane.auditlog.consensus.progress;
+
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
+import org.balvane.auditlog.consensus.message.Delivery;
+import org.balvane.auditlog.consensus.message.Heartbeat;
+import org.balvane.auditlog.consensus.message.Message;
+import org.balvane.auditlog.format.MemberSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Measures delay and loss with heartbeats. Each figure is that of the quorum: of the worst peer among the best q - 1.
+ * Faulty peers, the leader included, can therefore move it only within the range of the honest peers' figures.
+ */
+public final class NetworkEstimator {
+    /** A longer delay is a pause or an outage, which says nothing about the next message. */
+    static final long MAX_HOP_MILLIS = 2000;
+
+    private final long bootId;
+    private final int quorum;
+    private final PeerPath[] paths;
+    private final int[] sentCounts;
+    private MemberSet peers = MemberSet.EMPTY;
+    private long hopMillis;
+    private long peerHopMillis;
+    private long quorumWorkMillis;
+    private long peerPacingRate = Integer.MAX_VALUE;
+
+    public NetworkEstimator(int memberCount, int quorum, long bootId) {
+        this.bootId = bootId;
+        this.quorum = quorum;
+        this.paths = new PeerPath[memberCount];
+        this.sentCounts = new int[memberCount];
+        Arrays.setAll(paths, _ -> new PeerPath());
+    }
+
+    public void recordSent(MemberSet recipients, Message message) {
+        if (isUnreliable(message)) {
+            for (int member : recipients.toArray()) {
+                sentCounts[member] = (sentCounts[member] + 1) & Integer.MAX_VALUE;
+            }
+        }
+    }
+
+    public void recordReceived(int sender, Message message) {
+        paths[sender].countMessage(isUnreliable(message) ? 1 : 0, message.estimateWireBytes());
+    }
+
+    public void recordHeartbeat(int sender, Heartbeat heartbeat, long nowMillis) {
+        Heartbeat previous = paths[sender].findNewest();
+        if (previous != null && previous.bootId() != heartbeat.bootId()) {
+            paths[sender] = new PeerPath();
+        }
+        paths[sender].recordHeartbeat(heartbeat, bootId, nowMillis);
+    }
+
+    /** Keeps what is lost while {@code member} is unreachable from being taken for congestion. */
+    public void discardSample(int member) {
+        paths[member].discardSample();
+    }
+
+    public Heartbeat createHeartbeat(
+            int recipient, long nowMillis, long committedHeight, long workMillis, long pacingRate) {
+        return new Heartbeat(
+                bootId,
+                nowMillis,
+                sentCounts[recipient],
+                paths[recipient].findOwnEcho(),
+                committedHeight,
+                (int) hopMillis,
+                (int) Math.min(workMillis, MAX_HOP_MILLIS),
+                (int) pacingRate);
+    }
+
+    /** Takes the peers among which the quorum is chosen, and the time that this node's own work takes. */
+    public void update(MemberSet candidates, long ownWorkMillis) {
+        peers = candidates;
+        quorumWorkMillis = Math.min(
+                MAX_HOP_MILLIS,
+                Math.max(ownWorkMillis, selectQuorumValue(path -> getClaim(path, Heartbeat::workMillis, 0))));
+        peerHopMillis = Math.min(
+                MAX_HOP_MILLIS,
+                selectQuorumValue(path -> path.getRoundTripMillis() / 2 + getClaim(path, Heartbeat::workMillis, 0)));
+        hopMillis = Math.min(
+                MAX_HOP_MILLIS,
+                Math.max(peerHopMillis, selectQuorumValue(PeerPath::getRoundTripMillis) / 2 + ownWorkMillis));
+        peerPacingRate = peers.isEmpty()
+                ? Integer.MAX_VALUE
+                : -selectQuorumValue(path -> -getClaim(path, Heartbeat::pacingRate, Integer.MAX_VALUE));
+    }
+
+    /** Returns the time for a message to reach the quorum and to be processed and synced there. */
+    public long getHopMillis() {
+        return hopMillis;
+    }
+
+    /** Like {@link #getHopMillis}, but without this node's own disk and processors. */
+    public long getPeerHopMillis() {
+        return peerHopMillis;
+    }
+
+    /** Returns the time that a computation and a write take in the quorum. */
+    public long getWorkMillis() {
+        return quorumWorkMillis;
+    }
+
+    public long getRoundTripMillis(int member) {
+        return paths[member].getRoundTripMillis();
+    }
+
+    public long getQueueMillis(int member) {
+        return paths[member].getQueueMillis();
+    }
+
+    /** Returns the bytes per millisecond that the quorum's other nodes say they can send. */
+    public long getPeerPacingRate() {
+        return peerPacingRate;
+    }
+
+    /** Returns how many peers' newest heartbeats satisfy {@code condition}. */
+    public int countPeers(Predicate<Heartbeat> condition) {
+        return (int) Arrays.stream(peers.toArray())
+                .mapToObj(member -> paths[member].findNewest())
+                .filter(heartbeat -> heartbeat != null && condition.test(heartbeat))
+                .count();
+    }
+
+    /** Returns a sample once the quorum has reported on messages sent at {@code sinceMillis} or later, or else null. */
+    public @Nullable PathSample findSample(long sinceMillis) {
+        if (peers.isEmpty() || -selectQuorumValue(path -> -path.getMeasuredMillis()) < sinceMillis) {
+            return null;
+        }
+        List<PeerPath> best = Arrays.stream(peers.toArray())
+                .mapToObj(member -> paths[member])
+                .filter(path -> path.getMeasuredMillis() >= sinceMillis)
+                .sorted(Comparator.comparingDouble(PeerPath::getLossRate))
+                .limit(quorum - 1)
+                .toList();
+        return new PathSample(
+                Math.min(MAX_HOP_MILLIS, selectQuorumValue(PeerPath::getQueueMillis)),
+                best.stream().mapToDouble(PeerPath::getLossRate).average().orElseThrow(),
+                selectQuorumValue(PeerPath::getSentCount) * best.size(),
+                Arrays.stream(paths).mapToDouble(PeerPath::getDeliveryRate).sum(),
+                selectQuorumValue(PeerPath::getRoundTripMillis));
+    }
+
+    /** Begins the next sample, without the messages that were sent before {@code startMillis}. */
+    public void startSample(long startMillis) {
+        Arrays.stream(paths).forEach(path -> path.startSample(startMillis));
+    }
+
+    private static boolean isUnreliable(Message message) {
+        return message.getDelivery() == Delivery.VOTE || message.getDelivery() == Delivery.CHUNK;
+    }
+
+    /** Returns the (q - 1)th smallest value, or the largest if there are fewer peers, or 0 if there are none. */
+    private long selectQuorumValue(ToLongFunction<PeerPath> getValue) {
+        int[] members = peers.toArray();
+        long[] values = new long[members.length];
+        Arrays.setAll(values, index -> getValue.applyAsLong(paths[members[index]]));
+        Arrays.sort(values);
+        return values.length == 0 ? 0 : values[Math.min(quorum - 1, values.length) - 1];
+    }
+
+    private static long getClaim(PeerPath path, ToLongFunction<Heartbeat> getField, long defaultValue) {
+        Heartbeat heartbeat = path.findNewest();
+        return heartbeat == null ? defaultValue : getField.applyAsLong(heartbeat);
+    }
+}

@@ -1,0 +1,134 @@
+package org.balvane.auditlog.consensus.progress;
+
+import org.balvane.auditlog.consensus.message.Heartbeat;
+import org.balvane.auditlog.consensus.runtime.Context;
+import org.balvane.auditlog.consensus.runtime.PeakAverage;
+import org.jspecify.annotations.Nullable;
+
+/** What heartbeats have shown of the path to one process of a peer. */
+final class PeerPath {
+    /** Clocks drift apart by less than one part in this many, so the least delay is allowed to rise as fast. */
+    private static final int CLOCK_DRIFT_DIVISOR = 1000;
+
+    private final PeakAverage roundTripMillis = new PeakAverage();
+    private @Nullable Heartbeat newest;
+    private Heartbeat.@Nullable Echo ownEcho;
+    private Heartbeat.@Nullable Echo newestEcho;
+    private Heartbeat.@Nullable Echo previousEcho;
+    private Heartbeat.@Nullable Echo sampledEcho;
+    private long sampleStartMillis;
+    private int receivedCount;
+    private int receivedBytes;
+
+    /** The least one-way delay, plus the unknown difference between the two clocks. */
+    private double leastDelayMillis = Double.POSITIVE_INFINITY;
+
+    void countMessage(int messageCount, int byteCount) {
+        receivedCount = (receivedCount + messageCount) & Integer.MAX_VALUE;
+        receivedBytes = (receivedBytes + byteCount) & Integer.MAX_VALUE;
+    }
+
+    void recordHeartbeat(Heartbeat heartbeat, long ownBootId, long nowMillis) {
+        if (newest != null && heartbeat.sentMillis() <= newest.sentMillis()) {
+            return;
+        }
+        newest = heartbeat;
+        ownEcho = new Heartbeat.Echo(
+                heartbeat.bootId(),
+                heartbeat.sentMillis(),
+                heartbeat.sentCount(),
+                nowMillis,
+                receivedCount,
+                receivedBytes);
+        Heartbeat.Echo echo = heartbeat.echo();
+        if (echo == null || echo.bootId() != ownBootId || echo.sentMillis() > nowMillis) {
+            return;
+        }
+        long elapsedMillis = nowMillis - echo.sentMillis();
+        roundTripMillis.add(Math.clamp(
+                elapsedMillis - (heartbeat.sentMillis() - echo.receivedMillis()),
+                0,
+                Math.min(elapsedMillis, 2 * NetworkEstimator.MAX_HOP_MILLIS)));
+        if (newestEcho == null || echo.sentMillis() > newestEcho.sentMillis()) {
+            double driftMillis = newestEcho == null
+                    ? 0
+                    : (double) (echo.sentMillis() - newestEcho.sentMillis()) / CLOCK_DRIFT_DIVISOR;
+            leastDelayMillis = Math.min(leastDelayMillis + driftMillis, (double) getDelayMillis(echo));
+            previousEcho = newestEcho;
+            newestEcho = echo;
+            if (sampledEcho == null && echo.sentMillis() >= sampleStartMillis) {
+                sampledEcho = echo;
+            }
+        }
+    }
+
+    @Nullable
+    Heartbeat findNewest() {
+        return newest;
+    }
+
+    /** Returns the echo for the next heartbeat to the peer. */
+    Heartbeat.@Nullable Echo findOwnEcho() {
+        return ownEcho;
+    }
+
+    long getRoundTripMillis() {
+        return roundTripMillis.get();
+    }
+
+    /** Returns the wait in queues on the way to the peer. The lesser of two samples leaves out the burst of one block. */
+    long getQueueMillis() {
+        return newestEcho == null || previousEcho == null
+                ? 0
+                : (long) Math.max(
+                        0, Math.min(getDelayMillis(newestEcho), getDelayMillis(previousEcho)) - leastDelayMillis);
+    }
+
+    /** Returns when this node sent the last message that the sample covers. */
+    long getMeasuredMillis() {
+        return newestEcho == null || getSentCount() == 0 ? Context.NEVER : newestEcho.sentMillis();
+    }
+
+    /** Returns the messages sent since {@link #startSample} whose fate is known. */
+    int getSentCount() {
+        return newestEcho == null || sampledEcho == null
+                ? 0
+                : (newestEcho.sentCount() - sampledEcho.sentCount()) & Integer.MAX_VALUE;
+    }
+
+    /** Returns the share of {@link #getSentCount} that had not arrived. */
+    double getLossRate() {
+        return newestEcho == null || sampledEcho == null || getSentCount() == 0
+                ? 0
+                : Math.max(
+                        0,
+                        1
+                                - (double) ((newestEcho.receivedCount() - sampledEcho.receivedCount())
+                                                & Integer.MAX_VALUE)
+                                        / getSentCount());
+    }
+
+    /** Returns the bytes per millisecond that the peer has received since {@link #startSample}. */
+    double getDeliveryRate() {
+        return newestEcho == null || sampledEcho == null
+                ? 0
+                : (double) ((newestEcho.receivedBytes() - sampledEcho.receivedBytes()) & Integer.MAX_VALUE)
+                        / (double) Math.max(1, newestEcho.receivedMillis() - sampledEcho.receivedMillis());
+    }
+
+    /** Begins the next sample where this one ends, but leaves out what was sent before {@code startMillis}. */
+    void startSample(long startMillis) {
+        sampleStartMillis = startMillis;
+        sampledEcho = newestEcho != null && newestEcho.sentMillis() >= startMillis ? newestEcho : null;
+    }
+
+    void discardSample() {
+        sampledEcho = null;
+        newestEcho = null;
+        previousEcho = null;
+    }
+
+    private static long getDelayMillis(Heartbeat.Echo echo) {
+        return echo.receivedMillis() - echo.sentMillis();
+    }
+}
