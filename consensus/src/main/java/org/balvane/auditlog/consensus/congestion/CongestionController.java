@@ -16,15 +16,15 @@ public final class CongestionController {
     public static final long UNLIMITED_RATE = Integer.MAX_VALUE;
 
     /** More than the jitter of a path and a host that have capacity to spare. */
-    private static final double MIN_QUEUE_THRESHOLD_MILLIS = Double.parseDouble(System.getProperty("q", "25"));
+    private static final double MIN_QUEUE_THRESHOLD_MILLIS = 25;
 
     /** The highest rate of random loss for which the shard is designed. */
     private static final double MIN_LOSS_THRESHOLD = 0.05;
 
     /** The share of the delivery rate that is left unused after congestion. */
-    private static final double HEADROOM = Double.parseDouble(System.getProperty("h", "0.05"));
+    private static final double HEADROOM = 0.05;
 
-    private static final double STEP_GROWTH = Double.parseDouble(System.getProperty("g", "1.25"));
+    private static final double STEP_GROWTH = 1.25;
 
     /** A node may always send this many packets per round trip, as a few new TCP connections would. */
     private static final int MIN_WINDOW_PACKET_COUNT = 32;
@@ -103,6 +103,6 @@ public final class CongestionController {
         rate = Math.max(
                 minRate, deliveryRate * (1 - Math.clamp(sample.queueMillis() / (2.0 * roundMillis), HEADROOM, 0.5)));
         // The smaller of two senders on one link takes the relatively larger step, so their rates converge.
-        step = Math.sqrt(rate * minRate / MIN_WINDOW_PACKET_COUNT) / Double.parseDouble(System.getProperty("s", "3"));
+        step = Math.sqrt(rate * minRate / MIN_WINDOW_PACKET_COUNT) / 3;
     }
 }

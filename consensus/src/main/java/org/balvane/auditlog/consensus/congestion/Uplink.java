@@ -72,23 +72,6 @@ public final class Uplink {
         if (sample != null && now > roundStartMillis) {
             // The next sample must show the effect of a decrease, and not its cause again.
             estimator.startSample(controller.finishRound(now - roundStartMillis, roundBytes, sample) ? now : 0);
-            if (Integer.getInteger("dbg", -1) == context.self
-                    || (Integer.getInteger("dbg", -1) == -2
-                            && tree.getRoot().getHeader().leader() == context.self))
-                System.out.printf(
-                        "D t=%d T=%d send=%d dlv=%d q=%d loss=%.2f -> R=%d thr=%d live=%d rep=%d blocks=%d hop=%d%n",
-                        now,
-                        now - roundStartMillis,
-                        roundBytes / (now - roundStartMillis),
-                        (long) sample.deliveryRate(),
-                        sample.queueMillis(),
-                        sample.lossRate(),
-                        controller.getRate(),
-                        controller.getQueueThresholdMillis(),
-                        queue.getByteCount(Priority.LIVE),
-                        queue.getByteCount(Priority.REPAIR),
-                        tree.getBlocks().size(),
-                        estimator.getHopMillis()); // DEBUG
             roundStartMillis = now;
             roundBytes = 0;
         }

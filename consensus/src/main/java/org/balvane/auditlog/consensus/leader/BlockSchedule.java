@@ -72,7 +72,12 @@ public final class BlockSchedule {
     long getByteLimit(LedgerState tip, long termStartHeight) {
         boolean isFull =
                 tip.getHeader().height() - Math.max(tree.getRootHeight(), termStartHeight) >= MAX_WINDOW_BLOCK_COUNT
-                        || tree.sumPayloadBytes(PendingBlock::isProposed) >= window.getBytes() || tree.getBlocks().stream().filter(PendingBlock::isProposed).mapToLong(PendingBlock::getRetainedBytes).sum() >= DeliveryWindow.MAX_BYTES;
+                        || tree.sumPayloadBytes(PendingBlock::isProposed) >= window.getBytes()
+                        || tree.getBlocks().stream()
+                                        .filter(PendingBlock::isProposed)
+                                        .mapToLong(PendingBlock::getRetainedBytes)
+                                        .sum()
+                                >= DeliveryWindow.MAX_BYTES;
         return isFull
                 ? 0
                 : Math.min(

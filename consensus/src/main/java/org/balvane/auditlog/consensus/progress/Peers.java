@@ -37,8 +37,6 @@ public final class Peers implements PeerClaims {
         public long committedHeight;
         public long probedMillis = Context.NEVER;
 
-        private long heardMillis = Context.NEVER;
-
         private long avoidedUntilMillis = Context.NEVER;
         private long servedUntilMillis = Context.NEVER;
         private long bulkServedUntilMillis = Context.NEVER;
