@@ -38,7 +38,8 @@ Versions rise one at a time, so releases that implement different newest version
 |---|---|
 | A fixed quota, or a share of the member's free producers | Fixed at 128, so that a client knows its range without asking. 64 would refuse a hundred parallel `append` runs, which worked before |
 | A member that is full at the upgrade | Only 128 streams of a client count, so the upgrade itself unblocks it |
-| Keep a revoked client's rows, as a configuration does | No. A member could then add 48 KB to every node's state with each eight revocations, without end. The rows go, and a 12-byte row stays |
+| Keep a revoked client's rows, as a configuration does | No. A member could then add 48 KB to every node's state with each eight revocations, without end |
+| Delete them at once | Built first, and wrong: a gateway with a new credential asks where the old producer ended, and would have repeated its entries in flight. A member's last 1,024 revoked producers now stay. Of older clients only a 16-byte row remains |
 | Revoke ranges of numbers, to bound those rows | No. One record from a stolen key would revoke every number, also for the member's successor |
 | Forget revocations when the admin key changes | No. A reused number would restart at sequence 0, and an old receipt would then pass as proof of a conflict |
 | Bound the rows | 1,024 per member and epoch, so further growth takes a quorum |
@@ -59,9 +60,21 @@ time, so no rule can call it old. All three fixes are therefore local:
 - A follower times the inclusion of its own anchors. It does not time those of peers, which a liar chooses. The timer follows the leader and not the term, because a leader can renew
   its term every 30 s.
 
+`AnchorScenarioTest` (two shards of 7 members, simulated wide area, one run each) gives these figures. The fixes were measured only together.
+
+| One liar | `3c921f4` | With the fixes |
+|---|---|---|
+| Offers the oldest checkpoint every 3 s: age of the oldest unanchored checkpoint after 60 s | 57.0 s | 6.5 s |
+| The same every 20 ms | 23.2 s | 6.1 s |
+| Offers every new checkpoint: anchors logged in 20 s | 97 | 18 |
+| Leads and omits all anchors: time until it is replaced | Still leads after 60 s | 24.4 s |
+
+Followers offer anchors 3 s apart, so at 45 members a quorum of suspicions should take 100 to 140 s. That was not measured.
+
 ## The gate
 
 Excluding the leader last was the first guess. It still deposes a healthy leader when no other member is failing, so a suspension now never excludes a leader that is eligible already.
+With this change alone applied to `3c921f4`, seed 702078267 passes.
 
 ## Rules that were examined and kept
 

@@ -59,7 +59,7 @@ func (s *shardState) restoreSections(sections [][]byte) {
 	require(len(sections) == 3+sectionsPerMember*memberCount, "the state has %d sections for %d members", len(sections), memberCount)
 	for member, section := range sections[3+2*memberCount:] {
 		for d := (&decoder{section}); len(d.remaining) > 0; {
-			number, _ := d.readU64(), d.readU32() // number, epoch
+			number, _, _ := d.readU64(), d.readU32(), d.readU32() // number, epoch, index
 			s.revokedClients[clientID{member, int(number)}] = true
 		}
 	}

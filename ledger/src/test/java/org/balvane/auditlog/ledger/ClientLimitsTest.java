@@ -66,16 +66,28 @@ final class ClientLimitsTest {
     }
 
     @Test
-    void revocationFreesProducersAndTheirState() {
-        IntStream.range(0, 7).forEach(number -> openAllStreams(new ClientId(2, number)));
-        int initialLength = chain.createSnapshot(chain.getHeight()).state().length();
-        openAllStreams(CLIENT);
+    void revocationFreesProducers() {
+        IntStream.range(0, 8).forEach(number -> openAllStreams(new ClientId(2, number)));
         assertThat(canAppend(OTHER_PRODUCER)).isFalse();
-
         chain.appendRecords(List.of(chain.signRevocation(CLIENT)));
         assertThat(canAppend(OTHER_PRODUCER)).isTrue();
-        assertThat(chain.createSnapshot(chain.getHeight()).state().length())
-                .isEqualTo(initialLength + Long.BYTES + Integer.BYTES);
+    }
+
+    @Test
+    void stateKeepsOnlyTheMostRecentlyRevokedProducers() {
+        List<ClientId> clients = IntStream.of(5, 9, 0, 1, 2, 3, 4, 6, 7, 8)
+                .mapToObj(number -> new ClientId(2, number))
+                .toList();
+        for (ClientId client : clients) {
+            assertThat(openAllStreams(client)).isEqualTo(128);
+            chain.appendRecords(List.of(chain.signRevocation(client)));
+        }
+        assertThat(clients)
+                .filteredOn(client -> chain.getState()
+                                .getProducerState(createProducer(client, 0))
+                                .nextSequence()
+                        == 1)
+                .isEqualTo(clients.subList(2, 10));
     }
 
     @Test
