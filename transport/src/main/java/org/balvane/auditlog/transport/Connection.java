@@ -98,7 +98,7 @@ public final class Connection {
 
     /** Returns whether this side opened the connection. */
     public boolean isDialer() {
-        return handshake instanceof Dial;
+        return handshake instanceof Dial.AddressHandshake;
     }
 
     public long getPeerBootId() {

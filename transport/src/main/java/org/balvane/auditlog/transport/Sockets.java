@@ -18,14 +18,11 @@ import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.channel.unix.RawUnixChannelOption;
-import io.netty.util.NetUtil;
 import io.netty.util.concurrent.DefaultThreadFactory;
-import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.UnknownHostException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -62,30 +59,9 @@ public final class Sockets {
         }
     }
 
-    /** Resolves {@code host:port}; blocks on DNS unless the host is an IP address. */
+    /** Returns the first address of {@code host:port}, to listen on; blocks on DNS unless the host is an IP address. */
     public static InetSocketAddress resolveAddress(String address) throws UnknownHostException {
-        int separator = address.lastIndexOf(':');
-        return new InetSocketAddress(
-                InetAddress.getAllByName(address.substring(0, separator))[0],
-                Integer.parseInt(address.substring(separator + 1)));
-    }
-
-    /** Resolves {@code host:port} without blocking the caller. */
-    public static CompletableFuture<InetSocketAddress> resolveAddressAsync(String address) {
-        CompletableFuture<InetSocketAddress> result = new CompletableFuture<>();
-        Runnable task = () -> {
-            try {
-                result.complete(resolveAddress(address));
-            } catch (UnknownHostException e) {
-                result.completeExceptionally(e);
-            }
-        };
-        if (NetUtil.createByteArrayFromIpAddressString(address.substring(0, address.lastIndexOf(':'))) != null) {
-            task.run();
-        } else {
-            Thread.startVirtualThread(task);
-        }
-        return result;
+        return HostAddresses.resolveAll(address).getFirst();
     }
 
     public static Channel createChannel() {

@@ -38,7 +38,7 @@ public final class DatagramSession {
     private final Counters counters;
     private final SessionListener listener;
     private final InetSocketAddress address;
-    private final List<Integer> probeLengths;
+    private final MtuSearch mtu;
     private final long localToken;
     private final long remoteToken;
     private final BatchCipher sendCipher;
@@ -73,7 +73,7 @@ public final class DatagramSession {
         this.counters = transport.getCounters();
         this.listener = listener;
         this.address = address;
-        this.probeLengths = probeLengths;
+        this.mtu = new MtuSearch(probeLengths);
         this.localToken = localKey.token();
         this.remoteToken = remoteKey.token();
         this.sendCipher = new BatchCipher(localKey);
@@ -122,13 +122,11 @@ public final class DatagramSession {
             protection = message.protection().compareTo(protection) > 0 ? message.protection() : protection;
         }
         int batchLength = BATCH_OVERHEAD + pendingLength;
-        int dataCount = pendingMessages.isEmpty()
-                ? 1
-                : Math.ceilDiv(batchLength, path.getDatagramLength() - FragmentHeader.LENGTH);
+        int dataCount = pendingMessages.isEmpty() ? 1 : mtu.computeDataCount(batchLength);
         int parityCount = protection.isParityWorthwhile(dataCount, batchLength / dataCount, path.getLossRate())
                 ? protection.computeParityCount(dataCount, path.getLossRate())
                 : 0;
-        sendBatch(pendingMessages, dataCount, parityCount);
+        sendBatch(pendingMessages, dataCount, parityCount, mtu.getDatagramLength());
         if (!pendingMessages.isEmpty()) {
             List<DatagramMessage> reliableMessages = protection == Protection.RELIABLE
                     ? pendingMessages.stream()
@@ -145,9 +143,8 @@ public final class DatagramSession {
     void advanceTick() {
         tickMessageCount = 0;
         tickBytes = 0;
-        if (path.advanceTick()) {
-            (path.isOpen() ? probeLengths.subList(0, 1) : probeLengths).forEach(this::sendProbe);
-        }
+        boolean isProbeDue = path.advanceTick();
+        mtu.advanceTick(path.isOpen(), isProbeDue).forEach(this::sendProbe);
         if (unreportedBatchCount > 0 && ++unreportedTicks > FEEDBACK_TICKS) {
             scheduleFeedback();
         }
@@ -189,7 +186,7 @@ public final class DatagramSession {
         FormatException.checkRange("batch length", batch.length(), Feedback.LENGTH, FragmentHeader.MAX_BATCH_LENGTH);
         received = received.withBatch(batchNumber, receivedFragmentCount);
         ByteBuffer input = batch.asByteBuffer();
-        path.readFeedback(Feedback.readFrom(input));
+        path.readFeedback(Feedback.readFrom(input), mtu::recordOutcome);
         if (input.hasRemaining()) {
             unreportedBytes += batch.length();
             if (++unreportedBatchCount >= FEEDBACK_BATCH_COUNT || unreportedBytes >= FEEDBACK_BYTES) {
@@ -212,18 +209,19 @@ public final class DatagramSession {
         }
     }
 
-    /** Sends two copies of a datagram of {@code datagramLength} bytes, which also tests segmentation offload. */
+    /** Sends two copies of a datagram of {@code datagramLength} bytes, in the way that data of that length is sent. */
     private void sendProbe(int datagramLength) {
         int paddingLength = datagramLength - FragmentHeader.LENGTH - BATCH_OVERHEAD - DatagramMessage.HEADER_LENGTH;
         sendBatch(
                 List.of(new DatagramMessage(PROBE_CHANNEL, Bytes.wrap(new byte[paddingLength]), Protection.NONE)),
                 1,
-                1);
+                1,
+                datagramLength);
         path.recordBatch(new PathMonitor.SentBatch(sentBatchCount, 0, sentFragmentCount, datagramLength, List.of()));
         transport.scheduleFlush();
     }
 
-    private void sendBatch(List<DatagramMessage> messages, int dataCount, int parityCount) {
+    private void sendBatch(List<DatagramMessage> messages, int dataCount, int parityCount, int maxDatagramLength) {
         ByteBuffer output = ByteBuffer.wrap(transport.getScratch());
         received.writeTo(output);
         unreportedBatchCount = 0;
@@ -237,7 +235,14 @@ public final class DatagramSession {
         Bytes ciphertext = sendCipher.encrypt(++sentBatchCount, output.array(), output.position());
         sentBytes += ciphertext.length();
         sentFragmentCount += dataCount + parityCount;
-        transport.sendFragments(address, localToken, sentBatchCount, ciphertext, dataCount, parityCount);
+        transport.sendFragments(
+                address,
+                localToken,
+                sentBatchCount,
+                ciphertext,
+                dataCount,
+                parityCount,
+                maxDatagramLength > MtuSearch.BASE_LENGTH);
     }
 
     private void scheduleFeedback() {

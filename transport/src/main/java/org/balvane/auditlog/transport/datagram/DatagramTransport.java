@@ -102,7 +102,13 @@ public final class DatagramTransport {
 
     /** Queues the fragments of {@code batch}, which starts at index 0 of the scratch array. */
     void sendFragments(
-            InetSocketAddress address, long token, int batchNumber, Bytes batch, int dataCount, int parityCount) {
+            InetSocketAddress address,
+            long token,
+            int batchNumber,
+            Bytes batch,
+            int dataCount,
+            int parityCount,
+            boolean usesOffload) {
         FragmentHeader header = new FragmentHeader(ownMember, token, batchNumber, batch.length(), dataCount, 0);
         int fragmentLength = header.getFragmentLength();
         int fragmentCount = dataCount + parityCount;
@@ -111,7 +117,7 @@ public final class DatagramTransport {
         List<Bytes> coded =
                 dataCount > 1 && parityCount > 0 ? ReedSolomon.encode(data, dataCount, fragmentCount) : null;
         int datagramLength = FragmentHeader.LENGTH + fragmentLength;
-        int maxSegmentCount = UdpSocket.getMaxSegmentCount(datagramLength);
+        int maxSegmentCount = usesOffload ? UdpSocket.getMaxSegmentCount(datagramLength) : 1;
         for (int start = 0; start < fragmentCount; start += maxSegmentCount) {
             int end = Math.min(fragmentCount, start + maxSegmentCount);
             ByteBuf packet = socket.allocateBuffer((end - start) * datagramLength);

@@ -3,6 +3,7 @@ package org.balvane.auditlog.transport.datagram;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.balvane.auditlog.transport.Counters;
 import org.balvane.auditlog.transport.Endpoint;
@@ -37,9 +38,7 @@ public final class PathMonitor {
     private final Counters counters;
     private long unacknowledgedBytes;
 
-    /** The longest datagram that a probe has confirmed; 0 while the path is closed. */
-    private int datagramLength;
-
+    private boolean isOpen;
     private int ticksWithoutProgress;
     private int ticksInState;
     private int nextProbeTick;
@@ -51,17 +50,13 @@ public final class PathMonitor {
     }
 
     public boolean isOpen() {
-        return datagramLength > 0;
+        return isOpen;
     }
 
     public boolean hasCapacity(long byteCount, long windowBytes) {
         return isOpen()
                 && unacknowledgedBytes + byteCount <= windowBytes
                 && unacknowledged.size() < MAX_UNACKNOWLEDGED_COUNT;
-    }
-
-    int getDatagramLength() {
-        return datagramLength;
     }
 
     public double getLossRate() {
@@ -74,17 +69,23 @@ public final class PathMonitor {
     }
 
     public void readFeedback(Feedback feedback) {
+        readFeedback(feedback, (_, _) -> {});
+    }
+
+    /** Also passes each resolved batch, and whether it was lost, to {@code onOutcome}. */
+    void readFeedback(Feedback feedback, BiConsumer<SentBatch, Boolean> onOutcome) {
         SentBatch newest = null;
         while (!unacknowledged.isEmpty() && unacknowledged.element().number() <= feedback.newestBatch()) {
             newest = unacknowledged.remove();
             unacknowledgedBytes -= newest.length();
             boolean isLost = !feedback.contains(newest.number());
             lossEstimator.recordBatch(isLost);
+            onOutcome.accept(newest, isLost);
             if (isLost) {
                 counters.add(Counters.Counter.LOST_BATCHES, newest.probeLength() == 0 ? 1 : 0);
                 newest.reliableMessages().forEach(retransmitter);
-            } else if (newest.probeLength() > datagramLength) {
-                datagramLength = newest.probeLength();
+            } else if (newest.probeLength() > 0 && !isOpen) {
+                isOpen = true;
                 ticksInState = 0;
             }
         }
@@ -128,7 +129,7 @@ public final class PathMonitor {
 
     /** Closes the path and retransmits its unacknowledged reliable messages. */
     void closePath() {
-        datagramLength = 0;
+        isOpen = false;
         unacknowledgedBytes = 0;
         ticksWithoutProgress = 0;
         for (SentBatch batch = unacknowledged.poll(); batch != null; batch = unacknowledged.poll()) {

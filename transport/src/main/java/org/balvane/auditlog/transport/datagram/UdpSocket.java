@@ -122,8 +122,9 @@ final class UdpSocket {
         return datagramLengths.computeIfAbsent(localAddress, address -> {
             int interfaceMtu = Math.clamp(findMtu(address), COMMON_MTUS.getFirst(), MAX_MTU);
             int headerLength = address instanceof Inet4Address ? 28 : 48;
-            return Stream.concat(COMMON_MTUS.stream().filter(mtu -> mtu < interfaceMtu), Stream.of(interfaceMtu))
-                    .map(mtu -> mtu - headerLength)
+            Stream<Integer> mtus =
+                    Stream.concat(COMMON_MTUS.stream().filter(mtu -> mtu < interfaceMtu), Stream.of(interfaceMtu));
+            return Stream.concat(Stream.of(MtuSearch.BASE_LENGTH), mtus.map(mtu -> mtu - headerLength))
                     .toList();
         });
     }

@@ -4,7 +4,7 @@ import java.net.InetAddress;
 import org.balvane.auditlog.format.FormatException;
 import org.balvane.auditlog.transport.Connection;
 import org.balvane.auditlog.transport.Endpoint;
-import org.balvane.auditlog.transport.Sockets;
+import org.balvane.auditlog.transport.HostAddresses;
 import org.balvane.auditlog.transport.datagram.DatagramMessage;
 import org.balvane.auditlog.transport.datagram.DatagramSession;
 import org.balvane.auditlog.transport.datagram.DatagramTransport;
@@ -80,7 +80,9 @@ final class DatagramLink {
         unansweredKey = null;
         int exchange = exchangeCount;
         InetAddress localAddress = control.getLocalAddress().getAddress();
-        Sockets.resolveAddressAsync(endpoint.getAddress(target))
+        InetAddress remoteAddress = control.getRemoteAddress().getAddress();
+        HostAddresses.resolveAllAsync(endpoint.getAddress(target))
+                .thenApply(addresses -> HostAddresses.selectConnected(addresses, remoteAddress))
                 .thenAcceptAsync(
                         address -> {
                             if (exchange == exchangeCount) {

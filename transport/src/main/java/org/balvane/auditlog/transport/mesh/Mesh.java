@@ -13,6 +13,7 @@ import org.balvane.auditlog.transport.Acceptor;
 import org.balvane.auditlog.transport.Connection;
 import org.balvane.auditlog.transport.ConnectionHandler;
 import org.balvane.auditlog.transport.Endpoint;
+import org.balvane.auditlog.transport.HostAddresses;
 import org.balvane.auditlog.transport.Purpose;
 import org.balvane.auditlog.transport.RejectedConnectionException;
 import org.balvane.auditlog.transport.Scheduling;
@@ -87,8 +88,9 @@ public final class Mesh {
      * @param clientAcceptor gets the connections of clients, operators and auditors
      */
     public void start(Acceptor clientAcceptor) throws IOException {
-        InetSocketAddress address =
-                Sockets.resolveAddress(Objects.requireNonNullElse(settings.listenAddress(), endpoint.getAddress(self)));
+        InetSocketAddress address = settings.listenAddress() == null
+                ? HostAddresses.selectListenAddress(endpoint, self)
+                : Sockets.resolveAddress(settings.listenAddress());
         if (datagrams != null) {
             datagrams.bind(address);
         }

@@ -27,6 +27,7 @@ import org.bouncycastle.asn1.x509.GeneralName;
 import org.bouncycastle.asn1.x509.GeneralNames;
 import org.bouncycastle.asn1.x509.KeyUsage;
 import org.bouncycastle.cert.X509v3CertificateBuilder;
+import org.bouncycastle.cert.jcajce.JcaX509ExtensionUtils;
 import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
 import org.bouncycastle.operator.OperatorCreationException;
 import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
@@ -169,6 +170,18 @@ public final class CertificateAuthority {
                             Extension.keyUsage,
                             true,
                             new KeyUsage(issuer == null ? KeyUsage.keyCertSign : KeyUsage.digitalSignature));
+            JcaX509ExtensionUtils extensions = new JcaX509ExtensionUtils();
+            builder.addExtension(
+                            Extension.subjectKeyIdentifier,
+                            false,
+                            extensions.createSubjectKeyIdentifier(keyPair.getPublic()))
+                    .addExtension(
+                            Extension.authorityKeyIdentifier,
+                            false,
+                            extensions.createAuthorityKeyIdentifier(
+                                    issuer == null
+                                            ? keyPair.getPublic()
+                                            : issuer.certificate().getPublicKey()));
             if (!hosts.isEmpty()) {
                 builder.addExtension(
                         Extension.subjectAlternativeName,

@@ -5,7 +5,12 @@ import static org.balvane.auditlog.transport.TestNetwork.createRandomBytes;
 import static org.balvane.auditlog.transport.TestNetwork.takeNext;
 import static org.balvane.auditlog.transport.TestNetwork.waitUntil;
 
+import io.netty.channel.unix.Socket;
+import java.io.File;
 import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -21,16 +26,21 @@ import org.balvane.auditlog.transport.Connection;
 import org.balvane.auditlog.transport.Counters.Counter;
 import org.balvane.auditlog.transport.Purpose;
 import org.balvane.auditlog.transport.RecordingHandler;
+import org.balvane.auditlog.transport.Sockets;
 import org.balvane.auditlog.transport.TestNetwork;
 import org.balvane.auditlog.transport.datagram.SessionKey;
 import org.balvane.auditlog.transport.tls.Identity;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 
 /** Member 0 sends to member 1 through proxies; the datagrams of that direction pass {@link #udpProxy}'s filter. */
 class DatagramPathTest {
     private static final int ETHERNET_DATAGRAM_LENGTH = 1472;
+    private static final int SOL_SOCKET = 1;
+    private static final int SO_NO_CHECK = 11;
 
     private final TestNetwork network = new TestNetwork(4, 1);
     private final Random random = new Random(1);
@@ -199,6 +209,59 @@ class DatagramPathTest {
         network.runOnLoop(() ->
                 control.send(DatagramLink.KEY_CHANNEL, SessionKey.generate().encode()));
         assertThat(takeNext(handler.closeReasons)).contains("key count of the connection is 101");
+    }
+
+    @Test
+    void followsAShrinkingMtuWhileShortMessagesStillArrive() throws Exception {
+        waitUntilChunkArrives();
+        setFilter(datagram -> datagram.length() > 1300 ? List.of() : List.of(datagram));
+
+        waitUntilChunkArrives();
+    }
+
+    @Test
+    @EnabledOnOs(OS.LINUX)
+    void usesDatagramsIfTheKernelRefusesSegmentationOffload() throws Exception {
+        String address =
+                network.chain.getNewest().members().getFirst().addresses().getFirst();
+        disableChecksums(Sockets.resolveAddress(address));
+        setFilter(_ -> List.of());
+        sender.send(1, TrafficClass.VOTE, createRandomBytes(1));
+        waitForPath(sender, false);
+        setFilter(List::of);
+
+        waitForPath(sender, true);
+        waitUntilChunkArrives();
+    }
+
+    /** Sends a message of two fragments and a short one repeatedly, until the former arrives as datagrams. */
+    private void waitUntilChunkArrives() throws Exception {
+        Bytes chunk = createRandomBytes(2700 + random.nextInt(100));
+        long fallbackCount = sender.getCount(Counter.FALLBACK_MESSAGES);
+        waitUntil("a long message arrives", () -> {
+            sender.send(1, TrafficClass.CHUNK, chunk);
+            Thread.sleep(100);
+            sender.send(1, TrafficClass.VOTE, createRandomBytes(1));
+            return receiver.messages.stream()
+                    .anyMatch(received -> received.message().equals(chunk));
+        });
+        assertThat(sender.getCount(Counter.FALLBACK_MESSAGES)).isEqualTo(fallbackCount);
+    }
+
+    /** Sets SO_NO_CHECK on this process's sockets at {@code address}. Linux then refuses offload, as it does under IPsec. */
+    private static void disableChecksums(InetSocketAddress address) throws IOException {
+        for (String descriptor : new File("/proc/self/fd").list()) {
+            if (!new File("/proc/self/fd", descriptor).exists()
+                    || !Files.readSymbolicLink(Path.of("/proc/self/fd", descriptor))
+                            .toString()
+                            .startsWith("socket:")) {
+                continue;
+            }
+            Socket socket = new Socket(Integer.parseInt(descriptor));
+            if (address.equals(socket.localAddress())) {
+                socket.setIntOpt(SOL_SOCKET, SO_NO_CHECK, 1);
+            }
+        }
     }
 
     /** Applies {@code filter} behind a link with an MTU of 1500. */

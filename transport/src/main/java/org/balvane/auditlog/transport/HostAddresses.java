@@ -1,0 +1,98 @@
+package org.balvane.auditlog.transport;
+
+import io.netty.util.NetUtil;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.UnknownHostException;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.balvane.auditlog.format.Member;
+import org.balvane.auditlog.transport.tls.Identity;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Resolves the {@code host:port} of a node, whose host may have several IP addresses. */
+public final class HostAddresses {
+    private static final Logger LOGGER = LoggerFactory.getLogger(HostAddresses.class);
+
+    private HostAddresses() {}
+
+    /** Returns at least one address; blocks on DNS unless the host is an IP address. */
+    public static List<InetSocketAddress> resolveAll(String address) throws UnknownHostException {
+        int port = Integer.parseInt(address.substring(address.lastIndexOf(':') + 1));
+        return Stream.of(InetAddress.getAllByName(getHost(address)))
+                .map(ipAddress -> new InetSocketAddress(ipAddress, port))
+                .distinct()
+                .toList();
+    }
+
+    /** Like {@link #resolveAll}, without blocking the caller. */
+    public static CompletableFuture<List<InetSocketAddress>> resolveAllAsync(String address) {
+        CompletableFuture<List<InetSocketAddress>> result = new CompletableFuture<>();
+        Runnable task = () -> {
+            try {
+                result.complete(resolveAll(address));
+            } catch (UnknownHostException e) {
+                result.completeExceptionally(e);
+            }
+        };
+        if (isIpAddress(getHost(address))) {
+            task.run();
+        } else {
+            Thread.startVirtualThread(task);
+        }
+        return result;
+    }
+
+    /** Returns the one of a peer's {@code addresses} that has the IP address {@code connectedAddress} or, behind NAT, the first. */
+    public static InetSocketAddress selectConnected(List<InetSocketAddress> addresses, InetAddress connectedAddress) {
+        return addresses.stream()
+                .filter(address -> address.getAddress().equals(connectedAddress))
+                .findFirst()
+                .orElse(addresses.getFirst());
+    }
+
+    /**
+     * Returns where {@code node} must listen to be reachable under its configured address. That is every interface if
+     * the name has several addresses, or if only this machine maps it to loopback, as Debian does with its host name.
+     */
+    public static InetSocketAddress selectListenAddress(Endpoint endpoint, Identity.Node node)
+            throws UnknownHostException {
+        String address = endpoint.getAddress(node);
+        String host = getHost(address);
+        List<InetSocketAddress> resolved = resolveAll(address);
+        boolean needsEveryInterface = isLoopbackOnly(address)
+                ? !isIpAddress(host)
+                        && !Member.isLoopbackHost(host)
+                        && !endpoint.getConfigurations().getNewest().members().stream()
+                                .allMatch(member ->
+                                        isLoopbackOnly(member.addresses().get(node.shard())))
+                : resolved.size() > 1;
+        if (!needsEveryInterface) {
+            return resolved.getFirst();
+        }
+        LOGGER.info(
+                "Listening on every interface, because {} resolves to {} here; set listen_host to choose one",
+                host,
+                resolved);
+        return new InetSocketAddress(resolved.getFirst().getPort());
+    }
+
+    private static boolean isLoopbackOnly(String address) {
+        try {
+            return resolveAll(address).stream()
+                    .allMatch(resolved -> resolved.getAddress().isLoopbackAddress());
+        } catch (UnknownHostException e) {
+            return false;
+        }
+    }
+
+    private static boolean isIpAddress(String host) {
+        return NetUtil.createByteArrayFromIpAddressString(host) != null;
+    }
+
+    private static String getHost(String address) {
+        return address.substring(0, address.lastIndexOf(':'));
+    }
+}
