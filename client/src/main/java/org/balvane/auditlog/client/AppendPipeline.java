@@ -404,7 +404,7 @@ final class AppendPipeline {
             stateQuery.completeExceptionally(new UnavailableException(detail));
         }
         if (sequence != null) {
-            AppendException signedError = new AppendException(reason, true, detail);
+            AppendException signedError = new AppendException(reason, reason != Reason.CONFLICT, detail);
             sequence.listUnsaved().forEach(pending -> fail(pending, signedError));
             sequence = null;
         }

@@ -194,7 +194,7 @@ public final class AuditLogClient implements AutoCloseable {
     /** Returns a checkpoint that covers every receipt issued so far. */
     public CertifiedCheckpoint fetchCheckpoint(int shard)
             throws IOException, VerificationException, InterruptedException {
-        return fetchHead(getShard(shard), verified.getNewestCheckpoint(shard)).certified();
+        return LogEndQuery.fetchCheckpoint(getShard(shard));
     }
 
     /** Returns a current checkpoint with the verified proof that its tree extends the tree of {@code older}. */
@@ -322,12 +322,14 @@ public final class AuditLogClient implements AutoCloseable {
         return stream;
     }
 
-    private Response.Head fetchHead(ShardContext shard, @Nullable CertifiedCheckpoint known)
+    private Response.Head fetchHead(ShardContext shard, CertifiedCheckpoint known)
             throws IOException, VerificationException, InterruptedException {
+        long currentSize = LogEndQuery.fetchCheckpoint(shard).checkpoint().treeSize();
         Request request = new Request.GetCheckpoint(new Freshness(VerifiedState.getTreeSize(known), true));
         try (QuerySession session = new QuerySession(shard, null)) {
             return session.run(connection -> {
                 Response.Head head = session.await(connection.call(request, Response.Head.class));
+                VerifiedState.requireTreeSize(head, currentSize);
                 return new Response.Head(verified.verifyHead(head, shard.getShard(), known), head.consistencyProof());
             });
         }

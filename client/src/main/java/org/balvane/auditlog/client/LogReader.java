@@ -17,6 +17,9 @@ import org.jspecify.annotations.Nullable;
 public final class LogReader implements AutoCloseable {
     static final int MAX_PAGE_BYTES = 4 << 20;
 
+    /** Bounds the time for which one node can withhold new entries from a reader that follows. */
+    private static final long CONFIRMATION_INTERVAL_MILLIS = 10_000;
+
     private final ShardContext shard;
     private final QuerySession session;
     private final boolean follow;
@@ -24,6 +27,13 @@ public final class LogReader implements AutoCloseable {
     private long nextIndex;
     private long endIndex = Long.MAX_VALUE;
     private boolean confirmFreshness;
+
+    /** Whether other nodes must confirm the end of the log that one node presents. */
+    private final boolean crossChecksEnd;
+
+    private boolean isEndUnconfirmed;
+    private long confirmedSize;
+    private long confirmedMillis = Futures.getTimeMillis();
 
     /** The request for the next page, sent before the current one is verified. */
     private @Nullable PageRequest prefetch;
@@ -41,17 +51,30 @@ public final class LogReader implements AutoCloseable {
         this.follow = options.follow();
         this.nextIndex = options.firstIndex();
         this.confirmFreshness = options.checkpoint() == null;
+        this.crossChecksEnd = options.member() == null && (follow || options.checkpoint() == null);
+        this.isEndUnconfirmed = crossChecksEnd && !follow;
     }
 
     /**
-     * Returns the next entries. The list is empty at the end of the log as it stood at the first call; a reader that
+     * Returns the next entries. The list is empty at an end of the log no earlier than that at the first call; a reader that
      * follows waits for an entry instead.
      *
      * @throws UnavailableException if no node answers within the timeout; the call may be repeated
      * @throws VerificationException if {@link ReadOptions#member} is set and that node's answer is false
      */
     public List<LogEntry> readNext() throws IOException, VerificationException, InterruptedException {
-        while (nextIndex < endIndex) {
+        while (nextIndex < endIndex || isEndUnconfirmed) {
+            if (nextIndex >= endIndex) {
+                endIndex = confirmEnd();
+                isEndUnconfirmed = false;
+                continue;
+            }
+            if (follow
+                    && crossChecksEnd
+                    && nextIndex >= VerifiedState.getTreeSize(known)
+                    && Futures.getTimeMillis() - confirmedMillis >= CONFIRMATION_INTERVAL_MILLIS) {
+                confirmEnd();
+            }
             List<LogEntry> entries = session.run(this::readPage);
             if (!entries.isEmpty()) {
                 return entries;
@@ -76,6 +99,15 @@ public final class LogReader implements AutoCloseable {
         session.close();
     }
 
+    /** Returns a tree size that covers every receipt issued so far. Later pages must come from a node that has reached it. */
+    private long confirmEnd() throws IOException, VerificationException, InterruptedException {
+        confirmedSize = LogEndQuery.fetchCheckpoint(shard).checkpoint().treeSize();
+        confirmedMillis = Futures.getTimeMillis();
+        confirmFreshness = true;
+        prefetch = null;
+        return confirmedSize;
+    }
+
     private List<LogEntry> readPage(NodeConnection connection)
             throws IOException, VerificationException, InterruptedException {
         CertifiedCheckpoint newest = shard.getVerified().getNewestCheckpoint(shard.getShard());
@@ -91,12 +123,11 @@ public final class LogReader implements AutoCloseable {
         }
         CertifiedCheckpoint head = shard.getVerified().verifyHead(page.head(), shard.getShard(), request.base());
         List<LogEntry> entries = shard.createPageVerifier().verifyEntries(head, nextIndex, page.excerpt());
+        VerifiedState.requireTreeSize(
+                page.head(), entries.isEmpty() ? VerifiedState.getTreeSize(newest) : confirmedSize);
         if (!follow) {
-            endIndex = Math.min(endIndex, treeSize);
+            endIndex = known == null ? treeSize : endIndex;
             entries = entries.subList(0, Math.clamp(endIndex - nextIndex, 0, entries.size()));
-        } else if (entries.isEmpty() && treeSize < VerifiedState.getTreeSize(newest)) {
-            throw new UnavailableException("the node's tree size is " + treeSize + "; this client has verified "
-                    + VerifiedState.getTreeSize(newest));
         }
         known = head;
         nextIndex += entries.size();

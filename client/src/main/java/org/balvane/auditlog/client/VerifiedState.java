@@ -95,6 +95,13 @@ final class VerifiedState {
         return verified;
     }
 
+    static void requireTreeSize(Response.Head head, long minTreeSize) throws UnavailableException {
+        if (head.getTreeSize() < minTreeSize) {
+            throw new UnavailableException(
+                    "the node's tree size is " + head.getTreeSize() + "; this client has verified " + minTreeSize);
+        }
+    }
+
     static long getTreeSize(@Nullable CertifiedCheckpoint certified) {
         return certified == null ? 0 : certified.checkpoint().treeSize();
     }

@@ -47,7 +47,10 @@ public final class EvidenceCommand implements Callable<Integer> {
             }
         }
         files.forEach(spec.commandLine().getOut()::println);
-        spec.commandLine().getErr().println("exported " + files.size() + " proofs of equivocation");
+        spec.commandLine()
+                .getErr()
+                .println("exported " + files.size()
+                        + " proofs of equivocation, from one node of each shard; 'status' lists the bans in the log");
         return ExitCode.SUCCESS;
     }
 }

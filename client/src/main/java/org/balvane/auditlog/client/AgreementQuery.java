@@ -1,0 +1,147 @@
+package org.balvane.auditlog.client;
+
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Asks more and more nodes until f+1, at least one of them honest, give the same answer. Confined to the shard's event loop. */
+final class AgreementQuery<T> {
+    private static final long RETRY_DELAY_MILLIS = 250;
+    private static final long WIDENING_INTERVAL_MILLIS = 1_000;
+
+    /** While no node answers, the shard is probably unavailable, and more handshakes would only delay its start. */
+    private static final int SLOW_WIDENING_COUNT = 2;
+
+    /** {@code subject} names what is asked, in the message of a timeout. */
+    record Question<T>(String subject, Function<NodeConnection, CompletableFuture<T>> ask) {}
+
+    private final ShardContext shard;
+    private final Question<T> question;
+    private final int requiredCount;
+    private final Iterator<Integer> candidates;
+    private final CompletableFuture<T> result = new CompletableFuture<>();
+    private final Map<Integer, NodeConnection> connections = new HashMap<>();
+    private final Map<Integer, T> answers = new HashMap<>();
+    private final Consumer<Throwable> onProblem;
+    private final BooleanSupplier isStillNeeded;
+    private @Nullable Throwable lastProblem;
+
+    private AgreementQuery(
+            ShardContext shard, Question<T> question, Consumer<Throwable> onProblem, BooleanSupplier isStillNeeded) {
+        this.isStillNeeded = isStillNeeded;
+        this.shard = shard;
+        this.question = question;
+        this.onProblem = onProblem;
+        this.requiredCount = shard.getFaultLimit() + 1;
+        this.candidates = shard.getSelector().listCandidates().iterator();
+    }
+
+    /**
+     * Starts a query that fails with {@link UnavailableException} after the timeout, but keeps its connections and
+     * answers for as long as {@code isStillNeeded} holds. Cancelling the result stops it.
+     */
+    static <T> CompletableFuture<T> start(
+            ShardContext shard, Question<T> question, Consumer<Throwable> onProblem, BooleanSupplier isStillNeeded) {
+        AgreementQuery<T> query = new AgreementQuery<>(shard, question, onProblem, isStillNeeded);
+        shard.getLoop().execute(query::run);
+        return query.result;
+    }
+
+    private void run() {
+        shard.handle(result, _ -> closeConnections(), _ -> closeConnections());
+        shard.schedule(shard.getTimeoutMillis(), this::expire);
+        widenPeriodically(requiredCount);
+    }
+
+    private void expire() {
+        if (!result.isDone() && isStillNeeded.getAsBoolean()) {
+            shard.schedule(WIDENING_INTERVAL_MILLIS, this::expire);
+            return;
+        }
+        result.completeExceptionally(new UnavailableException("shard " + shard.getShard()
+                + " is unavailable: fewer than " + requiredCount
+                + " nodes confirmed " + question.subject() + " within " + shard.getTimeoutMillis()
+                + " ms" + (lastProblem == null ? "" : " (" + lastProblem.getMessage() + ")")));
+    }
+
+    private void widenPeriodically(int count) {
+        if (!result.isDone() && candidates.hasNext()) {
+            for (int i = 0; i < count; i++) {
+                addCandidate();
+            }
+            shard.schedule(
+                    WIDENING_INTERVAL_MILLIS,
+                    () -> widenPeriodically(SLOW_WIDENING_COUNT
+                            + (answers.isEmpty() ? 0 : Math.max(0, requiredCount - answers.size()))));
+        }
+    }
+
+    private void addCandidate() {
+        if (candidates.hasNext()) {
+            askNode(candidates.next());
+        }
+    }
+
+    private void askNode(int member) {
+        if (result.isDone()) {
+            return;
+        }
+        NodeConnection connection = connections.get(member);
+        if (connection != null && connection.isOpen()) {
+            shard.handle(
+                    question.ask().apply(connection),
+                    answer -> recordAnswer(member, answer),
+                    error -> recordFailure(member, error));
+            return;
+        }
+        shard.handle(
+                shard.connect(member),
+                opened -> {
+                    connections.put(member, opened);
+                    if (result.isDone()) {
+                        opened.close();
+                    }
+                    askNode(member);
+                },
+                error -> recordFailure(member, error));
+    }
+
+    private void recordAnswer(int member, T answer) {
+        answers.put(member, answer);
+        int matchCount = Collections.frequency(answers.values(), answer);
+        if (matchCount >= requiredCount) {
+            result.complete(answer);
+            return;
+        }
+        if (matchCount < answers.size()) {
+            addCandidate();
+        }
+        // Honest answers can differ while the log grows.
+        shard.schedule(RETRY_DELAY_MILLIS, () -> askNode(member));
+    }
+
+    private void recordFailure(int member, Throwable error) {
+        if (result.isDone()) {
+            return;
+        }
+        if (error instanceof RefusedException || !(lastProblem instanceof RefusedException)) {
+            lastProblem = error;
+            onProblem.accept(error);
+        }
+        if (!answers.isEmpty() || !(error instanceof RefusedException)) {
+            addCandidate();
+        }
+        shard.schedule(
+                error instanceof RefusedException ? RETRY_DELAY_MILLIS : 4 * RETRY_DELAY_MILLIS, () -> askNode(member));
+    }
+
+    private void closeConnections() {
+        connections.values().forEach(NodeConnection::close);
+    }
+}
