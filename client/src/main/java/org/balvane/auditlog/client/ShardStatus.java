@@ -12,8 +12,8 @@ import org.jspecify.annotations.Nullable;
  * value is the one that most answering nodes report.
  *
  * @param timeMillis the log time of the newest verified header, or 0
- * @param leader null while there is none
- * @param available whether a quorum of nodes takes appends
+ * @param leader null while no running node leads
+ * @param available whether there is a leader, and a quorum of nodes takes appends and has a recent checkpoint
  * @param toleratedFailures how many more nodes can fail before the shard stops; negative if it lacks that many
  * @param endedTerms recent terms, oldest first
  */
@@ -47,7 +47,7 @@ public record ShardStatus(
         FOLLOWER,
         /** Catching up after a start. */
         RECOVERING,
-        /** Running, but it does not take appends: it lacks a quorum or a working disk. */
+        /** Running, but it does not take appends: it lacks its signing key, a quorum or recent checkpoints. */
         UNAVAILABLE,
         /** It gave no valid answer. */
         DOWN;
@@ -63,7 +63,7 @@ public record ShardStatus(
      *
      * @param reason why the member is or is not eligible to lead
      * @param lagBlocks how far the node's checkpoint is below the newest; null if it has none or is down
-     * @param error why the node is {@link State#DOWN}, or null
+     * @param error why the node is {@link State#DOWN} or cannot vote, or null
      */
     public record Node(
             int member,

@@ -91,7 +91,7 @@ final class StatusQuery {
         Integer leader = findMostCommon(answers.values().stream()
                         .filter(status -> status.term() == term)
                         .map(NodeStatus::leader))
-                .filter(member -> member >= 0)
+                .filter(member -> member >= 0 && isLeading(member))
                 .orElse(null);
         int availableCount =
                 (int) answers.values().stream().filter(NodeStatus::available).count();
@@ -102,13 +102,30 @@ final class StatusQuery {
                 leader,
                 newest == null ? 0 : newest.treeSize(),
                 newest == null ? 0 : newest.summary().timeMillis(),
-                availableCount >= configuration.getQuorum(),
+                leader != null && availableCount >= configuration.getQuorum(),
                 configuration.getQuorum(),
-                (int) answers.values().stream().filter(NodeStatus::recovered).count() - configuration.getQuorum(),
+                (int) answers.values().stream()
+                                .filter(status -> status.recovered() && status.votingProblem() == null)
+                                .count()
+                        - configuration.getQuorum(),
                 IntStream.range(0, shard.getMemberCount())
                         .mapToObj(member -> describeNode(member, leader, newest))
                         .toList(),
                 mergeTermEnds(term)));
+    }
+
+    /** Without a quorum no term ends, so nodes go on naming a leader that has died or restarted. */
+    private boolean isLeading(int member) {
+        NodeStatus own = answers.get(member);
+        if (own != null) {
+            return own.recovered() && own.votingProblem() == null;
+        }
+        // This client may be the only one that cannot reach it.
+        return answers.values().stream()
+                                .filter(status -> status.reachablePeers().contains(member))
+                                .count()
+                        + 1
+                >= configuration.getQuorum();
     }
 
     /** Verifies headers from the highest down, and discards the answer of each node whose header is false. */
@@ -144,7 +161,12 @@ final class StatusQuery {
                 : own.checkpoint().header();
         return new ShardStatus.Node(
                 member,
-                configuration.members().get(member).name(),
+                shard.getVerified()
+                        .getConfigurations()
+                        .getNewest()
+                        .members()
+                        .get(member)
+                        .name(),
                 getState(own, Objects.equals(leader, member)),
                 standing.score(),
                 newest == null
@@ -155,14 +177,14 @@ final class StatusQuery {
                 standing.reason(),
                 header == null || newest == null ? null : newest.height() - header.height(),
                 header == null || newest == null ? null : newest.treeSize() - header.treeSize(),
-                own != null ? null : errors.getOrDefault(member, "no answer in time"));
+                own != null ? own.votingProblem() : errors.getOrDefault(member, "no answer in time"));
     }
 
     private static ShardStatus.State getState(@Nullable NodeStatus status, boolean isLeader) {
         if (status == null) {
             return ShardStatus.State.DOWN;
         }
-        if (!status.recovered()) {
+        if (!status.recovered() && status.votingProblem() == null) {
             return ShardStatus.State.RECOVERING;
         }
         if (!status.available()) {

@@ -239,7 +239,8 @@ final class MockShard implements AutoCloseable {
                         MemberSet.ofAll(memberCount),
                         certify(),
                         Collections.nCopies(memberCount, new NodeStatus.Standing(100, true, false, 0, "healthy")),
-                        List.of()));
+                        List.of(),
+                        null));
             default -> List.of(new Response.Accepted());
         };
     }

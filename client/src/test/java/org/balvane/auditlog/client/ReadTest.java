@@ -21,6 +21,8 @@ import org.balvane.auditlog.transport.api.Response;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class ReadTest extends ClientTestBase {
     private static final ReadOptions HOME_ONLY = ReadOptions.from(0).withMember(0);
@@ -157,6 +159,37 @@ final class ReadTest extends ClientTestBase {
         }
     }
 
+    /** Adds index 5, which member 0 then withholds. */
+    private void addWithheldEntry() {
+        Response.Head staleHead = new Response.Head(shard.createReceipt(0).certified(), List.of());
+        shard.addEntries(OTHER_PRODUCER, createEntries("f"));
+        shard.lies.put(0, response -> switch (response) {
+            case Response.Page _ -> new Response.Page(staleHead, null);
+            case Response.Head _ -> staleHead;
+            default -> response;
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    @Timeout(40)
+    void oneNodeCannotEndTheLogEarlyForAReaderWithoutReceipts(boolean follow) throws Exception {
+        addWithheldEntry();
+
+        try (LogReader reader = client.read(0, new ReadOptions(5, follow, null, null))) {
+            assertThat(reader.readNext()).extracting(LogEntry::getIndex).containsExactly(5L);
+        }
+    }
+
+    @Test
+    void oneNodeCannotPresentAnOldCheckpointAsCurrent() throws Exception {
+        CertifiedCheckpoint older = shard.createReceipt(0).certified();
+        addWithheldEntry();
+
+        assertThat(client.fetchCheckpoint(0).checkpoint().treeSize()).isEqualTo(6);
+        assertThat(client.proveConsistency(older).getTreeSize()).isEqualTo(6);
+    }
+
     @Test
     void forkBelowAPresentedReceiptIsDetected() throws Exception {
         Checkpoint fork = new Checkpoint(shard.chain.getOrigin(0), 3, Hash.ZERO, 0, 2, Hash.ZERO);
@@ -191,7 +224,8 @@ final class ReadTest extends ClientTestBase {
                         honest.checkpoint(),
                         Collections.nCopies(
                                 MockShard.MEMBER_COUNT, new NodeStatus.Standing(0, false, true, 9, "false")),
-                        List.of()));
+                        List.of(),
+                        null));
         ShardStatus status = client.fetchStatus(0).get();
         assertThat(List.of(status.term(), status.size())).containsExactly(1L, 5L);
         assertThat(status.leader()).isZero();

@@ -3,11 +3,8 @@ package org.balvane.auditlog.node;
 import io.prometheus.metrics.model.snapshots.MetricSnapshots;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeoutException;
-import org.balvane.auditlog.consensus.ReplicaStatus;
-import org.balvane.auditlog.format.Configuration;
 import org.balvane.auditlog.node.monitoring.Health;
 import org.balvane.auditlog.node.monitoring.MonitoringServer;
-import org.jspecify.annotations.Nullable;
 
 /** Reads a node's health and gauges from its event loop. */
 record NodeMonitor(NodeContext context, Dispatcher dispatcher) implements MonitoringServer.Source {
@@ -46,7 +43,9 @@ record NodeMonitor(NodeContext context, Dispatcher dispatcher) implements Monito
     private Health computeHealth() {
         NodeSettings settings = context.files().getSettings();
         ReplicaSession session = dispatcher.findRunningSession();
-        String problem = session == null ? dispatcher.getOutage().reason() : findProblem(session);
+        String problem = session == null
+                ? dispatcher.getOutage().reason()
+                : session.getHealth().findProblem();
         return new Health(
                 ProcessHandle.current().pid(),
                 settings.member(),
@@ -54,26 +53,5 @@ record NodeMonitor(NodeContext context, Dispatcher dispatcher) implements Monito
                 dispatcher.getLeader(),
                 problem == null,
                 problem == null ? "the node takes appends" : problem);
-    }
-
-    private @Nullable String findProblem(ReplicaSession session) {
-        ReplicaStatus status = session.getReplica().getStatus();
-        Configuration active =
-                session.getReplica().getCheckpointedState().getConfigurations().getNewest();
-        String peers = "; " + status.reachablePeers().size() + " peers are reachable, and a quorum is "
-                + active.getQuorum() + " nodes";
-        if (!context.files().hasSigningKey(active)) {
-            return "signing_key_directory lacks the key of epoch " + active.epoch();
-        }
-        if (!status.recovered()) {
-            return "the node is recovering" + peers;
-        }
-        if (status.lagging()) {
-            return "the node is catching up to height " + status.certifiedHeight() + peers;
-        }
-        if (!status.available()) {
-            return "the node does not reach a quorum" + peers;
-        }
-        return status.leader() < 0 ? "term " + status.term() + " has no leader yet" : null;
     }
 }

@@ -29,6 +29,7 @@ import org.balvane.auditlog.node.monitoring.MeasuredStore;
 import org.balvane.auditlog.node.monitoring.NodeMetrics;
 import org.balvane.auditlog.node.service.ClientService;
 import org.balvane.auditlog.node.service.ReplicaAdapter;
+import org.balvane.auditlog.node.service.ReplicaHealth;
 import org.balvane.auditlog.node.service.ServiceHost;
 import org.balvane.auditlog.storage.LogStore;
 import org.balvane.auditlog.storage.StoreListener;
@@ -48,6 +49,7 @@ final class ReplicaSession implements AutoCloseable {
     private final EventLoopHost host;
     private final LogStore store;
     private final Replica replica;
+    private final ReplicaHealth health;
     private final ClientService service;
     private final HistoryService history;
     private int leader = -1;
@@ -75,8 +77,9 @@ final class ReplicaSession implements AutoCloseable {
                 new MeasuredStore(disk, context.metrics()),
                 new Listener(),
                 disk.takeStoredState());
+        health = new ReplicaHealth(replica, context.files()::hasSigningKey, host::getTimeMillis);
         service = new ClientService(
-                new ReplicaAdapter(replica, host::runGuarded),
+                new ReplicaAdapter(replica, health, host::runGuarded),
                 store.getHistory(),
                 new ServiceHost(
                         settings.member(),
@@ -131,6 +134,10 @@ final class ReplicaSession implements AutoCloseable {
 
     Replica getReplica() {
         return replica;
+    }
+
+    ReplicaHealth getHealth() {
+        return health;
     }
 
     long countMissingBlocks() {
@@ -220,6 +227,7 @@ final class ReplicaSession implements AutoCloseable {
     private final class Listener implements ReplicaListener {
         @Override
         public void onCheckpoint(List<Block> blocks, CertifiedHeader certified, LedgerState state) {
+            health.recordCheckpoint();
             service.onCheckpoint(blocks, certified);
             dispatcher.getMesh().setVotingPeers(replica.getVotingPeers());
             dispatcher.getMesh().setLosingVotes(replica.isLosingVotes());

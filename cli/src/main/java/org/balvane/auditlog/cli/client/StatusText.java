@@ -1,7 +1,6 @@
 package org.balvane.auditlog.cli.client;
 
 import java.util.List;
-import java.util.Locale;
 import java.util.Objects;
 import org.balvane.auditlog.client.ShardStatus;
 import org.balvane.auditlog.transport.api.NodeStatus;
@@ -13,15 +12,7 @@ final class StatusText {
     private StatusText() {}
 
     static String format(ShardStatus shard) {
-        StringBuilder text = new StringBuilder(String.format(
-                Locale.ROOT,
-                "shard %d: %s, term %d, epoch %d, size %d; %s%n",
-                shard.shard(),
-                shard.leader() == null ? "no leader" : "leader " + shard.leader(),
-                shard.term(),
-                shard.epoch(),
-                shard.size(),
-                describeTolerance(shard)));
+        StringBuilder text = new StringBuilder("shard " + shard.shard() + ": " + describeShard(shard) + "\n");
         int nameWidth = shard.nodes().stream()
                 .mapToInt(node -> node.name().length())
                 .max()
@@ -47,12 +38,24 @@ final class StatusText {
         return text.toString();
     }
 
+    private static String describeShard(ShardStatus shard) {
+        if (shard.nodes().stream().allMatch(node -> node.state() == ShardStatus.State.DOWN)) {
+            return "UNAVAILABLE to this client: no node answered, so the leader and size are unknown";
+        }
+        return (shard.leader() == null ? "no leader" : "leader " + shard.leader()) + ", term " + shard.term()
+                + ", epoch " + shard.epoch() + ", size " + shard.size() + "; " + describeTolerance(shard);
+    }
+
     private static String describeTolerance(ShardStatus shard) {
         int count = shard.toleratedFailures();
-        if (count < 0) {
-            return "UNAVAILABLE: " + (shard.quorum() + count) + " nodes are up; it needs " + shard.quorum();
+        if (shard.available()) {
+            return "tolerates " + count + (count == 1 ? " more failure" : " more failures");
         }
-        return (shard.available() ? "" : "UNAVAILABLE: fewer than " + shard.quorum() + " nodes take appends; ")
-                + "tolerates " + count + (count == 1 ? " more failure" : " more failures");
+        return "UNAVAILABLE: " + (shard.quorum() + count) + " nodes are up and can vote; "
+                + (count < 0
+                        ? "it needs " + shard.quorum()
+                        : shard.leader() == null
+                                ? "it needs a leader"
+                                : "fewer than " + shard.quorum() + " take appends");
     }
 }

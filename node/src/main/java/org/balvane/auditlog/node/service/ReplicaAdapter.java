@@ -26,10 +26,12 @@ import org.jspecify.annotations.Nullable;
 /** Presents a {@link Replica} to {@link ClientService}. */
 public final class ReplicaAdapter implements ServedReplica {
     private final Replica replica;
+    private final ReplicaHealth health;
     private final Executor guard;
 
     /** The {@code guard} runs each event at once, unless the replica has failed, and takes over its exceptions. */
-    public ReplicaAdapter(Replica replica, Executor guard) {
+    public ReplicaAdapter(Replica replica, ReplicaHealth health, Executor guard) {
+        this.health = health;
         this.replica = replica;
         this.guard = guard;
     }
@@ -88,9 +90,10 @@ public final class ReplicaAdapter implements ServedReplica {
         ReplicaStatus status = replica.getStatus();
         LedgerState state = getState();
         List<TermChange> changes = status.recentTermChanges();
+        String votingProblem = health.findVotingProblem();
         return new NodeStatus(
                 status.recovered(),
-                status.available(),
+                status.available() && votingProblem == null && !health.isStalled(),
                 status.term(),
                 status.leader(),
                 status.reachablePeers(),
@@ -109,7 +112,8 @@ public final class ReplicaAdapter implements ServedReplica {
                         .filter(change -> change.previousTerm() > 0)
                         .map(change -> new NodeStatus.TermEnd(
                                 change.previousTerm(), change.previousLeader(), describeTermEnd(change)))
-                        .toList());
+                        .toList(),
+                votingProblem);
     }
 
     @Override

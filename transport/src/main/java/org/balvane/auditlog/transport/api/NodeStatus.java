@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param leader the leader of {@code term}, or -1
  * @param standings one per member
  * @param termEnds recent terms, oldest first
+ * @param votingProblem why the node cannot vote until its operator acts, or null. It ends the message if it is present
  */
 public record NodeStatus(
         boolean recovered,
@@ -26,7 +27,8 @@ public record NodeStatus(
         MemberSet reachablePeers,
         @Nullable CertifiedHeader checkpoint,
         List<Standing> standings,
-        List<TermEnd> termEnds)
+        List<TermEnd> termEnds,
+        @Nullable String votingProblem)
         implements Response {
     public static final int MAX_TERM_END_COUNT = 64;
 
@@ -73,7 +75,8 @@ public record NodeStatus(
                 MemberSet.readFrom(decoder),
                 decoder.readNullable(CertifiedHeader::readFrom),
                 decoder.readList("standing", Limits.MAX_MEMBER_COUNT, Standing::readFrom),
-                decoder.readList("term end", MAX_TERM_END_COUNT, TermEnd::readFrom));
+                decoder.readList("term end", MAX_TERM_END_COUNT, TermEnd::readFrom),
+                decoder.getRemainingLength() == 0 ? null : Response.readText(decoder));
     }
 
     @Override
@@ -86,5 +89,8 @@ public record NodeStatus(
                 .writeNullable(checkpoint)
                 .writeList(standings)
                 .writeList(termEnds);
+        if (votingProblem != null) {
+            encoder.writeString(votingProblem);
+        }
     }
 }
