@@ -1,10 +1,12 @@
-# Sourced by the scripts in this directory. Sets ROOT and LIBRARY_DIRECTORY, and JAVA_HOME to a JDK 25.
+# Sourced by the scripts in this directory. Sets ROOT, LIBRARY_DIRECTORY and NATIVE_LIBRARY_OPTIONS, and JAVA_HOME to a JDK 25.
 
 ROOT=$(cd "$(dirname "${BASH_SOURCE[0]}")/.." && pwd)
 LIBRARY_DIRECTORY=$ROOT/lib
 if [[ -f $ROOT/pom.xml ]]; then
   LIBRARY_DIRECTORY=$ROOT/cli/target/lib
 fi
+
+NATIVE_LIBRARY_OPTIONS=("-Djava.library.path=$LIBRARY_DIRECTORY/native" -Dcom.amazon.corretto.crypto.provider.useExternalLib=true)
 
 # The version is exact because the node uses an incubator module, whose API changes with each JDK release.
 find_jdk() {

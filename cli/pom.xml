@@ -161,6 +161,19 @@
                 </macrodef>
                 <!-- A node keeps the signed jar: Oracle's JDK takes a Cipher only from a signed provider. -->
                 <copy-provider classifier="${native.classifier}"/>
+                <!-- Otherwise each library unpacks itself at every start, to a file system that may be mounted noexec. -->
+                <property name="${native.classifier}" value="true"/>
+                <unzip dest="${project.build.directory}/lib/native">
+                  <fileset dir="${project.build.directory}/lib"
+                           includes="AmazonCorretto*.jar,netty-*-${native.classifier}.jar,rocksdbjni*.jar,zstd-jni.jar"/>
+                  <patternset includes="com/amazon/**/lib*,META-INF/native/*,linux/${os.arch}/*,darwin/${os.arch}/*"/>
+                  <patternset>
+                    <include name="librocksdbjni-linux64.so" if="linux-x86_64"/>
+                    <include name="librocksdbjni-linux-aarch64.so" if="linux-aarch_64"/>
+                    <include name="librocksdbjni-osx-arm64.jnilib" if="osx-aarch_64"/>
+                  </patternset>
+                  <flattenmapper/>
+                </unzip>
                 <!-- Commands run without the cache too, so a failure does not fail the build. -->
                 <exec executable="${project.basedir}/../bin/create-cache">
                   <env key="JAVA_HOME" value="${java.home}"/>

@@ -5,6 +5,7 @@ import java.security.GeneralSecurityException;
 import java.security.KeyFactory;
 import java.security.KeyPair;
 import java.security.KeyPairGenerator;
+import java.security.NoSuchAlgorithmException;
 import java.security.PrivateKey;
 import java.security.Provider;
 import java.security.spec.PKCS8EncodedKeySpec;
@@ -46,6 +47,8 @@ public final class Ed25519 implements Signer {
             return new Ed25519(
                     Bytes.wrap(pair.getPrivate().getEncoded(), PKCS8_PREFIX.length(), SEED_LENGTH),
                     new PublicKey(Bytes.wrap(pair.getPublic().getEncoded(), X509_PREFIX.length(), PublicKey.LENGTH)));
+        } catch (NoSuchAlgorithmException e) {
+            throw createLoadingFailure();
         } catch (GeneralSecurityException e) {
             throw new IllegalStateException("Ed25519 key generation failed", e);
         }
@@ -64,6 +67,8 @@ public final class Ed25519 implements Signer {
                 throw new FormatException("the private key does not match its public key");
             }
             return key;
+        } catch (NoSuchAlgorithmException e) {
+            throw createLoadingFailure();
         } catch (GeneralSecurityException e) {
             throw new FormatException("invalid Ed25519 private key", e);
         }
@@ -98,8 +103,8 @@ public final class Ed25519 implements Signer {
             engine.initVerify(parsePublicKey(key));
             engine.update(message.array(), message.offset(), message.length());
             return engine.verify(signature.bytes().array(), signature.bytes().offset(), Signature.LENGTH);
-        } catch (java.security.NoSuchAlgorithmException e) {
-            throw new IllegalStateException("Ed25519 is unavailable on this platform", e);
+        } catch (NoSuchAlgorithmException e) {
+            throw createLoadingFailure();
         } catch (GeneralSecurityException e) {
             return false;
         }
@@ -126,5 +131,13 @@ public final class Ed25519 implements Signer {
         // Keys from the provider's own factory stay in native memory; JDK keys would be converted on every call.
         System.setProperty("com.amazon.corretto.crypto.provider.registerEdKeyFactory", "true");
         return new AmazonCorrettoCryptoProvider();
+    }
+
+    private static IllegalStateException createLoadingFailure() {
+        Throwable cause = AmazonCorrettoCryptoProvider.INSTANCE.getLoadingError();
+        return new IllegalStateException(
+                "cannot load the native library for Ed25519 (" + cause
+                        + "); if java.io.tmpdir is mounted noexec, set it to another directory",
+                cause);
     }
 }

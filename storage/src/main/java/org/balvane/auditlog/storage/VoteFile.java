@@ -58,6 +58,7 @@ final class VoteFile implements Closeable {
 
     /** Atomically creates or replaces the file, with {@code slot} in both slots. */
     static void create(Disk disk, DataLayout layout, VoteSlot slot) throws IOException {
+        DirectWriteCheck.checkDirectory(layout.getTemporaryDirectory());
         Path temporary = layout.getTemporaryDirectory().resolve("votes");
         try (FileChannel channel = disk.openDirect(temporary)) {
             ByteBuffer slots = Disk.allocateAligned(2 * SLOT_BYTES);

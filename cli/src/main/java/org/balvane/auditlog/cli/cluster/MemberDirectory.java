@@ -6,6 +6,7 @@ import java.nio.file.DirectoryStream;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -15,6 +16,7 @@ import org.balvane.auditlog.client.seal.SealingDirectory;
 import org.balvane.auditlog.format.ClientId;
 import org.balvane.auditlog.format.Domain;
 import org.balvane.auditlog.format.Ed25519;
+import org.balvane.auditlog.format.FormatException;
 import org.balvane.auditlog.format.Hash;
 import org.balvane.auditlog.format.Member;
 import org.balvane.auditlog.format.PublicKey;
@@ -166,17 +168,35 @@ public record MemberDirectory(Path path) {
         writeNodeSettings(shard, Files.readString(getNodeSettingsFile(shard)), overrides);
     }
 
-    /** Writes {@code clientFile}, with a new key, certificates and the keys to seal entries beside it. */
+    /** Writes {@code clientFile}, with a new key, certificates and the keys to seal entries beside it. Refuses a used number. */
     public void createClient(Path clientFile, Path genesisFile, Hash genesisHash, ClientId client) throws IOException {
+        CertificateAuthority authority = CertificateAuthority.read(getAuthorityFile());
+        reserveClientNumber(clientFile, genesisHash, client);
         Path tlsFile = clientFile.resolveSibling(
                 String.valueOf(clientFile.getFileName()).replaceFirst("\\.toml$", "") + ".pem");
-        CertificateAuthority.read(getAuthorityFile())
-                .issueClient(client.number())
-                .write(tlsFile);
+        authority.issueClient(client.number()).write(tlsFile);
         ClientConfig.create(clientFile, genesisFile, genesisHash, client, readAdminKey(), tlsFile);
         getSealingDirectory()
                 .copySealingKeys(
                         new SealingDirectory(clientFile.resolveSibling(ClientConfig.DEFAULT_SEALING_DIRECTORY)));
+    }
+
+    /** Two credentials with one number would share their streams, and be revoked together. */
+    private void reserveClientNumber(Path clientFile, Hash genesisHash, ClientId client) throws IOException {
+        // A new admin key ends the member's credentials, and so frees their numbers.
+        Path records = Files.createDirectories(path.resolve("issued-clients")
+                .resolve(genesisHash.toBytes().slice(0, 8).toHex() + "-"
+                        + readAdminKey().getPublicKey().bytes().slice(0, 8).toHex()));
+        Path record = records.resolve(Integer.toString(client.number()));
+        try {
+            Files.writeString(record, clientFile.toString(), StandardOpenOption.CREATE_NEW, StandardOpenOption.SYNC);
+        } catch (FileAlreadyExistsException e) {
+            throw new FormatException(
+                    "client " + client.number() + " of member " + client.member() + " was already issued, as "
+                            + Files.readString(record) + "; choose another number",
+                    e);
+        }
+        AtomicFiles.syncDirectory(records);
     }
 
     /** Writes operator.toml, with which {@code auditlog handover} controls this member's nodes. */

@@ -11,6 +11,10 @@ import java.util.stream.Stream;
 
 /** Builds the java command of a node from this process's JDK and class path, and runs it. */
 final class NodeLauncher {
+    /** See bin/common.sh. */
+    private static final List<String> NATIVE_LIBRARY_PROPERTIES =
+            List.of("java.library.path", "com.amazon.corretto.crypto.provider.useExternalLib");
+
     private final ClusterDirectory directory;
     private final LaunchHooks hooks;
 
@@ -30,6 +34,9 @@ final class NodeLauncher {
 
         List<String> arguments = new ArrayList<>();
         arguments.add("@" + root.resolve("conf/common.jvm.options"));
+        for (String name : NATIVE_LIBRARY_PROPERTIES) {
+            arguments.add("-D" + name + "=" + System.getProperty(name, ""));
+        }
         NodeDensity density = NodeDensity.createForLocalMachine(hostNodeCount);
         arguments.add("@" + root.resolve(density.isDense() ? "conf/dense-node.jvm.options" : "conf/node.jvm.options"));
         arguments.add("-XX:ActiveProcessorCount=" + density.getCoresPerNode());

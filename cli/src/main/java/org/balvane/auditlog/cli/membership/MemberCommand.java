@@ -1,14 +1,17 @@
 package org.balvane.auditlog.cli.membership;
 
 import java.io.IOException;
+import java.nio.file.DirectoryStream;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
 import org.balvane.auditlog.cli.cluster.MemberDirectory;
 import org.balvane.auditlog.cli.cluster.NodeId;
 import org.balvane.auditlog.cli.verify.GenesisOption;
+import org.balvane.auditlog.client.ClientConfig;
 import org.balvane.auditlog.format.ClientId;
 import org.balvane.auditlog.format.Configuration;
 import org.balvane.auditlog.format.ConfigurationChain;
@@ -18,6 +21,7 @@ import org.balvane.auditlog.format.Member;
 import org.balvane.auditlog.format.PublicKey;
 import org.balvane.auditlog.format.json.GenesisFile;
 import org.balvane.auditlog.storage.LogStore;
+import org.balvane.auditlog.transport.tls.Identity;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -135,9 +139,30 @@ public final class MemberCommand {
                 throw new FileAlreadyExistsException(target.toString());
             }
         }
+        checkNoCredential(member.getDirectory(), client);
         Files.createDirectories(file.resolveSibling("."));
         member.getDirectory().createClient(file, genesis.getFile(), chain.getGenesisHash(), client);
         printLine(output);
+    }
+
+    /** Finds a valid credential of {@code client} in the member's directory, even if its issue was never recorded. */
+    private static void checkNoCredential(MemberDirectory directory, ClientId client) throws IOException {
+        try (DirectoryStream<Path> files = Files.newDirectoryStream(directory.path(), "*.toml")) {
+            for (Path file : files) {
+                if (isCredentialOf(file, client)) {
+                    throw new FormatException("client " + client.number() + " was already issued, as " + file
+                            + "; choose another number");
+                }
+            }
+        }
+    }
+
+    private static boolean isCredentialOf(Path file, ClientId client) throws IOException {
+        try {
+            return ClientConfig.read(file).getIdentity().equals(new Identity.Client(client));
+        } catch (FormatException | NoSuchFileException _) {
+            return false;
+        }
     }
 
     @Command(

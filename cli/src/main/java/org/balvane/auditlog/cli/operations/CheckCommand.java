@@ -14,7 +14,6 @@ import org.balvane.auditlog.client.ClientOptions;
 import org.balvane.auditlog.client.ShardStatus;
 import org.balvane.auditlog.format.FormatException;
 import org.balvane.auditlog.gateway.GatewayFiles;
-import org.balvane.auditlog.transport.Sockets;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
@@ -51,7 +50,8 @@ public final class CheckCommand implements Callable<Integer> {
     @Option(
             names = "--client",
             paramLabel = "C",
-            description = "With --node: the client.toml or operator.toml with which to ask the cluster for its time.")
+            description =
+                    "With --node: the client.toml or operator.toml with which to ask the cluster for its time and epoch.")
     @Nullable
     Path clientFile;
 
@@ -63,13 +63,7 @@ public final class CheckCommand implements Callable<Integer> {
         } else {
             checkGateway(report, GatewayFiles.load(Objects.requireNonNull(target.gatewayFile)));
         }
-        report.run("bbr", () -> {
-            String problem = Sockets.findBbrProblem();
-            if (problem != null) {
-                throw new CheckReport.Warning(problem);
-            }
-            return "BBR congestion control is available";
-        });
+        report.run("bbr", () -> ServiceAccountChecks.checkBbr(ServiceAccountChecks.ALLOWED_CONGESTION_CONTROL_FILE));
         if (report.getFailureCount() > 0) {
             throw new CommandException(ExitCode.BAD_INPUT, report.getFailureCount() + " of the checks failed");
         }
@@ -88,6 +82,31 @@ public final class CheckCommand implements Callable<Integer> {
             }
             return checkClock(client, node.getShard());
         });
+        if (clientFile != null) {
+            Path file = clientFile;
+            report.run(
+                    "epoch", () -> checkEpoch(fetchStatus(ClientConfig.read(file), node.getShard()), node.getEpoch()));
+        }
+    }
+
+    /** The other checks hold only for {@code knownEpoch}. */
+    private static String checkEpoch(ShardStatus status, int knownEpoch) throws CheckReport.Warning {
+        if (status.timeMillis() == 0) {
+            throw new CheckReport.Warning(
+                    "not checked, because no node of shard " + status.shard() + " has answered with a log time");
+        }
+        if (status.epoch() > knownEpoch) {
+            throw new FormatException(
+                    "the shard has reached epoch " + status.epoch() + ", but this node's files end at epoch "
+                            + knownEpoch + "; update configurations.json with 'auditlog configuration fetch'");
+        }
+        return "the node knows the shard's epoch " + status.epoch();
+    }
+
+    private static ShardStatus fetchStatus(ClientConfig config, int shard) throws IOException {
+        try (AuditLogClient client = AuditLogClient.open(config, CLIENT_OPTIONS)) {
+            return client.fetchStatus(shard).join();
+        }
     }
 
     private static void checkGateway(CheckReport report, GatewayFiles files) throws InterruptedException {
@@ -96,10 +115,7 @@ public final class CheckCommand implements Callable<Integer> {
     }
 
     private static String checkClock(ClientConfig config, int shard) throws IOException {
-        ShardStatus status;
-        try (AuditLogClient client = AuditLogClient.open(config, CLIENT_OPTIONS)) {
-            status = client.fetchStatus(shard).join();
-        }
+        ShardStatus status = fetchStatus(config, shard);
         if (!status.available() || status.timeMillis() == 0) {
             throw new CheckReport.Warning(
                     "not checked, because shard " + shard + " is unavailable or has no log time yet"

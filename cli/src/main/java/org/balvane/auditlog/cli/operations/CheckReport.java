@@ -73,12 +73,18 @@ final class CheckReport {
         return "valid until " + expiry;
     }
 
-    /** Measures the file system of {@code dataDirectory}, which may be missing, with a temporary file. */
-    static String checkDisk(Path dataDirectory) throws IOException {
-        Path directory = dataDirectory.toAbsolutePath();
+    /** Returns {@code path} or its nearest ancestor that exists. */
+    static Path findExistingDirectory(Path path) {
+        Path directory = path.toAbsolutePath();
         while (!Files.exists(directory)) {
             directory = Objects.requireNonNull(directory.getParent());
         }
+        return directory;
+    }
+
+    /** Measures the file system of {@code dataDirectory}, which may be missing, with a temporary file. */
+    static String checkDisk(Path dataDirectory) throws IOException {
+        Path directory = findExistingDirectory(dataDirectory);
         FileStore store = Files.getFileStore(directory);
         if (Set.of("tmpfs", "ramfs").contains(store.type())) {
             throw new IOException(directory + " is on " + store.type() + ", which loses synced data at a reboot");

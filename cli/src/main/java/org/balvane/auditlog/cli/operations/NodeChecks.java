@@ -5,6 +5,7 @@ import java.nio.file.AccessDeniedException;
 import java.nio.file.FileSystemException;
 import java.nio.file.Path;
 import java.security.cert.CertificateException;
+import java.util.stream.Stream;
 import org.balvane.auditlog.format.ConfigurationChain;
 import org.balvane.auditlog.format.FormatException;
 import org.balvane.auditlog.format.Hash;
@@ -14,6 +15,7 @@ import org.balvane.auditlog.format.json.GenesisFile;
 import org.balvane.auditlog.node.NodeSettings;
 import org.balvane.auditlog.node.SigningKeys;
 import org.balvane.auditlog.storage.DataDirectory;
+import org.balvane.auditlog.storage.DirectWriteCheck;
 import org.balvane.auditlog.transport.tls.Credentials;
 import org.balvane.auditlog.transport.tls.Identity;
 import org.balvane.auditlog.transport.tls.TrustStore;
@@ -38,6 +40,10 @@ final class NodeChecks {
         return settings.shard();
     }
 
+    int getEpoch() {
+        return chain.getEpoch();
+    }
+
     Hash getGenesisHash() {
         return chain.getGenesisHash();
     }
@@ -51,7 +57,17 @@ final class NodeChecks {
         report.run("signing key", this::checkSigningKey);
         report.run("certificate", this::checkCertificate);
         report.run("data", () -> checkData(dataDirectory));
-        report.run("disk", () -> CheckReport.checkDisk(dataDirectory));
+        report.run("disk", () -> {
+            DirectWriteCheck.checkDirectory(CheckReport.findExistingDirectory(dataDirectory));
+            return CheckReport.checkDisk(dataDirectory);
+        });
+        report.run(
+                "ownership",
+                () -> ServiceAccountChecks.checkOwnership(
+                        dataDirectory,
+                        Stream.of(settings.genesisFile(), settings.signingKeyDirectory(), settings.tlsFile())
+                                .map(file::resolveSibling)
+                                .toList()));
     }
 
     private Member getMember() {
@@ -64,7 +80,8 @@ final class NodeChecks {
         keys.reload();
         if (!keys.contains(getMember().signingKey())) {
             throw new FormatException(directory + " lacks the signing key of member " + settings.member() + " in epoch "
-                    + chain.getEpoch());
+                    + chain.getEpoch() + "; after a key rotation, " + GenesisFile.SUCCESSORS_FILE_NAME
+                    + " must be beside the genesis file");
         }
         return directory + " has the key of epoch " + chain.getEpoch();
     }

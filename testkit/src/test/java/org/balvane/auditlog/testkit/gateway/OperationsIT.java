@@ -3,6 +3,7 @@ package org.balvane.auditlog.testkit.gateway;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -87,6 +88,51 @@ class OperationsIT {
         assertThat(Auditlog.run("check", "--node", file).expectExitCode(2).output())
                 .containsPattern("warning +data .*lost disk")
                 .containsPattern("FAILED +disk .*tmpfs");
+    }
+
+    @Test
+    void commandsLoadNoLibraryFromTheTemporaryDirectory() throws Exception {
+        ProcessBuilder append = Auditlog.createProcess(
+                        "append",
+                        "--client",
+                        getMember(0).getClientFile(),
+                        "--key",
+                        "k",
+                        "--receipts",
+                        root.resolve("receipts.jsonl"),
+                        Files.writeString(root.resolve("input"), "a"))
+                .redirectErrorStream(true);
+        append.environment().put("AUDITLOG_JAVA_OPTIONS", "-Djava.io.tmpdir=/proc");
+
+        assertThat(append.start().getInputStream())
+                .asString(StandardCharsets.UTF_8)
+                .contains("saved 1 entries")
+                .doesNotContain("without epoll");
+    }
+
+    @Test
+    void clientNumberIsIssuedOnce() throws Exception {
+        // An earlier release issued client 0 without a record.
+        ClusterGenerator.deleteTree(getMember(0).path().resolve("issued-clients"));
+        issueClient(5, "first").expectExitCode(0);
+
+        assertThat(issueClient(5, "second").expectExitCode(2).errors()).contains("already issued", "first/client.toml");
+        assertThat(issueClient(0, "second").expectExitCode(2).errors()).contains("already issued", "0/client.toml");
+        assertThat(root.resolve("second/client.toml")).doesNotExist();
+    }
+
+    private static Auditlog.Result issueClient(int number, String directoryName) throws Exception {
+        return Auditlog.run(
+                "member",
+                "client",
+                "--directory",
+                getMember(0).path(),
+                "--genesis",
+                cluster.getDirectory().getGenesisFile(),
+                "--number",
+                number,
+                "--output",
+                root.resolve(directoryName, "client.toml"));
     }
 
     @Test
