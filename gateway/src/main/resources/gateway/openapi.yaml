@@ -104,6 +104,59 @@ paths:
               schema: {type: string, format: binary}
         default:
           $ref: "#/components/responses/Problem"
+  /v1/shards/{shard}/disclosures/{index}:
+    get:
+      operationId: readDisclosure
+      summary: Returns the proof that ties one entry's original bytes to its receipt, for auditlog verify content. Needs the permission read.
+      parameters:
+        - $ref: "#/components/parameters/Shard"
+        - $ref: "#/components/parameters/Index"
+      responses:
+        "200":
+          description: The disclosure.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  version: {type: integer}
+                  time: {type: string, format: date-time}
+                  member_name: {type: string}
+                  key: {type: string, format: byte}
+                  entry: {type: string, format: byte}
+                  headers: {type: string, format: byte}
+                  receipt: {$ref: "#/components/schemas/Receipt"}
+                  stored_entry: {type: string, format: byte}
+                  entry_key: {type: string, format: byte}
+        default:
+          $ref: "#/components/responses/Problem"
+  /v1/lookup:
+    get:
+      operationId: findEntries
+      summary: Returns the verified entries of one routing key, for up to 8 MiB or 20 seconds. Needs the permission read.
+      parameters:
+        - {name: Routing-Key, in: header, required: true, schema: {type: string, maxLength: 256}}
+        - {name: since, in: query, schema: {type: string, format: date-time}}
+        - {name: until, in: query, description: Exclusive., schema: {type: string, format: date-time}}
+        - {name: complete, in: query, description: Examine every entry instead of asking an index., schema: {type: boolean, default: false}}
+        - $ref: "#/components/parameters/From"
+        - $ref: "#/components/parameters/Limit"
+      responses:
+        "200":
+          description: One entry per line, and a last line with the verdict. Unless its next_index is null, repeat the request with that as from.
+          content:
+            application/x-ndjson:
+              schema:
+                oneOf:
+                  - $ref: "#/components/schemas/Entry"
+                  - type: object
+                    required: [verdict, complete, next_index]
+                    properties:
+                      verdict: {type: string}
+                      complete: {type: boolean}
+                      next_index: {description: An integer or null.}
+        default:
+          $ref: "#/components/responses/Problem"
   /v1/shards/{shard}/receipts:
     get:
       operationId: listReceipts
@@ -252,7 +305,7 @@ components:
           schema:
             $ref: "#/components/schemas/Receipt"
     Problem:
-      description: 400, 401, 403, 404, 405, 411, 413, 415 and 422 are permanent. 429 and 503 are temporary.
+      description: 400, 401, 403, 404, 405, 410, 411, 413, 415 and 422 are permanent. 429 and 503 are temporary.
       headers:
         Retry-After:
           description: Seconds to wait, with 429 and 503.

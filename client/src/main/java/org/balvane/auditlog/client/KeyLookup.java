@@ -3,6 +3,7 @@ package org.balvane.auditlog.client;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
@@ -29,6 +30,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class KeyLookup {
     private static final int MAX_KEY_COUNT = 4;
+
+    /** Each match retains its whole page until the sink has it. */
+    private static final int MAX_STEP_BYTES = 12 << 20;
 
     /** Receives matches in index order. */
     public interface Sink {
@@ -174,10 +178,10 @@ public final class KeyLookup {
             throw new VerificationException(
                     "the matches do not lie between index " + request.firstIndex() + " and " + nextIndex);
         }
-        Set<Long> indexes = Set.copyOf(matches.indexes());
+        NavigableSet<Long> pending = new TreeSet<>(matches.indexes());
         PageSource pages = (index, maxBytes) -> {
             try {
-                return checkMatches(readPage(session, connection, index, maxBytes), indexes, filter);
+                return checkMatches(readPage(session, connection, index, maxBytes), pending, filter);
             } catch (RefusedException e) {
                 // Of a pruned entry the node knows only the key's checksum, so a mismatch is no lie.
                 requireMissingHistory(e);
@@ -185,8 +189,15 @@ public final class KeyLookup {
             }
         };
         List<LogEntry> entries = new ArrayList<>();
-        pages.readEntries(indexes, entries::addAll);
-        return new Step(entries, nextIndex);
+        for (long byteCount = 0; !pending.isEmpty() && byteCount < MAX_STEP_BYTES; ) {
+            for (LogEntry entry : pages.readFirstPage(pending)) {
+                byteCount += entry.getData().length();
+                if (pending.remove(entry.getIndex())) {
+                    entries.add(entry);
+                }
+            }
+        }
+        return new Step(entries, pending.isEmpty() ? nextIndex : pending.first());
     }
 
     /** Splits the keys of {@code request} among as many requests as they need, and merges the answers as far as all reach. */

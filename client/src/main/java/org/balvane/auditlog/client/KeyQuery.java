@@ -19,4 +19,12 @@ public record KeyQuery(Bytes key, long sinceMillis, long untilMillis) {
                     + Instant.ofEpochMilli(untilMillis) + "; expected a start from 1970 on and a later end");
         }
     }
+
+    public static KeyQuery create(Bytes key, Instant since, Instant until) {
+        return new KeyQuery(key, toMillis(since), toMillis(until));
+    }
+
+    private static long toMillis(Instant time) {
+        return Math.clamp(time.getEpochSecond(), -1, END_OF_TIME_MILLIS / 1000 - 1) * 1000 + time.getNano() / 1_000_000;
+    }
 }

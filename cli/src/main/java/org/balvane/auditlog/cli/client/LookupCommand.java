@@ -13,6 +13,7 @@ import org.balvane.auditlog.cli.source.LogSource;
 import org.balvane.auditlog.client.KeyQuery;
 import org.balvane.auditlog.client.lookup.KeyMatcher;
 import org.balvane.auditlog.client.lookup.LookupVerdict;
+import org.balvane.auditlog.client.lookup.MemberNames;
 import org.balvane.auditlog.client.seal.KeyRing;
 import org.balvane.auditlog.client.seal.SealingDirectory;
 import org.balvane.auditlog.format.Bytes;
@@ -56,8 +57,7 @@ public final class LookupCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, VerificationException, InterruptedException {
-        KeyQuery query = new KeyQuery(
-                Bytes.fromUtf8(key), toMillis(since), until == null ? KeyQuery.END_OF_TIME_MILLIS : toMillis(until));
+        KeyQuery query = KeyQuery.create(Bytes.fromUtf8(key), since, Objects.requireNonNullElse(until, Instant.MAX));
         LookupVerdict.Method method = complete ? LookupVerdict.Method.SCAN : LookupVerdict.Method.INDEX;
         try (LogSource source = sourceOptions.openSource()) {
             KeyRing keys = sourceOptions.openKeys(source);
@@ -84,7 +84,7 @@ public final class LookupCommand implements Callable<Integer> {
                 : "";
         String verdict = found.verdict()
                         .formatLine(
-                                member -> member + " (" + String.join(", then ", listNames(member, chain)) + ")",
+                                new MemberNames(chain)::formatMember,
                                 found.sourceDescription()
                                         + (owners.isEmpty() ? "" : ", with the tag secrets of " + owners))
                 + found.omissions();
@@ -103,22 +103,9 @@ public final class LookupCommand implements Callable<Integer> {
     private static String describeOwner(SealingDirectory directory, ConfigurationChain chain) {
         List<String> names = IntStream.range(0, chain.getNewest().getMemberCount())
                 .boxed()
-                .flatMap(member -> listNames(member, chain).stream())
+                .flatMap(member -> new MemberNames(chain).listNames(member).stream())
                 .filter(directory::hasKeyNamed)
                 .toList();
         return names.size() == 1 ? names.getFirst() : directory.path().toString();
-    }
-
-    private static List<String> listNames(int member, ConfigurationChain chain) {
-        return IntStream.rangeClosed(0, chain.getEpoch())
-                .mapToObj(epoch ->
-                        chain.getConfiguration(epoch).members().get(member).name())
-                .distinct()
-                .toList();
-    }
-
-    private static long toMillis(Instant time) {
-        return Math.clamp(time.getEpochSecond(), -1, KeyQuery.END_OF_TIME_MILLIS / 1000 - 1) * 1000
-                + time.getNano() / 1_000_000;
     }
 }

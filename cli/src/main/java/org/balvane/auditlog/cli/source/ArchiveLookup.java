@@ -4,6 +4,8 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.NavigableSet;
+import java.util.TreeSet;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.balvane.auditlog.audit.Parallel;
@@ -114,8 +116,13 @@ final class ArchiveLookup {
             extendScannedChain(search.range, search.content);
         }
         filter.addUnopened(search.unopenedCount, search.unopenedMembers);
-        shard.readEntries(
-                search.candidates.build().boxed().toList(), entries -> sink.accept(filter.selectMatches(entries)));
+        NavigableSet<Long> pending =
+                new TreeSet<>(search.candidates.build().boxed().toList());
+        while (!pending.isEmpty()) {
+            sink.accept(filter.selectMatches(shard.readFirstPage(pending).stream()
+                    .filter(entry -> pending.remove(entry.getIndex()))
+                    .toList()));
+        }
     }
 
     /** The segments were chosen by their file names, so this proves that they leave nothing out. */

@@ -1,10 +1,8 @@
 package org.balvane.auditlog.client.lookup;
 
 import java.io.IOException;
-import java.util.Collection;
 import java.util.List;
-import java.util.TreeSet;
-import org.balvane.auditlog.client.KeyLookup;
+import java.util.NavigableSet;
 import org.balvane.auditlog.client.LogEntry;
 import org.balvane.auditlog.format.VerificationException;
 
@@ -18,16 +16,10 @@ public interface PageSource {
     /** Returns at least the entry at {@code index}, which is below the tree size, and about {@code maxBytes} in all. */
     List<LogEntry> readPage(long index, int maxBytes) throws IOException, VerificationException, InterruptedException;
 
-    /** Passes the entries at {@code indexes} to {@code sink} in order, a page at a time. */
-    default void readEntries(Collection<Long> indexes, KeyLookup.Sink sink)
+    /** Returns the page that starts at the lowest of {@code indexes}, and includes the nearby ones if their size is typical. */
+    default List<LogEntry> readFirstPage(NavigableSet<Long> indexes)
             throws IOException, VerificationException, InterruptedException {
-        TreeSet<Long> pending = new TreeSet<>(indexes);
-        while (!pending.isEmpty()) {
-            long index = pending.first();
-            int span = (int) (pending.headSet(index + MAX_PAGE_SPAN).last() - index);
-            sink.accept(readPage(index, span * TYPICAL_ENTRY_BYTES).stream()
-                    .filter(entry -> pending.remove(entry.getIndex()))
-                    .toList());
-        }
+        long index = indexes.first();
+        return readPage(index, (int) (indexes.headSet(index + MAX_PAGE_SPAN).last() - index) * TYPICAL_ENTRY_BYTES);
     }
 }

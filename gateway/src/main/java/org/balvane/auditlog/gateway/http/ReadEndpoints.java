@@ -4,10 +4,16 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.balvane.auditlog.client.AuditLogClient;
+import org.balvane.auditlog.client.KeyQuery;
 import org.balvane.auditlog.client.LogEntry;
 import org.balvane.auditlog.client.LogReader;
+import org.balvane.auditlog.client.PrunedException;
 import org.balvane.auditlog.client.ReadOptions;
+import org.balvane.auditlog.client.lookup.LookupVerdict;
+import org.balvane.auditlog.client.lookup.MemberNames;
+import org.balvane.auditlog.client.seal.Disclosure;
 import org.balvane.auditlog.client.seal.EntryPrinter;
 import org.balvane.auditlog.client.seal.EntryView;
 import org.balvane.auditlog.client.seal.Opener;
@@ -59,6 +65,32 @@ public final class ReadEndpoints {
         return createContentReply(Fhir.MEDIA_TYPE, content);
     }
 
+    Reply findEntries(Call call) throws InterruptedException {
+        KeyQuery query = LookupPage.parseQuery(call);
+        LookupVerdict.Method method = LookupPage.parseMethod(call);
+        long firstIndex = getFirstIndex(call);
+        int limit = getLimit(call);
+        call.reservation().addForRead(READ_RESERVATION_BYTES);
+        try {
+            return new LookupPage(client.openLookup(query), opener, limit)
+                    .findEntries(method, firstIndex, new MemberNames(client.getConfigurations()));
+        } catch (IOException | VerificationException e) {
+            throw createReadError(e);
+        }
+    }
+
+    Reply readDisclosure(Call call) throws InterruptedException {
+        LogEntry entry = fetchEntry(call);
+        try {
+            return Reply.createText(
+                    HttpResponseStatus.OK,
+                    Reply.JSON,
+                    Disclosure.format(entry, opener, client.getConfigurations()) + "\n");
+        } catch (FormatException | VerificationException e) {
+            throw createSealedError();
+        }
+    }
+
     Reply listReceipts(Call call) throws InterruptedException {
         int limit = getLimit(call);
         call.reservation().addForRead((long) limit * RECEIPT_RESERVATION_BYTES);
@@ -74,18 +106,20 @@ public final class ReadEndpoints {
         return receiptWriter.createReply(HttpResponseStatus.OK, receipt);
     }
 
-    private Bytes fetchContent(Call call) throws InterruptedException {
+    private LogEntry fetchEntry(Call call) throws InterruptedException {
         List<LogEntry> entries = fetchEntries(call, call.getPathNumber("index"), 1);
         if (entries.isEmpty()) {
             throw new HttpError(HttpResponseStatus.NOT_FOUND, "the log ends before that index");
         }
-        EntryView view = opener.open(
-                entries.getFirst().getLeaf().key(), entries.getFirst().getData());
+        return entries.getFirst();
+    }
+
+    private Bytes fetchContent(Call call) throws InterruptedException {
+        LogEntry entry = fetchEntry(call);
+        EntryView view = opener.open(entry.getLeaf().key(), entry.getData());
         return switch (view.seal()) {
             case NONE, OPENED -> view.data();
-            case CLOSED, INVALID ->
-                throw new HttpError(
-                        HttpResponseStatus.FORBIDDEN, "the gateway has no identity that opens this sealed entry");
+            case CLOSED, INVALID -> throw createSealedError();
         };
     }
 
@@ -94,6 +128,9 @@ public final class ReadEndpoints {
         call.reservation().addForRead(READ_RESERVATION_BYTES);
         List<LogEntry> entries = new ArrayList<>();
         try (LogReader reader = client.read(shard, ReadOptions.from(firstIndex))) {
+            if (limit == 1) {
+                return Stream.ofNullable(reader.readSingleEntry()).toList();
+            }
             long byteCount = 0;
             for (List<LogEntry> page = reader.readNext(); !page.isEmpty(); page = reader.readNext()) {
                 for (LogEntry entry : page) {
@@ -106,7 +143,7 @@ public final class ReadEndpoints {
             }
             return entries;
         } catch (IOException | VerificationException e) {
-            throw new HttpError(HttpResponseStatus.SERVICE_UNAVAILABLE, String.valueOf(e.getMessage()));
+            throw createReadError(e);
         }
     }
 
@@ -118,6 +155,16 @@ public final class ReadEndpoints {
                     "shard is " + shard + "; expected 0 to " + (client.getShardCount() - 1));
         }
         return (int) shard;
+    }
+
+    private static HttpError createSealedError() {
+        return new HttpError(HttpResponseStatus.FORBIDDEN, "the gateway has no identity that opens this sealed entry");
+    }
+
+    private static HttpError createReadError(Exception cause) {
+        return new HttpError(
+                cause instanceof PrunedException ? HttpResponseStatus.GONE : HttpResponseStatus.SERVICE_UNAVAILABLE,
+                String.valueOf(cause.getMessage()));
     }
 
     private static long getFirstIndex(Call call) {

@@ -12,6 +12,7 @@ import org.balvane.auditlog.format.Anchor;
 import org.balvane.auditlog.format.CertifiedCheckpoint;
 import org.balvane.auditlog.format.Checkpoint;
 import org.balvane.auditlog.format.Ed25519;
+import org.balvane.auditlog.format.ExternalPrograms;
 import org.balvane.auditlog.format.Hash;
 import org.balvane.auditlog.format.json.GenesisFile;
 import org.balvane.auditlog.format.json.Json;
@@ -36,6 +37,24 @@ final class ProofVerdictIT extends OfflineTestBase {
         int signatureOffset = forged.length() - 40;
         forged.setCharAt(signatureOffset, forged.charAt(signatureOffset) == 'A' ? 'B' : 'A');
         runOffline("verify receipts", Files.writeString(proof, forged)).expectExitCode(1);
+    }
+
+    @Test
+    void theIndependentVerifierNeedsOnlyGenesisToo() throws Exception {
+        ExternalPrograms.requireProgram("go", "golang-go");
+        Process verifier = new ProcessBuilder(
+                        "go",
+                        "run",
+                        ".",
+                        "receipts",
+                        genesis.toString(),
+                        exportProofAfterRotation().toString())
+                .directory(
+                        Path.of(System.getProperty("auditlog.root"), "verifier").toFile())
+                .redirectErrorStream(true)
+                .start();
+
+        assertThat(verifier.inputReader().lines()).containsExactly("1");
     }
 
     @Test

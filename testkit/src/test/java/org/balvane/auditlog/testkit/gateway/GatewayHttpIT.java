@@ -32,8 +32,10 @@ import org.balvane.auditlog.cli.cluster.ClusterGenerator;
 import org.balvane.auditlog.cli.cluster.LaunchHooks;
 import org.balvane.auditlog.cli.cluster.LocalCluster;
 import org.balvane.auditlog.cli.cluster.NodeId;
+import org.balvane.auditlog.client.seal.Disclosure;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.ConfigurationChain;
+import org.balvane.auditlog.format.Entry;
 import org.balvane.auditlog.format.Limits;
 import org.balvane.auditlog.format.Samples;
 import org.balvane.auditlog.format.json.GenesisFile;
@@ -116,6 +118,59 @@ class GatewayHttpIT {
     }
 
     @Test
+    void looksUpAKeyInPagesAndEndsWithTheVerdict() throws Exception {
+        verifyReceipts(gateway.post(
+                        "/v1/batches",
+                        "first\nsecond\nthird",
+                        "Content-Type",
+                        "text/plain",
+                        "Routing-Key",
+                        "Patient/paged")
+                .body());
+
+        for (String mode : List.of("complete=false", "complete=true")) {
+            List<JsonNode> page = requestLookup("reader", mode + "&limit=2")
+                    .body()
+                    .lines()
+                    .map(JSON::readTree)
+                    .toList();
+            assertThat(page.subList(0, 2))
+                    .map(line -> GatewayProcess.decodeField(line, "entry"))
+                    .containsExactly("first", "second");
+            assertThat(page.get(2).get("complete").asBoolean()).isFalse();
+
+            page = requestLookup("reader", mode + "&from=" + page.get(2).get("next_index"))
+                    .body()
+                    .lines()
+                    .map(JSON::readTree)
+                    .toList();
+            assertThat(GatewayProcess.decodeField(page.getFirst(), "entry")).isEqualTo("third");
+            assertThat(page.get(1).get("next_index").isNull()).isTrue();
+            assertThat("complete=" + page.get(1).get("complete")).isEqualTo(mode);
+        }
+        assertThat(requestLookup("reader", "since=yesterday").statusCode()).isEqualTo(400);
+        assertThat(gateway.get("reader", "/v1/lookup").statusCode()).isEqualTo(400);
+        assertThat(requestLookup("shipper", "").statusCode()).isEqualTo(403);
+    }
+
+    @Test
+    void aDisclosureTiesAReceiptToTheRecordThatWasSent() throws Exception {
+        Receipt receipt = verifyReceipts(gateway.post("/v1/entries", "my record", "Routing-Key", "Patient/disclosed")
+                        .body())
+                .getFirst();
+        String path = "/v1/shards/" + receipt.getShard() + "/disclosures/" + receipt.index();
+
+        Disclosure disclosure = Disclosure.verify(
+                Bytes.fromUtf8(gateway.get("reader", path).body()),
+                GenesisFile.read(cluster.getDirectory().getGenesisFile()));
+
+        assertThat(disclosure.receipt().leaf()).isEqualTo(receipt.leaf());
+        assertThat(disclosure.entry())
+                .isEqualTo(new Entry(Bytes.fromUtf8("Patient/disclosed"), Bytes.fromUtf8("my record")));
+        assertThat(gateway.get("shipper", path).statusCode()).isEqualTo(403);
+    }
+
+    @Test
     void takesAGzipBatchFromWindowsAndRoutesEachRecord() throws Exception {
         ByteArrayOutputStream body = new ByteArrayOutputStream();
         try (OutputStream gzip = new GZIPOutputStream(body)) {
@@ -174,7 +229,7 @@ class GatewayHttpIT {
         JsonNode paths = new YAMLMapper()
                 .readTree(gateway.get("", "/openapi.yaml").body())
                 .get("paths");
-        assertThat(paths).hasSize(13);
+        assertThat(paths).hasSize(15);
         for (Map.Entry<String, JsonNode> path : paths.properties()) {
             Map.Entry<String, JsonNode> operation =
                     path.getValue().properties().iterator().next();
@@ -333,5 +388,10 @@ class GatewayHttpIT {
     static void expectProblem(HttpResponse<String> response, int status, String text) {
         assertThat(response.body()).contains(text);
         assertThat(response.statusCode()).isEqualTo(status);
+    }
+
+    private static HttpResponse<String> requestLookup(String caller, String query) throws Exception {
+        return gateway.send(
+                gateway.createRequest(caller, "/v1/lookup?" + query).header("Routing-Key", "Patient/paged"));
     }
 }

@@ -10,6 +10,7 @@ import java.util.jar.JarFile;
 import org.balvane.auditlog.cli.cluster.ClusterGenerator;
 import org.balvane.auditlog.cli.cluster.LaunchHooks;
 import org.balvane.auditlog.cli.cluster.LocalCluster;
+import org.balvane.auditlog.format.ExternalPrograms;
 import org.balvane.auditlog.testkit.Auditlog;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -46,6 +47,16 @@ class ReleaseIT {
                 JarFile provider = new JarFile(jars.iterator().next().toFile())) {
             assertThat(provider.getEntry("META-INF/PROVIDER.SF")).isNotNull();
         }
+        assertThat(Commands.runSuccessfully(
+                        server,
+                        "bin/auditlog",
+                        "verify",
+                        "receipts",
+                        "--genesis",
+                        "vectors/v1/genesis.json",
+                        "vectors/v1/receipts/every-epoch.jsonl"))
+                .contains("21 receipts");
+
         Path client = user.resolve("auditlog-client-" + version);
         String mavenClassPath = resolveWithMaven(client, version);
         try (LocalCluster cluster = LocalCluster.startNew(root.resolve("cluster"), 4, 1, LaunchHooks.NONE)) {
@@ -64,6 +75,10 @@ class ReleaseIT {
                         .contains("read back: nurse-4 read the chart");
             }
         }
+
+        ExternalPrograms.requireProgram("go", "golang-go");
+        assertThat(Commands.runSuccessfully(server.resolve("verifier"), "go", "test", "./..."))
+                .contains("ok");
     }
 
     @Test
