@@ -21,7 +21,7 @@ public record KeyQuery(Bytes key, long sinceMillis, long untilMillis) {
     }
 
     public static KeyQuery create(Bytes key, Instant since, Instant until) {
-        return new KeyQuery(key, toMillis(since), toMillis(until));
+        return new KeyQuery(key, toMillis(since), until.equals(Instant.MAX) ? END_OF_TIME_MILLIS : toMillis(until));
     }
 
     private static long toMillis(Instant time) {

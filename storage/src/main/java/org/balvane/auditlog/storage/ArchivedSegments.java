@@ -174,6 +174,9 @@ public final class ArchivedSegments implements Closeable {
                 try {
                     return query.run(segment, openIndex(range));
                 } catch (IndexFile.DamagedIndexException | FormatException e) {
+                    if (e.getCause() instanceof ColdStorageException cold) {
+                        throw cold;
+                    }
                     deriveIndex(range);
                     return query.run(segment, openIndex(range));
                 }

@@ -50,7 +50,13 @@ final class ArchiveLookup {
         firstIndex =
                 Math.max(start.index(), expiry == null ? 0 : expiry.header().treeSize());
         endIndex = end == null ? 0 : end.treeSize();
-        omissions = firstIndex > start.index() ? " from index " + firstIndex + " on only; " + expiry : "";
+        long lastNamedMillis =
+                query.untilMillis() == KeyQuery.END_OF_TIME_MILLIS ? query.sinceMillis() : query.untilMillis();
+        omissions =
+                (firstIndex > start.index() ? "; searched from index " + firstIndex + " on only, since " + expiry : "")
+                        + (lastNamedMillis > shard.getHead().summary().timeMillis()
+                                ? "; the time range reaches beyond the archive, and that part was not searched"
+                                : "");
         filter = new LookupFilter(query, matcher, start, shard.getHead().toCheckpoint(), method);
     }
 

@@ -20,12 +20,14 @@ public final class KeyMatcher {
     }
 
     private final Bytes key;
+    private final List<KeyTagger> taggers;
     private final List<Bytes> storedKeys;
     private final Opener opener;
 
     /** Takes one element of {@code taggers} for each tag secret that the reader holds. */
     public KeyMatcher(Bytes key, List<KeyTagger> taggers, Opener opener) {
         this.key = key;
+        this.taggers = taggers;
         this.storedKeys = Stream.concat(Stream.of(key), taggers.stream().map(tagger -> tagger.computeTag(key)))
                 .distinct()
                 .toList();
@@ -35,6 +37,11 @@ public final class KeyMatcher {
     /** Returns the keys to search in an index: the routing key and its tags. */
     public List<Bytes> getStoredKeys() {
         return storedKeys;
+    }
+
+    /** Returns a matcher that opens nothing, and so compares sealed entries by tag alone. */
+    public KeyMatcher withoutIdentities() {
+        return new KeyMatcher(key, taggers, Opener.EMPTY);
     }
 
     public int getTagCount() {

@@ -58,7 +58,7 @@ public record LookupVerdict(
         }
         MemberSet taggedMembers = unopenedMembers.intersect(tagMatchMembers);
         MemberSet unsearchedMembers = unopenedMembers.subtract(tagMatchMembers);
-        return "searched every plaintext entry and every sealed entry that opens; no identity opens " + unopenedCount
+        return "searched every plaintext entry and every sealed entry that was opened; did not open " + unopenedCount
                 + " sealed entries"
                 + (taggedMembers.isEmpty()
                         ? ""

@@ -14,6 +14,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Opens the entries that are sealed for one of its identities. Thread-safe. */
 public final class Opener {
+    public static final Opener EMPTY = new Opener(List.of());
+
     private static final int MAX_CACHED_SESSION_COUNT = 4096;
 
     private final Map<Bytes, AsymmetricCipherKeyPair> keyPairsById = new HashMap<>();

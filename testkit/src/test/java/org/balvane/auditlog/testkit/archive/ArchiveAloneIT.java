@@ -62,6 +62,9 @@ final class ArchiveAloneIT {
         Auditlog.Result scanned = runCommand("lookup --complete --key " + PATIENT, source.toArray());
         assertThat(decodeEntries(scanned)).isEqualTo(expectedEntries);
         assertThat(scanned.errors()).endsWith("provably complete\n");
+        Auditlog.Result byTag = runCommand("lookup --complete --tags-only --key " + PATIENT, source.toArray());
+        assertThat(decodeEntries(byTag)).isEqualTo(expectedEntries);
+        assertThat(byTag.errors()).contains("were searched by tag").doesNotContain("provably");
         checkProofs(source.toArray());
 
         source.removeLast();

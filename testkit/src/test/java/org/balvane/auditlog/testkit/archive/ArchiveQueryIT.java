@@ -67,6 +67,9 @@ final class ArchiveQueryIT extends OfflineTestBase {
                             command, "--key", key, "--since=1970-01-01T00:00:03.5Z", "--until=1970-01-01T00:00:05Z")))
                     .isEqualTo(indexes.subList(2, 5));
         }
+        assertThat(runOnArchive("lookup --complete", "--key", key, "--since=2020-01-01T00:00Z")
+                        .errors())
+                .contains("reaches beyond the archive");
     }
 
     @Test
