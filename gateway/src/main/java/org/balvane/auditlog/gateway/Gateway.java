@@ -7,6 +7,7 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import org.balvane.auditlog.client.AuditLogClient;
 import org.balvane.auditlog.client.ClientOptions;
@@ -87,6 +88,11 @@ public final class Gateway {
         GatewayMetrics metrics =
                 new GatewayMetrics(files, receipts, Map.of("http", requestSpool, "sources", sourceSpool));
         sources = new Sources(files, sourceSpool, metrics, supervisor);
+        supervisor.start("discontinuity", () -> {
+            CompletableFuture.anyOf(requestSpool.awaitDiscontinuity(), sourceSpool.awaitDiscontinuity())
+                    .join();
+            sources.reportLostStore();
+        });
 
         ReceiptWriter receiptWriter = new ReceiptWriter(client::getConfigurations);
         Router router = new Router(

@@ -16,8 +16,7 @@ enum CursorKind {
     FILE,
     FINGERPRINTS,
     WATCH,
-    LAST_GAP,
-    RELP_WINDOW;
+    LAST_GAP;
 
     /** Starts the name of a row of {@code owner}: a source or a sender. */
     Encoder startName(String owner) {

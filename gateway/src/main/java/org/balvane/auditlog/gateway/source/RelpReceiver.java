@@ -1,17 +1,25 @@
 package org.balvane.auditlog.gateway.source;
 
+import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.charset.StandardCharsets;
+import java.util.function.BooleanSupplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import org.balvane.auditlog.gateway.store.Spool;
+import org.balvane.auditlog.format.Bytes;
+import org.balvane.auditlog.format.Encoder;
+import org.balvane.auditlog.format.Entry;
+import org.balvane.auditlog.gateway.store.Idempotency;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The server side of one RELP session. A frame is {@code NUMBER COMMAND LENGTH[ DATA]} and a newline. A message is acknowledged
  * once it is durable in the spool, and the messages that arrive together share one disk sync.
+ *
+ * <p>Transaction numbers start again in each session, so they cannot identify a repeated message. A message whose data starts
+ * with {@code id=ID} and a space is saved once, without that prefix. See journal/source-losses.md.
  */
 final class RelpReceiver {
     private static final int MAX_DIGIT_COUNT = 9;
@@ -19,56 +27,80 @@ final class RelpReceiver {
     private static final int MAX_HEADER_LENGTH = 2 * MAX_DIGIT_COUNT + MAX_COMMAND_LENGTH + 2;
     private static final Pattern HEADER = Pattern.compile("(\\d{1,9}) ([a-zA-Z]{1,32}) (\\d{1,9})");
     private static final Pattern SESSION_START = Pattern.compile("\\d{1,9} open \\d");
+    private static final Pattern ID_PREFIX = Pattern.compile("id=[!-~]{1,128} ");
     private static final int MAX_PENDING_RESPONSE_BYTES = 8 * 1024;
     private static final String SUCCESS = "200 OK";
 
     private final SyslogConnection connection;
     private final InputStream input;
-    private final Spool spool;
-    private final RelpWindows.Session session;
+    private final SourceContext context;
+    private final BooleanSupplier isStopping;
     private final StringBuilder pendingResponses = new StringBuilder();
-    private boolean hasWriteFailed;
+    private boolean hasMessageWithoutId;
 
-    RelpReceiver(SyslogConnection connection, Spool spool, RelpWindows windows) {
+    RelpReceiver(SyslogConnection connection, SourceContext context, BooleanSupplier isStopping) {
         this.connection = connection;
         this.input = connection.getInput();
-        this.spool = spool;
-        this.session = windows.openSession(connection.getSubject());
+        this.context = context;
+        this.isStopping = isStopping;
     }
 
     /** Returns whether {@code input} starts a RELP session. A syslog message has '&lt;' where the command would be. */
     static boolean isSessionStart(InputStream input) throws IOException {
-        return SyslogFrames.startsWith(input, SESSION_START);
+        return SyslogFrames.matchPrefix(input, SESSION_START) > 0;
     }
 
     void receiveMessages() throws InterruptedException {
+        String problem = connection.getSubject() + " ended its RELP session without a close command";
         try {
             for (Matcher header = readHeader(); header != null; header = readHeader()) {
-                boolean isClosing = handleFrame(header.group(1), header.group(2), Integer.parseInt(header.group(3)));
-                if (isClosing || !connection.hasInput() || pendingResponses.length() > MAX_PENDING_RESPONSE_BYTES) {
+                if (handleFrame(header.group(1), header.group(2), Integer.parseInt(header.group(3)))) {
                     sendResponses();
-                }
-                if (isClosing && !hasWriteFailed) {
-                    session.deleteWindow();
                     return;
+                }
+                // Without acknowledgements the sender stops at its window, so a stopping gateway can read all of it.
+                boolean isWithheld = isStopping.getAsBoolean() && !hasMessageWithoutId;
+                if (pendingResponses.length() > MAX_PENDING_RESPONSE_BYTES || !(isWithheld || connection.hasInput())) {
+                    sendResponses();
                 }
             }
         } catch (IOException e) {
-            // The sender repeats what was not acknowledged, so this is no gap.
-            var _ = connection.reportError(e);
+            problem = connection.reportError(e);
         }
-        session.markBroken();
+        // The sender repeats what was not acknowledged, which is harmless only for messages with an id.
+        if (hasMessageWithoutId) {
+            connection.submitGap(problem);
+        }
     }
 
     private void sendResponses() {
-        spool.flush();
+        context.spool().flush();
         try {
             connection.writeText(pendingResponses.toString());
         } catch (IOException _) {
-            // A stopping gateway has closed its output, and reads on in case the sender stops too before it can repeat.
-            hasWriteFailed = true;
+            // A stopping gateway has closed its output, and reads on. After any other failure, the next read fails too.
         }
         pendingResponses.setLength(0);
+    }
+
+    private void receiveMessage(InputStream data) throws IOException, InterruptedException {
+        Bytes id = Bytes.wrap(data.readNBytes(SyslogFrames.matchPrefix(data, ID_PREFIX)));
+        SyslogConnection.Message message = connection.readMessage(data);
+        readTrailer();
+        if (message.data().length() == 0) {
+            return;
+        }
+        if (id.length() == 0) {
+            hasMessageWithoutId = true;
+            connection.submitMessage(message);
+            return;
+        }
+        Bytes identity = new Encoder().write(id).write(message.hash()).toBytes();
+        context.spool()
+                .putOnce(
+                        context.sealing().apply(new Entry(connection.getKey(), message.data())),
+                        Idempotency.computeForRecord(connection.getSubject(), identity));
+        context.metrics().recordSourceRecords(SyslogListener.SOURCE, 1);
     }
 
     /** Returns whether the frame closes the session. */
@@ -76,12 +108,7 @@ final class RelpReceiver {
         InputStream data = new BoundedStream(input, length);
         String response;
         if (command.equals("syslog")) {
-            SyslogConnection.Message message = connection.readMessage(data);
-            readTrailer();
-            if (length > 0) {
-                session.submitMessage(
-                        connection.getKey(), message.data(), message.hash().word0());
-            }
+            receiveMessage(new BufferedInputStream(data, SyslogFrames.MAX_PREFIX_LENGTH));
             response = SUCCESS;
         } else {
             String offers = new String(data.readNBytes(MAX_PENDING_RESPONSE_BYTES), StandardCharsets.ISO_8859_1);

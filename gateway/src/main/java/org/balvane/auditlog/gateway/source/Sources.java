@@ -3,6 +3,7 @@ package org.balvane.auditlog.gateway.source;
 import java.io.IOException;
 import java.time.Duration;
 import org.balvane.auditlog.format.json.GapNotice;
+import org.balvane.auditlog.format.json.GapNotice.Cause;
 import org.balvane.auditlog.format.json.Json;
 import org.balvane.auditlog.gateway.GatewayFiles;
 import org.balvane.auditlog.gateway.GatewayMetrics;
@@ -45,6 +46,13 @@ public final class Sources {
 
     public LastingProblems getProblems() {
         return context.problems();
+    }
+
+    /** Appends a gap entry for what a lost data directory held. Nothing tells since when, so the period starts at 0. */
+    public void reportLostStore() throws InterruptedException {
+        new SourceBatch(context, "gateway")
+                .addGap(Cause.STORE_LOST, 0, "spooled entries may be lost, and saved records may be saved again")
+                .submit();
     }
 
     /** Makes durable what syslog senders have sent. */

@@ -12,6 +12,7 @@ import javax.net.ssl.SSLSocket;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.Hash;
 import org.balvane.auditlog.format.Limits;
+import org.balvane.auditlog.format.json.GapNotice.Cause;
 
 /** One authenticated sender's connection, in either protocol. */
 final class SyslogConnection {
@@ -24,6 +25,7 @@ final class SyslogConnection {
     private final InputStream input;
     private final String subject;
     private final Bytes key;
+    private final long startMillis = System.currentTimeMillis();
     private long messageNumber = 1;
 
     SyslogConnection(Socket transport, SSLSocket socket, SourceContext context) throws IOException {
@@ -73,6 +75,19 @@ final class SyslogConnection {
         }
         messageNumber++;
         return message;
+    }
+
+    void submitMessage(Message message) throws InterruptedException {
+        new SourceBatch(context, SyslogListener.SOURCE)
+                .addRecord(key, message.data())
+                .submit();
+    }
+
+    /** Messages may wait in socket buffers for any time, so the period of the gap starts with the connection. */
+    void submitGap(String detail) throws InterruptedException {
+        new SourceBatch(context, SyslogListener.SOURCE)
+                .addGap(Cause.CONNECTION_BROKEN, startMillis, detail)
+                .submit();
     }
 
     /** Logs and counts the error that ends the connection, and returns its description. */

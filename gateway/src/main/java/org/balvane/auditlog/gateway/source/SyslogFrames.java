@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class SyslogFrames {
     private static final int MAX_LENGTH_DIGIT_COUNT = 9;
-    private static final int MAX_LOOKAHEAD_LENGTH = 32;
+    static final int MAX_PREFIX_LENGTH = 256;
     private static final Pattern COUNTED_FRAME_START = Pattern.compile("[1-9]\\d{0,8} <\\d{1,3}>");
 
     private final InputStream input;
@@ -25,17 +25,17 @@ final class SyslogFrames {
         this.input = input;
     }
 
-    /** Returns whether the next bytes match {@code pattern}. It consumes none, and waits for no more than it needs. */
+    /** Returns how many of the next bytes match {@code pattern}, or 0. It consumes none, and waits for no more than it needs. */
     @SuppressWarnings("JdkObsolete") // Matching a stream is what hitEnd is for.
-    static boolean startsWith(InputStream input, Pattern pattern) throws IOException {
-        input.mark(MAX_LOOKAHEAD_LENGTH);
+    static int matchPrefix(InputStream input, Pattern pattern) throws IOException {
+        input.mark(MAX_PREFIX_LENGTH);
         StringBuilder start = new StringBuilder();
         Matcher matcher = pattern.matcher(start);
         for (int next; !matcher.reset().matches() && matcher.hitEnd() && (next = input.read()) >= 0; ) {
             start.append((char) next);
         }
         input.reset();
-        return matcher.matches();
+        return matcher.matches() ? start.length() : 0;
     }
 
     /** Returns the next message, which the caller reads to its end, or null at the end of the connection. */
@@ -54,7 +54,7 @@ final class SyslogFrames {
         }
         input.reset();
         // Under newline framing, a line without a header is the rest of a message that had a newline.
-        isNewlineFramed = next == '<' || (isNewlineFramed && !startsWith(input, COUNTED_FRAME_START));
+        isNewlineFramed = next == '<' || (isNewlineFramed && matchPrefix(input, COUNTED_FRAME_START) == 0);
         return isNewlineFramed ? new LineStream() : new BoundedStream(input, readLength());
     }
 

@@ -14,7 +14,6 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLSocket;
-import org.balvane.auditlog.format.json.GapNotice.Cause;
 import org.balvane.auditlog.gateway.GatewaySettings;
 import org.balvane.auditlog.gateway.ServerTls;
 import org.balvane.auditlog.gateway.Supervisor;
@@ -42,7 +41,6 @@ final class SyslogListener {
     private final Set<SSLSocket> senders = ConcurrentHashMap.newKeySet();
     private final Map<String, Long> expirySecondsBySubject = new ConcurrentHashMap<>();
     private final SourceWatch watch;
-    private final RelpWindows relpWindows;
     private final RefusedSenders refusedSenders;
 
     SyslogListener(GatewaySettings.Syslog settings, ServerTls tls, SourceContext context, Supervisor supervisor)
@@ -50,7 +48,6 @@ final class SyslogListener {
         this.tls = tls;
         this.context = context;
         watch = new SourceWatch(context, SOURCE, SOURCE);
-        relpWindows = new RelpWindows(context);
         refusedSenders = new RefusedSenders(tls, context);
         try {
             server.bind(new InetSocketAddress(settings.host(), settings.port()), MAX_CONNECTION_COUNT);
@@ -157,25 +154,17 @@ final class SyslogListener {
                 connection.getSubject(), certificate.getNotAfter().toInstant().getEpochSecond(), Math::max);
         refusedSenders.recordSuccess(socket.getInetAddress(), connection.getSubject());
         watch.recordWatching();
-        // Messages may wait in socket buffers for any time, so the period of a gap starts with the connection.
-        long startMillis = System.currentTimeMillis();
         try {
             if (RelpReceiver.isSessionStart(connection.getInput())) {
-                new RelpReceiver(connection, context.spool(), relpWindows).receiveMessages();
+                new RelpReceiver(connection, context, server::isClosed).receiveMessages();
                 return;
             }
             SyslogFrames frames = new SyslogFrames(connection.getInput());
             for (InputStream frame = frames.openNext(); frame != null; frame = frames.openNext()) {
-                new SourceBatch(context, SOURCE)
-                        .addRecord(
-                                connection.getKey(),
-                                connection.readMessage(frame).data())
-                        .submit();
+                connection.submitMessage(connection.readMessage(frame));
             }
         } catch (IOException e) {
-            new SourceBatch(context, SOURCE)
-                    .addGap(Cause.CONNECTION_BROKEN, startMillis, connection.reportError(e))
-                    .submit();
+            connection.submitGap(connection.reportError(e));
         }
     }
 }

@@ -53,6 +53,7 @@ final class ShardQueue {
     private final int shard;
     private final IntConsumer onBytesFreed;
     private final long recoveredByteCount;
+    private final CompletableFuture<Void> discontinuity = new CompletableFuture<>();
 
     /** The end of the entries that an earlier process has spooled. */
     private final long recoveredEnd;
@@ -104,6 +105,10 @@ final class ShardQueue {
         durableEnd = assignedEnd;
         recoveredEnd = assignedEnd;
         recoveredByteCount = byteCount.sum();
+    }
+
+    CompletableFuture<Void> awaitDiscontinuity() {
+        return discontinuity;
     }
 
     long getRecoveredByteCount() {
@@ -198,6 +203,7 @@ final class ShardQueue {
                     shard,
                     stored.producer(),
                     e.getMessage());
+            discontinuity.complete(null);
         }
     }
 
@@ -226,6 +232,11 @@ final class ShardQueue {
         ProducerState state = stream.fetchState(shard).get();
         Progress start;
         synchronized (this) {
+            if (progress == null
+                    ? state.nextSequence() > 0
+                    : progress.producer().equals(stream.getId())) {
+                discontinuity.complete(null);
+            }
             start = new Progress(getPosition(savedEnd), stream.getId(), state);
             progress = start;
         }

@@ -101,6 +101,12 @@ public final class Spool {
         return maxBytes;
     }
 
+    /** Completes once the log turns out to hold entries of this spool that the database does not know. */
+    public CompletableFuture<?> awaitDiscontinuity() {
+        return CompletableFuture.anyOf(
+                shards.stream().map(ShardQueue::awaitDiscontinuity).toArray(CompletableFuture[]::new));
+    }
+
     /** Returns the longest time for which a shard with waiting entries has given no receipt. */
     public Duration getStallTime() {
         return shards.stream()
@@ -126,39 +132,39 @@ public final class Spool {
         return result;
     }
 
-    /** Waits for room and queues {@code entry}, without waiting for the disk. */
-    public void put(Entry entry) throws InterruptedException {
-        put(List.of(entry), _ -> {});
-    }
-
-    /** Like {@link #put(Entry)}, and stores {@code cursor} atomically with the entries. */
-    public void put(List<Entry> entries, Bytes cursorName, Bytes cursor) throws InterruptedException {
-        put(entries, batch -> batch.put(Table.CURSORS, cursorName, cursor));
-    }
-
-    /** Like {@link #put(Entry)}, and stores {@code cursors} by name atomically with the entries. An empty one is deleted. */
+    /**
+     * Waits for room and queues {@code entries}, without waiting for the disk. {@code cursors} are stored by name atomically with
+     * them; an empty one is deleted.
+     */
     public void put(List<Entry> entries, Map<Bytes, Bytes> cursors) throws InterruptedException {
-        put(
-                entries,
-                batch -> cursors.forEach((name, cursor) -> {
-                    if (cursor.length() == 0) {
-                        batch.delete(Table.CURSORS, name);
-                    } else {
-                        batch.put(Table.CURSORS, name, cursor);
-                    }
-                }));
+        submitWhenRoom(computeLength(entries), batch -> {
+            addEntries(batch, entries);
+            cursors.forEach((name, cursor) -> {
+                if (cursor.length() == 0) {
+                    batch.delete(Table.CURSORS, name);
+                } else {
+                    batch.put(Table.CURSORS, name, cursor);
+                }
+            });
+        });
+    }
+
+    /** Like {@link #put}, but drops {@code entry} if one with the same {@code idempotency} key was taken before. */
+    public void putOnce(Entry entry, Idempotency idempotency) throws InterruptedException {
+        Hash keyHash = idempotency.keyHash();
+        submitWhenRoom(entry.getEncodedLength(), batch -> {
+            if (batchRequests.containsKey(keyHash) || database.find(Table.REQUESTS, keyHash.toBytes()) != null) {
+                releaseBytes(entry.getEncodedLength());
+            } else {
+                addGroup(batch, new Group(List.of(entry), idempotency));
+            }
+        });
     }
 
     /** Passes the names and cursors from {@code firstName} on to {@code visitor}, until it returns false. */
     public void scanCursors(Bytes firstName, BiPredicate<Bytes, Bytes> visitor) {
         flush();
         database.scan(Table.CURSORS, firstName, visitor);
-    }
-
-    /** Returns the cursor that was last put under {@code cursorName}, or null. */
-    public @Nullable Bytes findCursor(Bytes cursorName) {
-        flush();
-        return database.find(Table.CURSORS, cursorName);
     }
 
     /** Waits until everything that was put is durable. */
@@ -190,8 +196,7 @@ public final class Spool {
         return Objects.requireNonNull(receipts.find(position.shard(), index));
     }
 
-    private void put(List<Entry> entries, Consumer<Database.Batch> changes) throws InterruptedException {
-        int length = computeLength(entries);
+    private void submitWhenRoom(int length, Consumer<Database.Batch> changes) throws InterruptedException {
         synchronized (this) {
             while (!tryReserveBytes(length)) {
                 wait();
@@ -199,7 +204,6 @@ public final class Spool {
         }
         unwrittenBytes.acquire(length);
         submissions.add(batch -> {
-            entries.forEach(entry -> getQueue(entry).add(batch, entry));
             changes.accept(batch);
             return () -> unwrittenBytes.release(length);
         });
@@ -286,7 +290,7 @@ public final class Spool {
                                 + " s");
             }
         }
-        if (length > 0 && !tryReserveBytes(length)) {
+        if (!tryReserveBytes(length)) {
             throw new SpoolRefusal(SpoolRefusal.Reason.FULL, "the spool is at its limit of " + maxBytes + " bytes");
         }
     }
@@ -300,7 +304,7 @@ public final class Spool {
     }
 
     private synchronized boolean tryReserveBytes(int length) {
-        if (byteCount + length > maxBytes) {
+        if (length > 0 && byteCount + length > maxBytes) {
             return false;
         }
         byteCount += length;

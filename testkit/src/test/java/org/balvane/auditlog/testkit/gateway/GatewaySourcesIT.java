@@ -229,36 +229,31 @@ class GatewaySourcesIT {
 
     @Test
     void savesAMessageOnceThatARelpSenderRepeats() throws Exception {
-        String first = "<13>1 2027-01-08T00:00:00.000001Z ehr app - - - first";
-        String second = first.replace("first", "second");
-        String third = first.replace("first", "third");
-        try (GatewayProcess gateway = new GatewayProcess(cluster, 1, "files = []").start()) {
+        try (GatewayProcess gateway = new GatewayProcess(cluster, 2, "files = []").start()) {
             Path credentials = issueSender(gateway, 5);
             try (SSLSocket socket = openRelp(gateway, credentials)) {
-                sendRelp(socket, "syslog", first, second);
+                sendRelp(socket, "syslog", "id=1 <13>same", "id=2 <13>same");
                 gateway.kill();
             }
-            try (SSLSocket abandoned = openRelp(gateway.start(), credentials)) {
-                sendRelp(abandoned, "syslog", second, second);
-                try (SSLSocket socket = openRelp(gateway, credentials)) {
-                    sendRelp(socket, "syslog", second, second, third);
-                    sendRelp(abandoned, "syslog", third);
-                    sendRelp(socket, "syslog", "<13>same");
-                    sendRelp(socket, "close", "");
-                }
+            try (SSLSocket abandoned = openRelp(gateway.start(), credentials);
+                    SSLSocket socket = openRelp(gateway, credentials)) {
+                sendRelp(socket, "syslog", "id=2 <13>same", "id=2 <13>reused id", "id=3 <13>third", "id=1 <13>same");
+                sendRelp(abandoned, "syslog", "id=3 <13>third");
+                sendRelp(socket, "syslog", "<13>no id");
+                sendRelp(socket, "close", "");
             }
             try (SSLSocket socket = openRelp(gateway, credentials)) {
-                sendRelp(socket, "syslog", "<13>same");
+                sendRelp(socket, "syslog", "<13>no id");
                 socket.getOutputStream().write("9 syslog 3 too long\n".getBytes(StandardCharsets.UTF_8));
                 assertThat(socket.getInputStream().read()).isNegative();
             }
-            try (SSLSocket socket = openRelp(gateway, credentials)) {
-                sendRelp(socket, "syslog", "<13>same", "<13>last");
-            }
 
             gateway.expectEntries(
-                    "CN=client-5,O=gateway", List.of(first, second, second, third, "<13>same", "<13>same", "<13>last"));
-            assertThat(gateway.readGapCauses("syslog")).containsOnlyOnce("assumed_duplicate");
+                    "CN=client-5,O=gateway",
+                    List.of("<13>same", "<13>same", "<13>reused id", "<13>third", "<13>no id", "<13>no id"));
+            GatewayProcess.waitUntil(
+                    "the gap entry", () -> gateway.readGapCauses("syslog").contains("connection_broken"));
+            assertThat(gateway.readGapCauses("syslog")).containsOnlyOnce("connection_broken");
         }
     }
 
