@@ -2,7 +2,6 @@ package org.balvane.auditlog.cli.client;
 
 import java.io.IOException;
 import java.io.InputStream;
-import java.nio.charset.StandardCharsets;
 import org.balvane.auditlog.client.input.InputRecord;
 import org.balvane.auditlog.client.input.RecordFormat;
 import org.balvane.auditlog.client.input.RecordReader;
@@ -84,7 +83,7 @@ final class LineReader {
             throw new FormatException(
                     "line 1: " + record.problem() + ". The input has no line feed; expected LF or CRLF line ends");
         }
-        if (data != null && record.problem() == null && hasInnerCarriageReturn(data)) {
+        if (record.problem() == null && record.hasInnerCarriageReturn()) {
             if (lacksLineFeed) {
                 throw new FormatException(
                         "line 1: the input has carriage returns but no line feed; expected LF or CRLF line ends. "
@@ -92,11 +91,5 @@ final class LineReader {
             }
             carriageReturnLineCount++;
         }
-    }
-
-    private static boolean hasInnerCarriageReturn(Bytes data) {
-        // The search of a String is vectorized.
-        return new String(data.array(), data.offset(), data.length() - 1, StandardCharsets.ISO_8859_1).indexOf('\r')
-                >= 0;
     }
 }

@@ -110,6 +110,11 @@ final class BatchParser {
         InputRecord firstLine = readLine(createReader(body, RecordFormat.LINES));
         if (firstLine != null && firstLine.data() != null) {
             var _ = firstLine.requireData();
+            if (!isJson
+                    && firstLine.offset() + firstLine.length() == body.length()
+                    && firstLine.hasInnerCarriageReturn()) {
+                reportProblem("the body has carriage returns but no line feed; expected LF or CRLF line ends");
+            }
         }
         RecordReader reader = createReader(body, format);
         for (InputRecord line = readLine(reader); line != null; line = readLine(reader)) {

@@ -162,6 +162,15 @@ class GatewayRecordsIT {
     }
 
     @Test
+    void refusesTextWhoseLinesEndInCarriageReturns() throws Exception {
+        for (String type : List.of("text/plain", "text/csv")) {
+            expectProblem(gateway.post("/v1/batches", "a\rb\r", "Content-Type", type), 400, "no line feed");
+        }
+        assertThat(readReceiptedEntries(gateway.post("/v1/batches", "a\rb\n", "Content-Type", "text/plain")))
+                .containsExactly("a\rb");
+    }
+
+    @Test
     void refusesHeadersAndParametersThatItWouldOtherwiseIgnore() throws Exception {
         expectProblem(
                 gateway.post("/fhir/AuditEvent", EVENT.formatted("f"), "If-None-Exist", "_id=1"),
