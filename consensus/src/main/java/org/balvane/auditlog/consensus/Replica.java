@@ -82,10 +82,8 @@ import org.balvane.auditlog.consensus.safety.PrepareVoter;
 import org.balvane.auditlog.consensus.safety.StoredStateLoader;
 import org.balvane.auditlog.consensus.safety.TermKeeper;
 import org.balvane.auditlog.consensus.safety.VoteJournal;
-import org.balvane.auditlog.consensus.sync.BlockFetcher;
 import org.balvane.auditlog.consensus.sync.BlockServer;
-import org.balvane.auditlog.consensus.sync.CatchUp;
-import org.balvane.auditlog.consensus.sync.CatchUpPacer;
+import org.balvane.auditlog.consensus.sync.StateSync;
 import org.balvane.auditlog.consensus.sync.StatusExchange;
 import org.balvane.auditlog.format.Block;
 import org.balvane.auditlog.format.Bundle;
@@ -137,9 +135,8 @@ public final class Replica {
     private final StatusExchange status;
     private final BlockValidator validator;
     private final BlockReceiver receiver;
-    private final BlockFetcher fetcher;
     private final Committer committer;
-    private final CatchUp catchUp;
+    private final StateSync stateSync;
     private final PrepareTally prepareTally;
     private final PrepareVoter prepareVoter;
     private final CommitVoter commitVoter;
@@ -181,7 +178,7 @@ public final class Replica {
         records = new RecordPool(context, tree, votes, inclusion);
         convictions = new Convictions(context, tree, votes, records::publish);
         headers = new HeaderRegistry(context, convictions);
-        server = new BlockServer(context, peers, tree, headers);
+        server = new BlockServer(context, peers, tree, headers, uplink::hasRoom);
         status = new StatusExchange(context, peers, tree, votes, head, server);
         validator = new BlockValidator(context, tree);
         BlockTable<ChunkState> chunkStates = tree.createTable(ChunkState::new);
@@ -197,19 +194,8 @@ public final class Replica {
                 receiver,
                 new ChunkRepairer(context, peers, tree, votes, estimator, timeouts, redundancy, chunkStates),
                 new EarlyBlocks(context, votes, receiver));
-        fetcher = new BlockFetcher(
-                context,
-                dissemination,
-                peers,
-                tree,
-                votes,
-                health,
-                window,
-                head,
-                new CatchUpPacer(context, progress, head, health));
-        tree.addObserver(fetcher);
         committer = new Committer(context, tree, head, this::recordCommit, this::onCheckpoint);
-        catchUp = new CatchUp(context, fetcher, peers, tree, head, committer, health);
+        stateSync = new StateSync(context, peers, estimator, tree, votes, head, committer, dissemination::isReceiving);
 
         prepareTally = new PrepareTally(context, peers, tree, votes, head, headers, status::probe);
         prepareVoter = new PrepareVoter(
@@ -223,7 +209,7 @@ public final class Replica {
                 context,
                 peers,
                 tree,
-                fetcher::requestFromLockHolder,
+                stateSync::requestFromLockHolder,
                 votes,
                 head,
                 terms,
@@ -465,18 +451,18 @@ public final class Replica {
             case RecoveryRequest request -> recovery.onRequest(sender, request);
             case RecoveryReply reply -> recovery.onReply(sender, reply);
             case LockReply reply -> freshness.onReply(sender, reply);
-            case HeaderReply reply -> reply.headers().forEach(header -> receiver.acceptHeader(sender, header));
-            case RangeReply reply -> catchUp.onRange(sender, reply.range());
+            case HeaderReply reply -> {
+                stateSync.onHeaderReply(sender, reply);
+                reply.headers().forEach(header -> receiver.acceptHeader(sender, header));
+            }
+            case RangeReply reply -> stateSync.onRangeReply(sender, reply);
             case PayloadReply reply -> {
-                fetcher.onPayloadReply(sender, reply.header().header());
+                stateSync.onPayloadReply(sender, reply);
                 receiver.onPayload(sender, reply.header(), reply.payload());
             }
 
-            case HistoryMissing missing -> {
-                catchUp.onHistoryMissing(sender, missing);
-                fetcher.onHistoryMissing(sender, missing.height());
-            }
-            case SnapshotReply reply -> catchUp.onSnapshot(sender, reply.snapshot());
+            case HistoryMissing missing -> stateSync.onHistoryMissing(sender, missing);
+            case SnapshotReply reply -> stateSync.onSnapshotReply(sender, reply);
             default ->
                 throw new IllegalStateException(
                         "no handler for " + message.getClass().getSimpleName());
@@ -506,8 +492,7 @@ public final class Replica {
         pacemaker.advance();
         forwarder.advance();
         proposer.advance();
-        fetcher.advance();
-        catchUp.advance();
+        stateSync.advance();
         freshness.advance();
         votes.flush();
     }
@@ -548,7 +533,7 @@ public final class Replica {
         elector.onTermChange();
         pacemaker.onTermChange(change);
         proposer.onTermChange(change.handover());
-        fetcher.onTermChange();
+        stateSync.onTermChange();
         inclusion.onTermChange();
         reporter.onTermChange();
     }

@@ -19,7 +19,6 @@ import org.balvane.auditlog.consensus.safety.CertifiedHead;
 import org.balvane.auditlog.consensus.safety.HeaderRegistry;
 import org.balvane.auditlog.consensus.safety.PendingBlock;
 import org.balvane.auditlog.consensus.safety.VoteJournal;
-import org.balvane.auditlog.consensus.sync.Lookahead;
 import org.balvane.auditlog.consensus.sync.StatusExchange;
 import org.balvane.auditlog.format.Block;
 import org.balvane.auditlog.format.BlockHeader;
@@ -225,7 +224,7 @@ public final class BlockReceiver implements BlockTree.Observer {
                 || header.height()
                         > tree.getRootHeight()
                                 + (head.getHeight() > tree.getRootHeight()
-                                        ? Lookahead.MIN_BLOCK_COUNT
+                                        ? BlockTree.MAX_PROPOSAL_DEPTH / 2
                                         : BlockTree.MAX_PROPOSAL_DEPTH)
                 || !hasRoom(header, header.payload().length())) {
             return null;

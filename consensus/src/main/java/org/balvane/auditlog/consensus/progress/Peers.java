@@ -21,8 +21,6 @@ import org.jspecify.annotations.Nullable;
 /** What this node has heard from each peer. All of it is unproven and steers only timing and the choice of sources. */
 public final class Peers implements PeerClaims {
 
-    private static final long AVOID_MILLIS = 5000;
-    private static final long SERVED_BYTES_PER_MILLISECOND = 32 * 1024;
     private static final long SERVED_BURST_MILLIS = 500;
 
     /** The state of one peer. */
@@ -37,10 +35,7 @@ public final class Peers implements PeerClaims {
         public long committedHeight;
         public long probedMillis = Context.NEVER;
 
-        private long avoidedUntilMillis = Context.NEVER;
         private long servedUntilMillis = Context.NEVER;
-        private long bulkServedUntilMillis = Context.NEVER;
-        private long bulkRequestedUntilMillis = Context.NEVER;
         private @Nullable Long previousBootId;
         private boolean isBootIdRepeated;
 
@@ -95,11 +90,6 @@ public final class Peers implements PeerClaims {
         return selected;
     }
 
-    /** Notes that {@code member} did not answer a request. */
-    public void avoid(int member) {
-        peers.get(member).avoidedUntilMillis = context.getTimeMillis() + AVOID_MILLIS;
-    }
-
     /** Returns the reachable peers that are not muted. */
     public MemberSet getUsable() {
         return progress.getReachable().subtract(MemberSet.select(peers.size(), context::isMuted));
@@ -133,20 +123,6 @@ public final class Peers implements PeerClaims {
         return peers.get(member).bootId;
     }
 
-    /** Picks a random unmuted peer: one of {@code holders} that answers if there is one, else any reachable one, else -1. */
-    public int chooseSource(MemberSet holders) {
-        long now = context.getTimeMillis();
-        MemberSet reachable = getUsable();
-        MemberSet responsive = reachable.intersect(select(peer -> peer.avoidedUntilMillis <= now));
-        for (MemberSet choices :
-                List.of(responsive.intersect(holders), reachable.intersect(holders), responsive, reachable)) {
-            if (!choices.isEmpty()) {
-                return choices.toArray()[context.random.nextInt(choices.size())];
-            }
-        }
-        return -1;
-    }
-
     /** A peer may draw replies as fast as the block window moves, and at most one per millisecond. */
     @Override
     public boolean tryServe(int member, long byteCount) {
@@ -157,38 +133,6 @@ public final class Peers implements PeerClaims {
         }
         peer.servedUntilMillis =
                 Math.max(peer.servedUntilMillis, now) + 1 + byteCount * window.getPeriodMillis() / window.getBytes();
-        return true;
-    }
-
-    /**
-     * Like {@link #tryServe}, with a bucket for payloads, stored headers and snapshots. Peers that draw on theirs at the
-     * same time share one rate, so that f liars together cannot fill this node's link or disk.
-     */
-    public boolean tryServeBulk(int member, long byteCount) {
-        Peer peer = peers.get(member);
-        long now = context.getTimeMillis();
-        if (peer.bulkServedUntilMillis > now + SERVED_BURST_MILLIS) {
-            return false;
-        }
-        int sharingCount =
-                select(other -> other.bulkServedUntilMillis > now).with(member).size();
-        peer.bulkServedUntilMillis =
-                Math.max(peer.bulkServedUntilMillis, now) + sharingCount * computeCostMillis(byteCount);
-        return true;
-    }
-
-    /**
-     * Charges {@code byteCount} to this node's estimate of its bucket at {@code member}. Returns false if a request
-     * could find that bucket empty, which costs a timeout. An eighth of the rate is left for range requests.
-     */
-    public boolean tryRequestBulk(int member, long byteCount) {
-        Peer peer = peers.get(member);
-        long now = context.getTimeMillis();
-        if (peer.bulkRequestedUntilMillis > now + SERVED_BURST_MILLIS / 4) {
-            return false;
-        }
-        peer.bulkRequestedUntilMillis =
-                Math.max(peer.bulkRequestedUntilMillis, now) + 1 + computeCostMillis(byteCount + byteCount / 8);
         return true;
     }
 
@@ -223,9 +167,5 @@ public final class Peers implements PeerClaims {
                 peer.committedHeight >= reply.header().header().height();
             default -> false;
         };
-    }
-
-    private static long computeCostMillis(long byteCount) {
-        return 1 + byteCount / SERVED_BYTES_PER_MILLISECOND;
     }
 }

@@ -2,8 +2,12 @@ package org.balvane.auditlog.consensus.sync;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
+import java.util.function.IntPredicate;
+import org.balvane.auditlog.consensus.congestion.Uplink;
 import org.balvane.auditlog.consensus.message.HeaderReply;
 import org.balvane.auditlog.consensus.message.HeaderRequest;
 import org.balvane.auditlog.consensus.message.HistoryMissing;
@@ -23,31 +27,40 @@ import org.balvane.auditlog.format.Block;
 import org.balvane.auditlog.format.BlockHeader;
 import org.balvane.auditlog.format.CertifiedHeader;
 import org.balvane.auditlog.format.CertifiedRange;
+import org.balvane.auditlog.format.MemberSet;
 import org.balvane.auditlog.format.SignedHeader;
 import org.jspecify.annotations.Nullable;
 
-/** Answers peers' requests for headers, payloads and snapshots, within each peer's token bucket. */
+/** Answers peers' requests for headers, payloads and snapshots. */
 public final class BlockServer {
-    static final int HEADER_BYTES = 400;
-
-    private static final int RANGE_BYTES = 256 * 1024;
-    private static final int SNAPSHOT_BYTES = 8 * 1024 * 1024;
-    private static final int RECENT_HEADER_COUNT = 64;
-    private static final int MAX_READS_PER_PEER = 8;
-
     private final Context context;
     private final Peers peers;
     private final BlockTree tree;
     private final HeaderRegistry headers;
+    private final IntPredicate hasRoom;
     private final Deque<BlockHeader> recentHeaders = new ArrayDeque<>();
-    private final int[] readCounts;
+    private final ReadQueue<Read> reads;
+    private final long[] snapshotSentMillis;
+    private MemberSet snapshotRequesters = MemberSet.EMPTY;
+    private boolean isSnapshotTimerRunning;
+    private boolean isReadTimerRunning;
 
-    public BlockServer(Context context, Peers peers, BlockTree tree, HeaderRegistry headers) {
+    /** The block at {@code height}, or the range that starts there. */
+    private record Read(long height, boolean isRange) {}
+
+    /** {@code hasRoom} tells whether the send queue can take another payload or snapshot for a peer. */
+    public BlockServer(Context context, Peers peers, BlockTree tree, HeaderRegistry headers, IntPredicate hasRoom) {
         this.context = context;
         this.peers = peers;
         this.tree = tree;
         this.headers = headers;
-        this.readCounts = new int[context.getCommittee().getMemberCount()];
+        this.hasRoom = hasRoom;
+        reads = new ReadQueue<>(
+                MemoryBudget.RANGE_BLOCKS_PER_PEER,
+                MemoryBudget.getMaxBlockCount(context),
+                peer -> hasRoom.test(peer) && !snapshotRequesters.contains(peer),
+                this::serveRead);
+        snapshotSentMillis = new long[context.getCommittee().getMemberCount()];
     }
 
     public void onCheckpoint(List<Block> blocks) {
@@ -55,7 +68,7 @@ public final class BlockServer {
             recentHeaders.clear();
         }
         blocks.forEach(block -> recentHeaders.add(block.header()));
-        while (recentHeaders.size() > RECENT_HEADER_COUNT) {
+        while (recentHeaders.size() > HeaderReply.MAX_HEADER_COUNT) {
             recentHeaders.removeFirst();
         }
     }
@@ -71,7 +84,7 @@ public final class BlockServer {
                 || range.isEmpty()
                 || range.getFirst().height() != firstHeight
                 || range.getFirst().epoch() != last.header().epoch()
-                || range.stream().mapToLong(header -> header.payload().length()).sum() > Lookahead.MAX_BYTES) {
+                || MemoryBudget.sumPayloadBytes(range) > MemoryBudget.MAX_BYTES) {
             return null;
         }
         return new CertifiedRange(range.subList(0, range.size() - 1), last);
@@ -86,65 +99,97 @@ public final class BlockServer {
             chain.add(header);
             header = findHeader(BlockKey.ofParent(header.header()));
         }
-        if (!chain.isEmpty() && peers.tryServe(sender, (long) chain.size() * HEADER_BYTES)) {
+        if (!chain.isEmpty() && peers.tryServe(sender, (long) chain.size() * ReplySizes.HEADER_BYTES)) {
             context.send(sender, new HeaderReply(chain));
         }
     }
 
     public void onRangeRequest(int sender, RangeRequest request) {
-        if (request.firstHeight() < 1
-                || request.firstHeight() > tree.getRootHeight()
-                || !peers.tryServeBulk(sender, RANGE_BYTES)) {
+        if (!isCommitted(request.firstHeight())
+                || !peers.tryServe(sender, (long) MemoryBudget.getRangeBlockCount(context) * ReplySizes.HEADER_BYTES)) {
             return;
         }
         CertifiedRange recent = findRecentRange(request.firstHeight());
         if (recent != null) {
             context.send(sender, new RangeReply(recent));
-        } else if (tryStartRead(sender)) {
-            context.store.readHeaders(request.firstHeight(), Lookahead.getRangeBlockCount(context), range -> {
-                readCounts[sender]--;
-                context.send(sender, range == null ? new HistoryMissing(request.firstHeight()) : new RangeReply(range));
-            });
+        } else {
+            queueRead(sender, new Read(request.firstHeight(), true));
         }
     }
 
     public void onPayloadRequest(int sender, PayloadRequest request) {
         PendingBlock pending = tree.find(new BlockKey(request.height(), request.hash()));
-        if (pending != null && pending.findBlock() != null) {
-            sendPayload(sender, pending.findBlock());
-
-        } else if (request.height() >= 1
-                && request.height() <= tree.getRootHeight()
-                && peers.tryServeBulk(sender, 0)
-                && tryStartRead(sender)) {
-            context.store.readBlock(request.height(), block -> {
-                readCounts[sender]--;
-                if (block == null) {
-                    context.send(sender, new HistoryMissing(request.height()));
-                } else if (block.header().computeHash().equals(request.hash())) {
-                    sendPayload(sender, block);
-                } else {
-                    peers.tryServeBulk(sender, block.encodedPayload().length());
-                }
-            });
+        Block block = pending == null ? null : pending.findBlock();
+        if (block != null) {
+            context.send(sender, createReply(block));
+        } else if (isCommitted(request.height())) {
+            queueRead(sender, new Read(request.height(), false));
         }
     }
 
     public void onSnapshotRequest(int sender, SnapshotRequest request) {
-        CertifiedHeader checkpoint = tree.getRootCheckpoint();
-        if (checkpoint != null
-                && tree.getRootHeight() > request.knownHeight()
-                && peers.tryServeBulk(sender, SNAPSHOT_BYTES)) {
-            context.send(sender, new SnapshotReply(tree.getRoot().toSnapshot(checkpoint.signatures())));
+        if (tree.getRootHeight() > request.knownHeight()) {
+            snapshotRequesters = snapshotRequesters.with(sender);
+            sendNextSnapshot();
         }
     }
 
-    private boolean tryStartRead(int sender) {
-        if (readCounts[sender] >= Math.max(MAX_READS_PER_PEER, 256 / readCounts.length)) {
-            return false;
+    /** Encoding a snapshot takes the replica's thread, so one is sent per tick, to the requester served least recently. */
+    private void sendNextSnapshot() {
+        CertifiedHeader checkpoint = tree.getRootCheckpoint();
+        if (isSnapshotTimerRunning || snapshotRequesters.isEmpty() || checkpoint == null) {
+            return;
         }
-        readCounts[sender]++;
-        return true;
+        Arrays.stream(snapshotRequesters.toArray())
+                .filter(hasRoom)
+                .boxed()
+                .min(Comparator.comparingLong(peer -> snapshotSentMillis[peer]))
+                .ifPresent(requester -> {
+                    snapshotRequesters = snapshotRequesters.without(requester);
+                    snapshotSentMillis[requester] = context.getTimeMillis();
+                    context.send(requester, new SnapshotReply(tree.getRoot().toSnapshot(checkpoint.signatures())));
+                });
+        isSnapshotTimerRunning = true;
+        context.schedule(Context.TICK_MILLIS, () -> {
+            isSnapshotTimerRunning = false;
+            sendNextSnapshot();
+        });
+    }
+
+    private void queueRead(int peer, Read read) {
+        reads.add(peer, read);
+        scheduleReads();
+    }
+
+    /** The send queue gives no notice when it has room again. */
+    private void scheduleReads() {
+        if (!reads.isEmpty() && !isReadTimerRunning) {
+            isReadTimerRunning = true;
+            context.schedule(Uplink.BURST_MILLIS, () -> {
+                isReadTimerRunning = false;
+                reads.startReads();
+                scheduleReads();
+            });
+        }
+    }
+
+    private void serveRead(int peer, Read read, Runnable onDone) {
+        if (read.isRange()) {
+            context.store.readHeaders(read.height(), MemoryBudget.getRangeBlockCount(context), range -> {
+                context.send(peer, range == null ? new HistoryMissing(read.height()) : new RangeReply(range));
+                onDone.run();
+            });
+        } else {
+            // The block is sent even if the request names another hash, so that the link bounds every peer's reads.
+            context.store.readBlock(read.height(), block -> {
+                context.send(peer, block == null ? new HistoryMissing(read.height()) : createReply(block));
+                onDone.run();
+            });
+        }
+    }
+
+    private boolean isCommitted(long height) {
+        return height >= 1 && height <= tree.getRootHeight();
     }
 
     private @Nullable SignedHeader findHeader(BlockKey key) {
@@ -152,9 +197,7 @@ public final class BlockServer {
         return block != null && block.findSignedHeader() != null ? block.findSignedHeader() : headers.find(key);
     }
 
-    private void sendPayload(int recipient, Block block) {
-        if (peers.tryServeBulk(recipient, block.encodedPayload().length())) {
-            context.send(recipient, new PayloadReply(block.signedHeader(), block.encodedPayload()));
-        }
+    private static PayloadReply createReply(Block block) {
+        return new PayloadReply(block.signedHeader(), block.encodedPayload());
     }
 }

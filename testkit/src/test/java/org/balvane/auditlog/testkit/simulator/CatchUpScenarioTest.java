@@ -3,15 +3,24 @@ package org.balvane.auditlog.testkit.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 import org.balvane.auditlog.consensus.Replica;
-import org.balvane.auditlog.consensus.Tuning;
 import org.balvane.auditlog.consensus.message.Chunk;
 import org.balvane.auditlog.consensus.message.PayloadReply;
+import org.balvane.auditlog.consensus.message.PayloadRequest;
+import org.balvane.auditlog.consensus.message.RangeRequest;
+import org.balvane.auditlog.consensus.progress.ProgressTracker;
 import org.balvane.auditlog.format.Limits;
 import org.balvane.auditlog.format.MemberSet;
+import org.balvane.auditlog.testkit.simulator.resources.ResourceProfile;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** How a node that is behind its shard treats clients, and how its peers treat it. */
 class CatchUpScenarioTest {
@@ -70,7 +79,10 @@ class CatchUpScenarioTest {
         int follower = scenario.getFollower();
         scenario.shard.crash(follower);
         long crashHeight = scenario.shard.getNewestHeader().height();
-        scenario.waitUntil(() -> scenario.shard.getNewestHeader().height() > crashHeight + 200);
+        // The tracker adds four hops to its limit.
+        scenario.runFor(ProgressTracker.MAX_LAG_MILLIS + 300);
+        long maxLagBlockCount = scenario.shard.getNewestHeader().height() - crashHeight;
+        scenario.runFor(2 * ProgressTracker.MAX_LAG_MILLIS);
         List<Long> lagsAtChunks = new ArrayList<>();
         scenario.network.setFilter((_, recipient, message) -> {
             if (recipient == follower && message instanceof Chunk) {
@@ -83,36 +95,155 @@ class CatchUpScenarioTest {
         scenario.waitUntil(() -> scenario.getStatus(follower).available());
         scenario.runFor(1000);
 
-        assertThat(lagsAtChunks).isNotEmpty().allMatch(lag -> lag < 160);
+        assertThat(lagsAtChunks).isNotEmpty().allMatch(lag -> lag < maxLagBlockCount);
     }
 
     @Test
-    void nodesThatReturnTogetherShareOneFetchRate() {
-        Settings settings = Scenario.createSettings(16);
-        settings.network = NetworkProfile.LAN;
-        settings.bundleIntervalMillis = 8;
-        settings.maxBundleEntryCount = 1;
-        settings.maxEntryBytes = Limits.MAX_ENTRY_BYTES;
-        settings.tuning = new Tuning(25, 64, false, Tuning.DEFAULT.maxUncodedFanOutBytes(), 10_000);
-        Scenario scenario = new Scenario(settings);
-        MemberSet returning = scenario.getFollowers(5);
-        int observed = returning.toArray()[0];
+    void nodesThatReturnTogetherBarelyDelayTheOthers() {
+        Scenario scenario = new Scenario(createPeakLoadSettings(16));
+        MemberSet returning = scenario.getFollowers(8).subtract(scenario.getFollowers(3));
         returning.forEach(scenario.shard::crash);
-        scenario.runFor(6000);
-        AtomicLong fetchedBytes = new AtomicLong();
+        scenario.runFor(3000);
+        List<Long> latenciesMillis =
+                Scenario.recordLatencies(scenario.shard.getWorkload().getProducers());
+        scenario.runFor(3000);
+        long usualMillis = Collections.max(latenciesMillis);
+        latenciesMillis.clear();
+
+        returning.forEach(scenario.shard::start);
+        long elapsedMillis = scenario.waitUntil(() -> Arrays.stream(returning.toArray())
+                .allMatch(member -> scenario.getStatus(member).available()));
+
+        Scenario.printMeasurement(
+                "5 of 16 return, time and slowest append in ms",
+                List.of(elapsedMillis, Collections.max(latenciesMillis)));
+        // Two of the longest round trips.
+        assertThat(Collections.max(latenciesMillis)).isLessThan(usualMillis + 140);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"25, 1", "25, 70", "25, 300"})
+    void nodeOnANarrowLinkCatchesUpWithFewDuplicates(int linkMegabits, int roundTripMillis) {
+        Settings settings = createPeakLoadSettings(7);
+        settings.bundleIntervalMillis = 400;
+        settings.resources = new ResourceProfile(1000, 100, roundTripMillis, 0, 1);
+        Scenario scenario = new Scenario(settings);
+        int returning = scenario.getFollowers(6).toArray()[5];
+        scenario.shard.crash(returning);
+        scenario.simulation.getResources().setLinkMegabits(MemberSet.of(returning), linkMegabits);
+        scenario.runFor(30_000);
+        Map<Long, Integer> lengthByHeight = new HashMap<>();
+        AtomicLong repliedBytes = new AtomicLong();
         scenario.network.setFilter((_, recipient, message) -> {
-            if (returning.contains(recipient) && message instanceof PayloadReply reply) {
-                fetchedBytes.addAndGet(reply.payload().length());
+            if (recipient == returning && message instanceof PayloadReply reply) {
+                lengthByHeight.put(
+                        reply.header().header().height(), reply.payload().length());
+                repliedBytes.addAndGet(reply.payload().length());
             }
             return true;
         });
 
-        returning.forEach(scenario.shard::start);
+        scenario.shard.start(returning);
+        long elapsedMillis =
+                scenario.waitUntil(() -> scenario.getStatus(returning).available());
+
+        long fetchedBytes =
+                lengthByHeight.values().stream().mapToLong(Integer::longValue).sum();
+        double utilization = fetchedBytes / (125.0 * linkMegabits * elapsedMillis);
+        Scenario.printMeasurement(
+                "catch-up at 25 Mbit/s and %d ms, utilization and bytes per needed byte".formatted(roundTripMillis),
+                "%.2f, %.2f".formatted(utilization, repliedBytes.doubleValue() / fetchedBytes));
+        // Live blocks take up to a third of the link, and the time includes the start of the node.
+        assertThat(utilization).isGreaterThan(0.5);
+        assertThat(repliedBytes.get()).isLessThan(fetchedBytes * 6 / 5);
+    }
+
+    @Test
+    void stragglerThatTheQuorumNeedsSkipsABacklogThatItCannotFetchInTime() {
+        Settings settings = createPeakLoadSettings(4);
+        settings.resources = new ResourceProfile(1000, 100, 70, 0, 1);
+        Scenario scenario = new Scenario(settings);
+        int[] followers = scenario.getFollowers(3).toArray();
+        scenario.simulation.getResources().setLinkMegabits(MemberSet.of(followers[2]), 25);
+        scenario.runFor(10_000);
+
+        scenario.shard.crash(followers[1]);
         scenario.runFor(500);
 
-        // Together 192 MiB/s for 500 ms, and a burst of 100 ms.
-        assertThat(fetchedBytes.get()).isBetween(40L << 20, 116L << 20);
-        scenario.waitUntil(() -> scenario.getStatus(observed).available());
+        long stalledHeight = scenario.shard.getNewestHeader().height();
+        long elapsedMillis = scenario.waitUntil(() -> getHeight(scenario, followers[2]) >= stalledHeight);
+        Scenario.printMeasurement("straggler at 25 Mbit/s reaches a stopped shard, ms", elapsedMillis);
+        assertThat(elapsedMillis).isLessThan(5000);
+    }
+
+    /** The checkpoints of the newest epoch mean nothing to the node until it has replayed the epochs before it. */
+    @Test
+    void neededNodeReplaysEarlierEpochsWithoutWaitingBetweenRanges() {
+        Settings settings = Scenario.createSettings(7);
+        settings.network = NetworkProfile.LAN;
+        settings.bundleIntervalMillis = 5;
+        settings.retainedBlockCount = 10_000;
+        Scenario scenario = new Scenario(settings);
+        int returning = scenario.getFollower();
+        scenario.shard.crash(returning);
+        for (int rotation = 0; rotation < 2; rotation++) {
+            long height = scenario.shard.getNewestHeader().height();
+            scenario.waitUntil(() -> scenario.shard.getNewestHeader().height() > height + 2200);
+            scenario.simulation.rotateKeys(MemberSet.of(scenario.shard.getLeader()));
+        }
+        scenario.waitUntil(() -> scenario.shard.getNewestHeader().epoch() == 2);
+        int[] others = scenario.getFollowers(3).without(returning).toArray();
+        scenario.shard.crash(others[0]);
+        scenario.shard.crash(others[1]);
+
+        scenario.shard.start(returning);
+
+        long outageMillis = scenario.waitForReceipt();
+        Scenario.printMeasurement("sync of 4,400 blocks in two earlier epochs, ms", outageMillis);
+        assertThat(outageMillis).isLessThan(3000);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"4, false", "7, true"})
+    void nodeCatchesUpAtFourTimesThePeakRate(int memberCount, boolean hasSilentPeers) {
+        Scenario scenario = new Scenario(createPeakLoadSettings(memberCount));
+        int returning = scenario.getFollower();
+        MemberSet silent =
+                hasSilentPeers ? scenario.getFollowers(scenario.settings.getFaultLimit() + 1) : MemberSet.EMPTY;
+        scenario.shard.crash(returning);
+        scenario.runFor(15_000);
+        Map<Long, Integer> lengthByHeight = new HashMap<>();
+        scenario.network.setFilter((_, recipient, message) -> {
+            if (recipient == returning && message instanceof PayloadReply reply) {
+                lengthByHeight.put(
+                        reply.header().header().height(), reply.payload().length());
+            }
+            return !(silent.contains(recipient)
+                    && (message instanceof PayloadRequest || message instanceof RangeRequest));
+        });
+        long backlogHeight = scenario.shard.getNewestHeader().height();
+
+        scenario.shard.start(returning);
+        long elapsedMillis = scenario.waitUntil(() -> getHeight(scenario, returning) >= backlogHeight);
+
+        long backlogBytes = lengthByHeight.entrySet().stream()
+                .filter(entry -> entry.getKey() <= backlogHeight)
+                .mapToLong(Map.Entry::getValue)
+                .sum();
+        Scenario.printMeasurement(
+                "sync rate, %d members, silent peers %s, kB/s".formatted(memberCount, hasSilentPeers),
+                backlogBytes / elapsedMillis);
+        assertThat(backlogBytes / elapsedMillis).as("bytes per millisecond").isGreaterThan(4 * 12_500);
+    }
+
+    /** About 13 MB/s. */
+    private static Settings createPeakLoadSettings(int memberCount) {
+        Settings settings = Scenario.createSettings(memberCount);
+        settings.bundleIntervalMillis = 20;
+        settings.maxBundleEntryCount = 1;
+        settings.maxEntryBytes = Limits.MAX_ENTRY_BYTES;
+        settings.retainedBlockCount = 10_000;
+        return settings;
     }
 
     private static long getHeight(Scenario scenario, int member) {

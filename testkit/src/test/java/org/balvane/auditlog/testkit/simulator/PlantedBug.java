@@ -53,7 +53,7 @@ enum PlantedBug {
     EVIDENCE_IGNORED("consensus.safety.Convictions", "accept", replaceBody(CodeBuilder::return_)),
     APPENDS_ACCEPTED_WITHOUT_A_QUORUM("consensus.Replica", "isAvailable", returnBoolean(true)),
     TIMEOUTS_NEVER_EXPIRE("consensus.pacemaker.Pacemaker", "hasExpired", returnBoolean(false)),
-    SNAPSHOTS_IGNORED("consensus.sync.CatchUp", "onSnapshot", replaceBody(CodeBuilder::return_)),
+    SNAPSHOTS_IGNORED("consensus.sync.SnapshotSync", "onSnapshot", replaceBody(CodeBuilder::return_)),
     BOOT_ID_REUSED(
             "consensus.ReplicaConfig",
             "bootId",

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import org.balvane.auditlog.consensus.Tuning;
 import org.balvane.auditlog.consensus.message.CheckpointVote;
 import org.balvane.auditlog.consensus.message.ChunkReply;
 import org.balvane.auditlog.consensus.message.PayloadReply;
@@ -11,6 +13,7 @@ import org.balvane.auditlog.consensus.message.Proposal;
 import org.balvane.auditlog.consensus.message.RangeReply;
 import org.balvane.auditlog.consensus.message.SnapshotReply;
 import org.balvane.auditlog.consensus.message.TentativeCheckpointVote;
+import org.balvane.auditlog.format.Limits;
 import org.balvane.auditlog.format.MemberSet;
 import org.balvane.auditlog.testkit.liar.Lie;
 import org.balvane.auditlog.testkit.simulator.checkers.ObjectGraph;
@@ -153,6 +156,35 @@ class PullScenarioTest {
         scenario.shard.setLies(Set.of(Lie.SILENCE));
 
         assertThat(scenario.waitForReceipt()).isLessThan(6000);
+    }
+
+    /** The block reaches no follower, and none can repair it from chunks. */
+    @Test
+    void followersDoNotAllFetchALargeBlockFromItsOnlyHolder() {
+        Settings settings = Scenario.createSettings(25);
+        settings.maxEntryBytes = Limits.MAX_ENTRY_BYTES;
+        settings.tuning = new Tuning(0, 64, true, 0, Tuning.DEFAULT.snapshotLagBlocks());
+        Scenario scenario = new Scenario(settings);
+        int leader = scenario.shard.getLeader();
+        AtomicLong lostHeight = new AtomicLong(Long.MAX_VALUE);
+        AtomicInteger leaderReplyCount = new AtomicInteger();
+        scenario.network.setFilter((sender, _, message) -> {
+            if (message instanceof Proposal proposal && proposal.payload().length() > 100_000) {
+                long height = proposal.header().header().height();
+                return height != lostHeight.accumulateAndGet(height, Math::min);
+            }
+            if (sender == leader
+                    && message instanceof PayloadReply reply
+                    && reply.header().header().height() == lostHeight.get()) {
+                leaderReplyCount.incrementAndGet();
+            }
+            return true;
+        });
+
+        scenario.assertStableFor(3000);
+
+        assertThat(scenario.shard.getNewestHeader().height()).isGreaterThan(lostHeight.get());
+        assertThat(leaderReplyCount).hasValueBetween(1, 12);
     }
 
     @Test

@@ -1,0 +1,49 @@
+package org.balvane.auditlog.consensus.sync;
+
+import java.util.List;
+import org.balvane.auditlog.consensus.congestion.DeliveryWindow;
+import org.balvane.auditlog.consensus.runtime.Context;
+import org.balvane.auditlog.consensus.safety.BlockTree;
+import org.balvane.auditlog.consensus.safety.PendingBlock;
+import org.balvane.auditlog.format.BlockHeader;
+
+/** Bounds the blocks that a node fetches above its root, which it holds in memory until they are checkpointed. */
+final class MemoryBudget {
+    static final long MAX_BYTES = 32 * 1024 * 1024;
+
+    /** No honest node leaves more payload than this between two stored checkpoints. */
+    static final long MAX_RANGE_BYTES = 4 * DeliveryWindow.MAX_BYTES;
+
+    /** One range is being written, the payloads of the next are arriving, and those of the third are being requested. */
+    private static final int RANGE_COUNT = 3;
+
+    /** The block count grows with the shard, because each peer that does not answer holds up the root for a while. */
+    static final int RANGE_BLOCKS_PER_PEER = 16;
+
+    /** The objects and the leaf hash of a parsed entry, which for tiny entries far exceed the payload. */
+    private static final long ENTRY_OVERHEAD_BYTES = 128;
+
+    private MemoryBudget() {}
+
+    /** Returns the length of a range. Its requester holds all of its blocks until the checkpoint at its end. */
+    static int getRangeBlockCount(Context context) {
+        return Math.min(RANGE_BLOCKS_PER_PEER * context.others.size(), BlockTree.MAX_PROPOSAL_DEPTH);
+    }
+
+    static int getMaxBlockCount(Context context) {
+        return RANGE_COUNT * getRangeBlockCount(context);
+    }
+
+    /** Returns whether {@code block}, which must have a header, fits. {@code payloadBytes} covers it and all lower blocks. */
+    static boolean covers(Context context, BlockTree tree, PendingBlock block, long payloadBytes) {
+        // The header may be unvalidated, with any tree size.
+        long entryCount = Math.clamp(
+                block.getHeader().treeSize() - tree.getRoot().getHeader().treeSize(), 0, MAX_BYTES);
+        return payloadBytes + entryCount * ENTRY_OVERHEAD_BYTES <= MAX_BYTES
+                && block.getHeight() - tree.getRootHeight() < getMaxBlockCount(context);
+    }
+
+    static long sumPayloadBytes(List<BlockHeader> headers) {
+        return headers.stream().mapToLong(header -> header.payload().length()).sum();
+    }
+}

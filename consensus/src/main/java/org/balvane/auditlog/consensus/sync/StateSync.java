@@ -1,0 +1,120 @@
+package org.balvane.auditlog.consensus.sync;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Predicate;
+import org.balvane.auditlog.consensus.message.HeaderReply;
+import org.balvane.auditlog.consensus.message.HistoryMissing;
+import org.balvane.auditlog.consensus.message.PayloadReply;
+import org.balvane.auditlog.consensus.message.RangeReply;
+import org.balvane.auditlog.consensus.message.SnapshotReply;
+import org.balvane.auditlog.consensus.progress.NetworkEstimator;
+import org.balvane.auditlog.consensus.progress.Peers;
+import org.balvane.auditlog.consensus.runtime.Alarm;
+import org.balvane.auditlog.consensus.runtime.Context;
+import org.balvane.auditlog.consensus.safety.BlockKey;
+import org.balvane.auditlog.consensus.safety.BlockTree;
+import org.balvane.auditlog.consensus.safety.CertifiedHead;
+import org.balvane.auditlog.consensus.safety.Committer;
+import org.balvane.auditlog.consensus.safety.PendingBlock;
+import org.balvane.auditlog.consensus.safety.VoteJournal;
+import org.balvane.auditlog.format.BlockId;
+import org.balvane.auditlog.format.Election;
+import org.balvane.auditlog.format.SignedHeader;
+
+/**
+ * Fetches what dissemination did not deliver: headers, certified ranges, whole payloads and snapshots. Its parts decide
+ * what is missing, within the {@link MemoryBudget}, and one {@link RequestScheduler} sends every request.
+ */
+public final class StateSync {
+    private final VoteJournal votes;
+    private final RequestScheduler<ItemKey> scheduler;
+    private final BacklogMonitor backlog;
+    private final SnapshotSync snapshots;
+    private final RangeSync ranges;
+    private final BlockSync blocks;
+    private final Alarm alarm;
+
+    /** {@code isReceiving} tells whether dissemination may still deliver a block's payload. */
+    public StateSync(
+            Context context,
+            Peers peers,
+            NetworkEstimator estimator,
+            BlockTree tree,
+            VoteJournal votes,
+            CertifiedHead head,
+            Committer committer,
+            Predicate<PendingBlock> isReceiving) {
+        this.votes = votes;
+        PeerView view = new PeerView(context, peers, estimator);
+        scheduler = new RequestScheduler<>(context.getCommittee().getMemberCount(), view, context.random);
+        backlog = new BacklogMonitor(context, view, tree, head);
+        snapshots = new SnapshotSync(context, view, scheduler, tree, head, committer, backlog);
+        ranges = new RangeSync(context, view, scheduler, tree, head, committer);
+        blocks = new BlockSync(context, view, scheduler, tree, votes, ranges, isReceiving);
+        alarm = new Alarm(context);
+    }
+
+    public void advance() {
+        Election election = votes.getElection();
+        if (election != null && election.highestLock() != null) {
+            requestFromLockHolder(election.highestLock().block(), votes.getLeader());
+        }
+        backlog.advance();
+        List<RequestScheduler.Demand<ItemKey>> demands = new ArrayList<>();
+        Optional.ofNullable(snapshots.findDemand()).ifPresent(demands::add);
+        Optional.ofNullable(ranges.findDemand())
+                .filter(_ -> !snapshots.isFarBehind())
+                .ifPresent(demands::add);
+        demands.addAll(blocks.findDemands());
+        alarm.setNoLaterThan(scheduler.sendRequests(demands));
+    }
+
+    /**
+     * Asks {@code holder} at once for the blocks of its lock that may have only early votes. One honest node may be alone
+     * in holding them, and f faulty ones can claim to, so asking one peer after another would outlast the term.
+     */
+    public void requestFromLockHolder(BlockId lock, int holder) {
+        blocks.requestFromLockHolder(lock, holder);
+    }
+
+    public void onTermChange() {
+        blocks.onTermChange();
+    }
+
+    /** Completes the request. The caller adds the headers to the tree. */
+    public void onHeaderReply(int sender, HeaderReply reply) {
+        if (!reply.headers().isEmpty()) {
+            scheduler.onReply(
+                    ItemKey.ofHeader(computeKey(reply.headers().getFirst())),
+                    sender,
+                    ReplySizes.countHeaderBytes(reply.headers().size()));
+        }
+    }
+
+    /** Completes the request. The caller adds the payload to the tree. */
+    public void onPayloadReply(int sender, PayloadReply reply) {
+        scheduler.onReply(
+                ItemKey.ofPayload(computeKey(reply.header())),
+                sender,
+                ReplySizes.countPayloadBytes(reply.payload().length()));
+    }
+
+    public void onRangeReply(int sender, RangeReply reply) {
+        ranges.onRange(sender, reply.range());
+    }
+
+    public void onSnapshotReply(int sender, SnapshotReply reply) {
+        snapshots.onSnapshot(sender, reply.snapshot());
+    }
+
+    public void onHistoryMissing(int sender, HistoryMissing missing) {
+        snapshots.onHistoryMissing(sender, missing.height());
+        scheduler.onRefusal(key -> key.height() == missing.height(), sender);
+    }
+
+    private static BlockKey computeKey(SignedHeader signed) {
+        return BlockKey.of(signed.header().computeId());
+    }
+}
