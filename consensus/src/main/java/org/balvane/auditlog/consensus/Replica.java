@@ -111,6 +111,7 @@ public final class Replica {
     private static final int MIN_DEFERRING_BLOCK_COUNT = 40;
 
     private final Context context;
+    private final ReplicaHost host;
     private final Peers peers;
     private final BlockTree tree;
     private final HealthClock health;
@@ -164,6 +165,7 @@ public final class Replica {
         Snapshot snapshot = stored.snapshot();
         tree = new BlockTree(context, restoreState(config, snapshot), snapshot == null ? null : snapshot.certified());
         unloaded = stored;
+        this.host = host;
         progress = new ProgressTracker(context.getCommittee().getMemberCount(), context.self, context::getTimeMillis);
         estimator = new NetworkEstimator(context.getCommittee().getMemberCount(), context.getQuorum(), config.bootId());
         health = new HealthClock(context, progress);
@@ -185,7 +187,7 @@ public final class Replica {
         receiver = new BlockReceiver(
                 context, progress, uplink, peers, chunkStates, tree, votes, head, headers, validator, status);
         tree.addObserver(receiver);
-        redundancy = new RedundancyPolicy(context, progress, this::isCongested);
+        redundancy = new RedundancyPolicy(context, progress, uplink::isSaturated);
         dissemination = new LeaderCodedDissemination(
                 context,
                 uplink,
@@ -232,7 +234,7 @@ public final class Replica {
                 inclusion,
                 status);
         pool = new BundlePool(context, tree, votes);
-        forwarder = new Forwarder(context, window, tree, votes, timeouts, pool);
+        forwarder = new Forwarder(context, uplink, window, tree, votes, timeouts, pool);
         proposer = new Proposer(
                 context,
                 timeouts,
@@ -307,7 +309,7 @@ public final class Replica {
         switch (message) {
             case DisseminationMessage part -> dissemination.onMessage(sender, part);
             case Heartbeat heartbeat -> {
-                estimator.recordHeartbeat(sender, heartbeat, context.getTimeMillis());
+                estimator.recordHeartbeat(sender, heartbeat, host.getPacketCounts(sender), context.getTimeMillis());
                 peers.recordStatus(sender, heartbeat.bootId(), heartbeat.committedHeight());
             }
             case Prepare vote -> prepareTally.onVote(sender, vote, true);

@@ -19,6 +19,11 @@ public interface ReplicaHost {
     /** Sends to other members of the shard. Any message may be lost, delayed, reordered or duplicated. */
     void send(MemberSet recipients, Message message);
 
+    /** Returns {@link PacketCounts#NONE} if messages to {@code member} travel over TCP, which has its own congestion control. */
+    default PacketCounts getPacketCounts(int member) {
+        return PacketCounts.NONE;
+    }
+
     void schedule(long delayMillis, Runnable callback);
 
     /** Runs {@code task}, which touches no mutable state, on any thread; results may arrive in any order. */

@@ -139,7 +139,8 @@ record ClientRegistry(List<MemberClients> members, Set<ClientId> revokedClients)
         return new ClientRegistry(updated, revoked);
     }
 
-    private @Nullable String findCapacityViolation(ProducerId producer, int version) {
+    @Nullable
+    String findCapacityViolation(ProducerId producer, int version) {
         MemberClients clients = members.get(producer.member());
         if (clients.producers().containsKey(producer.toLong())) {
             return null;

@@ -142,6 +142,12 @@ public final class LedgerState {
         return findAppendViolation(producer, certificate) == null;
     }
 
+    /** Returns whether {@code producer} may append under the key that the log has registered for its client. */
+    public boolean canAppendWithRegisteredKey(ProducerId producer) {
+        return findClientKey(producer.getClientId()) != null
+                && contents.clients().findCapacityViolation(producer, contents.version()) == null;
+    }
+
     /** Returns why {@link #canAppend} is false, or null. */
     public @Nullable String findAppendViolation(ProducerId producer, ClientCertificate certificate) {
         return contents.clients().findViolation(producer, certificate, contents.version());

@@ -5,10 +5,12 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.balvane.auditlog.consensus.PacketCounts;
 import org.balvane.auditlog.consensus.ReplicaHost;
 import org.balvane.auditlog.consensus.message.Message;
 import org.balvane.auditlog.format.MemberSet;
 import org.balvane.auditlog.node.intake.MessageFilter;
+import org.balvane.auditlog.transport.datagram.PathMonitor;
 import org.balvane.auditlog.transport.mesh.Mesh;
 import org.balvane.auditlog.transport.mesh.TrafficClass;
 
@@ -116,5 +118,13 @@ final class EventLoopHost implements ReplicaHost, Executor {
 
     boolean isActive() {
         return isActive;
+    }
+
+    @Override
+    public PacketCounts getPacketCounts(int member) {
+        PathMonitor path = mesh.findPath(member);
+        return path == null
+                ? PacketCounts.NONE
+                : new PacketCounts(path.getReportedPacketCount(), path.getLostPacketCount());
     }
 }

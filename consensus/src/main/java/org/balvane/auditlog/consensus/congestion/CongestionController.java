@@ -16,93 +16,126 @@ public final class CongestionController {
     public static final long UNLIMITED_RATE = Integer.MAX_VALUE;
 
     /** More than the jitter of a path and a host that have capacity to spare. */
-    private static final double MIN_QUEUE_THRESHOLD_MILLIS = 25;
+    private static final double QUEUE_THRESHOLD_MILLIS = 25;
 
     /** The highest rate of random loss for which the shard is designed. */
-    private static final double MIN_LOSS_THRESHOLD = 0.05;
+    private static final double LOSS_THRESHOLD = 0.05;
 
-    /** The share of the delivery rate that is left unused after congestion. */
+    /** The share of the capacity that is left unused after congestion. */
     private static final double HEADROOM = 0.05;
 
-    private static final double STEP_GROWTH = 1.25;
+    /** The factor by which a step exceeds the previous one, and by which a probe may exceed the known capacity. */
+    private static final double PROBE_GAIN = 1.25;
 
     /** A node may always send this many packets per round trip, as a few new TCP connections would. */
     private static final int MIN_WINDOW_PACKET_COUNT = 32;
 
-    /** A limit that has gone unused for this many rounds is out of date, and is lifted. */
-    private static final int MEMORY_ROUND_COUNT = 24;
+    /** After this many rounds without a sign of saturation, the known capacity is out of date. */
+    private static final int MEMORY_ROUND_COUNT = 32;
 
-    private final CongestionSignal queueSignal = new CongestionSignal(MIN_QUEUE_THRESHOLD_MILLIS);
-    private final CongestionSignal lossSignal = new CongestionSignal(MIN_LOSS_THRESHOLD);
+    private final CongestionSignal queueSignal = new CongestionSignal(QUEUE_THRESHOLD_MILLIS);
+    private final CongestionSignal lossSignal = new CongestionSignal(LOSS_THRESHOLD);
     private double rate = UNLIMITED_RATE;
     private double rateBeforeCongestion = UNLIMITED_RATE;
     private double sendRate;
-    private double deliveryRate;
+
+    /** The delivery rate in recent rounds that used the pacing rate. */
+    private double capacity;
+
     private double step;
     private boolean isCongested;
-    private int unusedRoundCount;
+
+    /** Whether the last congestion came while the one before it was still remembered. */
+    private boolean isRecurring;
+
+    /** The rounds since the last congestion. Those in which the leader limits this node count for little. */
+    private double age = MEMORY_ROUND_COUNT;
 
     /** Returns the pacing rate in bytes per millisecond. */
     public long getRate() {
         return (long) Math.ceil(rate);
     }
 
-    /** Returns whether the last round used over half of the pacing rate. */
-    public boolean isLimiting() {
-        return 2 * sendRate > rate;
+    /** Returns whether probing has led to congestion again, and the last round used most of the pacing rate. */
+    public boolean isSaturated() {
+        return isRecurring && age < MEMORY_ROUND_COUNT && 2 * sendRate > rate;
     }
 
-    public long getQueueThresholdMillis() {
-        return (long) queueSignal.getThreshold();
+    /** Returns whether one path with these figures would count as congested. */
+    public boolean isCongested(PathSample sample) {
+        return sample.queueMillis() > queueSignal.getThreshold()
+                || getSignificantLossRate(sample) > lossSignal.getThreshold();
     }
 
-    /** Ends a round of {@code roundMillis} in which this node sent {@code sentBytes}. Returns whether it was congested. */
-    public boolean finishRound(long roundMillis, long sentBytes, PathSample sample) {
-        double minRate = (double) MIN_WINDOW_PACKET_COUNT
-                * Message.PACKET_BYTES
-                / (double) (sample.roundTripMillis() + Context.TICK_MILLIS);
+    /** Ends a round of {@code roundMillis} in which this node sent {@code sentBytes}. Returns whether the rate fell. */
+    public boolean finishRound(long roundMillis, long sentBytes, PathSample sample, boolean isLeaderSaturated) {
+        double packetRate = (double) Message.PACKET_BYTES / (double) (sample.roundTripMillis() + Context.TICK_MILLIS);
         double previousSendRate = sendRate;
         sendRate = (double) sentBytes / roundMillis;
-        // Three standard deviations keep a few random losses among few messages from counting.
-        double lossRate = sample.lossRate() - 3 * Math.sqrt(MIN_LOSS_THRESHOLD / Math.max(1, sample.messageCount()));
+        double lossRate = getSignificantLossRate(sample);
+        if (lossRate > lossSignal.getThreshold()) {
+            // A buffer that overflows at this delay must be seen to fill before that.
+            queueSignal.setMinThreshold(
+                    Math.clamp(sample.queueMillis() / 2.0, 2.0 * Uplink.BURST_MILLIS, QUEUE_THRESHOLD_MILLIS));
+        } else if (age >= MEMORY_ROUND_COUNT) {
+            queueSignal.setMinThreshold(QUEUE_THRESHOLD_MILLIS);
+        }
         Set<CongestionSignal.Verdict> verdicts =
-                EnumSet.of(queueSignal.update((double) sample.queueMillis()), lossSignal.update(Math.max(0, lossRate)));
-        if (verdicts.contains(CongestionSignal.Verdict.CONGESTED) && Math.max(sendRate, previousSendRate) > minRate) {
-            decreaseRate(roundMillis, sample, minRate);
+                EnumSet.of(queueSignal.update((double) sample.queueMillis()), lossSignal.update(lossRate));
+        if (verdicts.contains(CongestionSignal.Verdict.CONGESTED)
+                && Math.max(sendRate, previousSendRate) > MIN_WINDOW_PACKET_COUNT * packetRate) {
+            decreaseRate(roundMillis, sample, packetRate);
             return true;
         }
-        unusedRoundCount = isLimiting() ? 0 : unusedRoundCount + 1;
+        age += isLeaderSaturated ? 1.0 / MEMORY_ROUND_COUNT : 1;
         if (isCongested) {
             isCongested = false;
             rate = Math.max(
                     rate,
                     verdicts.contains(CongestionSignal.Verdict.EXTERNAL)
                             ? rateBeforeCongestion
-                            : deliveryRate * (1 - HEADROOM));
-        } else if (isLimiting()) {
-            deliveryRate += (Math.min(sample.deliveryRate(), rate) - deliveryRate) / 2;
-            rate = Math.min(rate + step, UNLIMITED_RATE);
-            step = Math.min(step * STEP_GROWTH, rate * (STEP_GROWTH - 1));
-        } else if (unusedRoundCount == MEMORY_ROUND_COUNT) {
-            rate = UNLIMITED_RATE;
-            deliveryRate = 0;
+                            : capacity * (1 - HEADROOM));
+        } else {
+            increaseRate(sample.deliveryRate(), Math.min(sendRate, previousSendRate) * PROBE_GAIN > rate);
         }
         return false;
     }
 
-    private void decreaseRate(long roundMillis, PathSample sample, double minRate) {
-        // Most congestion follows a probe, and the delivery rate before it still holds. If it persists, the capacity
-        // has fallen.
-        deliveryRate =
-                Math.min(rate, Math.max(sample.deliveryRate(), isCongested ? deliveryRate * 3 / 4 : deliveryRate));
+    /** Three standard deviations keep a few random losses among few packets from counting. */
+    private static double getSignificantLossRate(PathSample sample) {
+        return Math.max(0, sample.lossRate() - 3 * Math.sqrt(LOSS_THRESHOLD / Math.max(1, sample.packetCount())));
+    }
+
+    private void increaseRate(double deliveryRate, boolean wasRateUsed) {
+        if (wasRateUsed || deliveryRate > capacity) {
+            capacity += (Math.min(deliveryRate, rate) - capacity) / 2;
+        }
+        double maxRate = age < MEMORY_ROUND_COUNT ? capacity * PROBE_GAIN : UNLIMITED_RATE;
+        if (rate < maxRate) {
+            rate = Math.min(rate + step, Math.min(maxRate, UNLIMITED_RATE));
+            step = Math.min(step * PROBE_GAIN, rate * (PROBE_GAIN - 1));
+        }
+    }
+
+    private void decreaseRate(long roundMillis, PathSample sample, double packetRate) {
+        // A sample understates the capacity if this node had little to send. Most congestion follows a probe, and the
+        // capacity from before it still holds, unless the congestion persists or much is lost.
+        double knownCapacity = age >= MEMORY_ROUND_COUNT
+                ? 0
+                : queueSignal.isPersistent()
+                        ? capacity / 2
+                        : capacity * (1 - Math.max(0, sample.lossRate() - LOSS_THRESHOLD));
+        capacity = Math.min(isCongested ? capacity : rate, Math.max(sample.deliveryRate(), knownCapacity));
         if (!isCongested) {
             isCongested = true;
+            isRecurring = age < MEMORY_ROUND_COUNT;
             rateBeforeCongestion = rate;
         }
-        unusedRoundCount = 0;
+        age = 0;
         rate = Math.max(
-                minRate, deliveryRate * (1 - Math.clamp(sample.queueMillis() / (2.0 * roundMillis), HEADROOM, 0.5)));
+                MIN_WINDOW_PACKET_COUNT * packetRate,
+                capacity * (1 - Math.clamp(sample.queueMillis() / (2.0 * roundMillis), HEADROOM, 0.5)));
         // The smaller of two senders on one link takes the relatively larger step, so their rates converge.
-        step = Math.sqrt(rate * minRate / MIN_WINDOW_PACKET_COUNT) / 3;
+        step = Math.sqrt(rate * packetRate) / 3;
     }
 }

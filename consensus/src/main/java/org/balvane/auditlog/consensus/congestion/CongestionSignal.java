@@ -18,7 +18,7 @@ final class CongestionSignal {
     /** A value counts as reduced when it is below this share of the previous one. The threshold falls as fast. */
     private static final double DECAY = 0.9;
 
-    private final double minThreshold;
+    private double minThreshold;
     private double threshold;
     private double previousValue;
     private int unresponsiveRoundCount;
@@ -46,5 +46,15 @@ final class CongestionSignal {
         }
         threshold = Math.min(threshold, Math.max(DECAY * threshold, DECAY * value + minThreshold));
         return Verdict.CLEAR;
+    }
+
+    /** Returns whether the value has stayed above the threshold, without falling, after two decreases. */
+    boolean isPersistent() {
+        return unresponsiveRoundCount > 2;
+    }
+
+    void setMinThreshold(double newMinThreshold) {
+        threshold += newMinThreshold - minThreshold;
+        minThreshold = newMinThreshold;
     }
 }

@@ -20,6 +20,9 @@ public final class Uplink {
     /** The longest time between heartbeats while no block is in flight. Otherwise it is two ticks. */
     private static final long IDLE_HEARTBEAT_MILLIS = ProgressTracker.SILENCE_MILLIS / 4;
 
+    /** More than the pacing rates of nodes on equal links differ. */
+    private static final int NARROW_LINK_FACTOR = 4;
+
     private final Context context;
     private final ReplicaHost host;
     private final BlockTree tree;
@@ -71,7 +74,15 @@ public final class Uplink {
         PathSample sample = estimator.findSample(roundStartMillis);
         if (sample != null && now > roundStartMillis) {
             // The next sample must show the effect of a decrease, and not its cause again.
-            estimator.startSample(controller.finishRound(now - roundStartMillis, roundBytes, sample) ? now : 0);
+            estimator.startSample(
+                    controller.finishRound(
+                                    now - roundStartMillis,
+                                    roundBytes,
+                                    sample,
+                                    estimator.isSaturated(
+                                            tree.getRoot().getHeader().leader()))
+                            ? now
+                            : 0);
             roundStartMillis = now;
             roundBytes = 0;
         }
@@ -85,12 +96,12 @@ public final class Uplink {
 
     /** Returns whether this node sends about as much as the paths to the quorum carry. */
     public boolean isSaturated() {
-        return controller.isLimiting();
+        return controller.isSaturated();
     }
 
-    /** Returns whether a queue stands on the path to {@code member}, which need not belong to the quorum. */
+    /** Returns whether the path to {@code member}, which need not belong to the quorum, is congested. */
     public boolean isPathCongested(int member) {
-        return estimator.getQueueMillis(member) > controller.getQueueThresholdMillis();
+        return controller.isCongested(estimator.getSample(member));
     }
 
     /** Returns how long the waiting messages of {@code priority} take at the pacing rate. */
@@ -101,6 +112,18 @@ public final class Uplink {
     /** Returns whether a reply with history for {@code member} is worth reading from the disk. */
     public boolean hasRoom(int member) {
         return queue.getByteCount(Priority.CATCH_UP, member) < DeliveryWindow.MIN_BYTES;
+    }
+
+    /** Returns whether this link is saturated, while a whole quorum without this node has met no limit near its rate. */
+    public boolean isNarrow() {
+        return isSaturated()
+                && estimator.countPeers(heartbeat -> heartbeat.pacingRate() > NARROW_LINK_FACTOR * getRate())
+                        >= context.getQuorum();
+    }
+
+    /** Returns the bytes per millisecond that every node of the quorum can send. */
+    public long getQuorumRate() {
+        return Math.max(1, Math.min(getRate(), estimator.getPeerPacingRate()));
     }
 
     private void drainQueue() {
@@ -145,7 +168,7 @@ public final class Uplink {
         } else {
             creditBytes -= (double) byteCount;
         }
-        estimator.recordSent(recipients, message);
+
         host.send(recipients, message);
     }
 
@@ -157,7 +180,13 @@ public final class Uplink {
             for (int member : context.others) {
                 transmit(
                         MemberSet.of(member),
-                        estimator.createHeartbeat(member, now, tree.getRootHeight(), workMillis, controller.getRate()));
+                        estimator.createHeartbeat(
+                                member,
+                                now,
+                                tree.getRootHeight(),
+                                workMillis,
+                                controller.getRate(),
+                                controller.isSaturated()));
             }
         }
     }

@@ -11,7 +11,6 @@ import org.balvane.auditlog.consensus.message.ChunkRequest;
 import org.balvane.auditlog.consensus.message.DisseminationMessage;
 import org.balvane.auditlog.consensus.message.Message;
 import org.balvane.auditlog.consensus.message.Proposal;
-import org.balvane.auditlog.consensus.pacemaker.Timeouts;
 import org.balvane.auditlog.consensus.runtime.Context;
 import org.balvane.auditlog.consensus.safety.BlockTable;
 import org.balvane.auditlog.consensus.safety.PendingBlock;
@@ -30,6 +29,9 @@ import org.jspecify.annotations.Nullable;
 public final class LeaderCodedDissemination implements Dissemination {
     /** Keeps a chunk within one message of the datagram path. */
     private static final long MAX_CHUNK_BYTES = 192 * 1024;
+
+    /** With shorter chunks, headers, parity and votes take over a fifth of a link. */
+    private static final long EFFICIENT_CHUNK_BYTES = (long) 10 * Message.PACKET_BYTES;
 
     private final class CodedPayload implements Encoding {
         private final int dataChunkCount;
@@ -107,19 +109,24 @@ public final class LeaderCodedDissemination implements Dissemination {
         Tuning tuning = context.config.tuning();
         boolean isWhole = tuning.sendWholeBlocks() || parent.getHeader().height() < leadership.startHeight();
         int dataChunkCount = redundancy.getDataChunkCount(parent.getHeader().isTermStart());
+        long maxUncodedBytes = Math.min(
+                tuning.maxUncodedFanOutBytes(),
+                Math.max((long) Message.PACKET_BYTES * context.others.size(), uplink.getRate() * Uplink.BURST_MILLIS));
         return payload -> new CodedPayload(
                 payload,
-                isWhole || (long) payload.length() * context.others.size() <= tuning.maxUncodedFanOutBytes()
-                        ? 0
-                        : dataChunkCount);
+                isWhole || (long) payload.length() * context.others.size() <= maxUncodedBytes ? 0 : dataChunkCount);
     }
 
     @Override
     public long getMaxPayloadBytes() {
-        // Chunks from many peers meet in one buffer, so each may take no longer than a burst.
-        long chunkBytes = uplink.getRate()
-                * Math.min(Uplink.BURST_MILLIS * context.others.size(), Timeouts.IDLE_INTERVAL_MILLIS)
-                / context.others.size();
+        // Chunks from many peers meet in one buffer, so each should take a millisecond, and at most a burst.
+        long chunkBytes =
+                Math.max(uplink.getRate(), Math.min(uplink.getRate() * Uplink.BURST_MILLIS, EFFICIENT_CHUNK_BYTES));
+        if (uplink.isNarrow()) {
+            // Followers send a little less than the leader, so on equal links they meet their limit only in a long
+            // burst.
+            chunkBytes = Math.max(chunkBytes, uplink.getRate() * 2 * Context.TICK_MILLIS / context.others.size());
+        }
         return redundancy.getDataChunkCount(false) * Math.clamp(chunkBytes, Message.PACKET_BYTES, MAX_CHUNK_BYTES);
     }
 

@@ -5,6 +5,7 @@ import org.balvane.auditlog.consensus.progress.PeerState;
 import org.balvane.auditlog.consensus.progress.ProgressTracker;
 import org.balvane.auditlog.consensus.runtime.Context;
 import org.balvane.auditlog.consensus.safety.PendingBlock;
+import org.balvane.auditlog.format.MemberSet;
 
 /**
  * Chooses the redundancy of chunks and votes. Faulty peers can seem current and yet relay or vote nothing, which leaves
@@ -57,9 +58,12 @@ public final class RedundancyPolicy {
     /** Returns the number of chunks that rebuild a payload. A block with a deadline does not rely on peers that only seem current. */
     int getDataChunkCount(boolean hasDeadline) {
         int honestCount = context.getQuorum() - 1;
-        int count = Math.max(progress.getPeers(PeerState.CURRENT).size(), honestCount)
-                * context.config.tuning().dataChunkPercent()
-                / 100;
+        MemberSet relays = progress.getPeers(PeerState.CURRENT);
+        int count = isSaturated.getAsBoolean() && !hasDeadline
+                ? Math.max(relays.size(), honestCount)
+                        * Math.max((int) 75, context.config.tuning().dataChunkPercent())
+                        / 100
+                : Math.max(relays.size(), honestCount) * context.config.tuning().dataChunkPercent() / 100;
         if (hasDeadline || isHolding(chunkShortageMillis)) {
             count = Math.min(count, honestCount * CAUTIOUS_DATA_CHUNK_PERCENT / 100);
         }

@@ -96,10 +96,8 @@ record BlockAssembly(
             ClientId client = bundle.getProducer().getClientId();
             ClientCertificate certificate = run.certificate();
             PublicKey key = newKeys.getOrDefault(client, parent.findClientKey(client));
-            if (certificate == null
-                    ? key == null
-                    : !parent.canAppend(bundle.getProducer(), certificate)
-                            || (key != null && !key.equals(certificate.publicKey()))) {
+            if (!BundlePool.isAppendable(parent, bundle.getProducer(), certificate)
+                    || (certificate != null && key != null && !key.equals(certificate.publicKey()))) {
                 refusedRuns.add(run);
                 continue;
             }

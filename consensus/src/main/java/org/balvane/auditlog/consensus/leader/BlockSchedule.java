@@ -10,6 +10,7 @@ import org.balvane.auditlog.consensus.progress.ProgressTracker;
 import org.balvane.auditlog.consensus.runtime.Context;
 import org.balvane.auditlog.consensus.safety.BlockTree;
 import org.balvane.auditlog.consensus.safety.PendingBlock;
+import org.balvane.auditlog.format.BlockHeader;
 import org.balvane.auditlog.ledger.LedgerState;
 
 /** Decides when the leader cuts a block, and how large it may be. */
@@ -70,14 +71,14 @@ public final class BlockSchedule {
 
     /** Returns the bundle bytes that the block after {@code tip} may carry, or 0 if the window is full. */
     long getByteLimit(LedgerState tip, long termStartHeight) {
-        boolean isFull =
-                tip.getHeader().height() - Math.max(tree.getRootHeight(), termStartHeight) >= MAX_WINDOW_BLOCK_COUNT
-                        || tree.sumPayloadBytes(PendingBlock::isProposed) >= window.getBytes()
-                        || tree.getBlocks().stream()
-                                        .filter(PendingBlock::isProposed)
-                                        .mapToLong(PendingBlock::getRetainedBytes)
-                                        .sum()
-                                >= DeliveryWindow.MAX_BYTES;
+        boolean isFull = hasOverdueBlock(tip.getHeader())
+                || tip.getHeader().height() - Math.max(tree.getRootHeight(), termStartHeight) >= MAX_WINDOW_BLOCK_COUNT
+                || tree.sumPayloadBytes(PendingBlock::isProposed) >= window.getBytes()
+                || tree.getBlocks().stream()
+                                .filter(PendingBlock::isProposed)
+                                .mapToLong(PendingBlock::getRetainedBytes)
+                                .sum()
+                        >= DeliveryWindow.MAX_BYTES;
         return isFull
                 ? 0
                 : Math.min(
@@ -85,5 +86,15 @@ public final class BlockSchedule {
                                 window.getBytes() / (MIN_WINDOW_BLOCK_COUNT - 1),
                                 DeliveryWindow.MAX_BYTES / MIN_WINDOW_BLOCK_COUNT),
                         dissemination.getMaxPayloadBytes());
+    }
+
+    /** No later block can commit before it, so new ones would only delay its repair. */
+    private boolean hasOverdueBlock(BlockHeader tip) {
+        long overdueMillis = context.getTimeMillis() - window.getPeriodMillis();
+        return tree.getBlocks().stream()
+                .anyMatch(block -> block.isProposed()
+                        && block.isInTerm(tip.epoch(), tip.term())
+                        && !block.isCommitted()
+                        && block.getFirstSeenMillis() < overdueMillis);
     }
 }

@@ -120,12 +120,9 @@ public final class BundlePool {
         }
         LedgerState tip = tree.getTipState(votes.getTerm());
         ClientCertificate certificate = forward.certificate();
-        // Without a usable key, selection could neither take the bundle nor prove it forged.
-        boolean hasKey = certificate == null
-                ? tip.findClientKey(bundle.getProducer().getClientId()) != null
-                : tip.canAppend(bundle.getProducer(), certificate);
+
         int account = getAccount(sender, bundle.getProducer());
-        if (!hasKey || !hasRoom(account, bundle, tip)) {
+        if (!isAppendable(tip, bundle.getProducer(), certificate) || !hasRoom(account, bundle, tip)) {
             return;
         }
         ProducerQueue queue = producers
@@ -169,13 +166,13 @@ public final class BundlePool {
         offered = false;
     }
 
-    /** Drops what {@code tip} holds or what has expired, and asks for what was lost on the way. */
+    /** Drops what {@code tip} holds or refuses and what has expired, and asks for what was lost on the way. */
     public void prune(LedgerState tip) {
         long now = context.getTimeMillis();
         producers.forEach((id, producer) -> {
             long nextSequence = tip.getProducerState(id).nextSequence();
             producer.queues.forEach((sender, queue) -> {
-                queue.removeThrough(nextSequence);
+                queue.removeThrough(isAppendable(tip, id, queue.certificate) ? nextSequence : Long.MAX_VALUE);
                 queue.removeOlderThan(now - EXPIRY_MILLIS);
                 if (queue.isEmpty()) {
                     addWeight(getAccount(sender, id), -QUEUE_COST_BYTES);
@@ -247,6 +244,14 @@ public final class BundlePool {
                 Objects.requireNonNull(producers.get(run.bundles().getFirst().getProducer())).waitingSinceMillis =
                         context.getTimeMillis());
         return selected;
+    }
+
+    /** The one test of admission, pruning and assembly. A bundle that is queued and then refused takes the turn of a valid one. */
+    public static boolean isAppendable(
+            LedgerState state, ProducerId producer, @Nullable ClientCertificate certificate) {
+        return certificate == null
+                ? state.canAppendWithRegisteredKey(producer)
+                : state.canAppend(producer, certificate);
     }
 
     private Map<Integer, Share> collectShares(LedgerState tip, long byteLimit) {

@@ -10,9 +10,11 @@ import java.util.TreeMap;
 import org.balvane.auditlog.consensus.Admission;
 import org.balvane.auditlog.consensus.congestion.BlockWindow;
 import org.balvane.auditlog.consensus.congestion.DeliveryWindow;
+import org.balvane.auditlog.consensus.congestion.Uplink;
 import org.balvane.auditlog.consensus.message.Forward;
 import org.balvane.auditlog.consensus.message.ForwardRequest;
 import org.balvane.auditlog.consensus.pacemaker.Timeouts;
+import org.balvane.auditlog.consensus.runtime.Alarm;
 import org.balvane.auditlog.consensus.runtime.Context;
 import org.balvane.auditlog.consensus.safety.BlockTree;
 import org.balvane.auditlog.consensus.safety.PendingBlock;
@@ -44,14 +46,17 @@ public final class Forwarder {
         final SequencedSet<QueuedBundle> unsent = new LinkedHashSet<>();
         final DeliveryWindow limit = new DeliveryWindow();
         long outstandingBytes;
+        double pacedUntilMillis;
     }
 
     private final Context context;
+    private final Uplink uplink;
     private final BlockWindow blockWindow;
     private final BlockTree tree;
     private final VoteJournal votes;
     private final Timeouts timeouts;
     private final BundlePool pool;
+    private final Alarm alarm;
     private final Map<ProducerId, ProducerQueue> queues = new TreeMap<>();
     /** For the own member, then for the others, whose clients could fill a window with bundles that the log never takes. */
     private final List<Window> windows = List.of(new Window(), new Window());
@@ -62,17 +67,20 @@ public final class Forwarder {
 
     public Forwarder(
             Context context,
+            Uplink uplink,
             BlockWindow blockWindow,
             BlockTree tree,
             VoteJournal votes,
             Timeouts timeouts,
             BundlePool pool) {
         this.context = context;
+        this.uplink = uplink;
         this.blockWindow = blockWindow;
         this.tree = tree;
         this.votes = votes;
         this.timeouts = timeouts;
         this.pool = pool;
+        this.alarm = new Alarm(context);
         this.weightByMember = new long[context.getCommittee().getMemberCount()];
     }
 
@@ -127,6 +135,11 @@ public final class Forwarder {
             while (election != null
                     && !window.unsent.isEmpty()
                     && window.outstandingBytes < window.limit.getBytes(getInitialWindowBytes())) {
+                if (window.pacedUntilMillis > context.getTimeMillis() + Uplink.BURST_MILLIS
+                        && votes.getLeader() != context.self) {
+                    alarm.setNoLaterThan((long) window.pacedUntilMillis);
+                    break;
+                }
                 send(window.unsent.getFirst());
             }
         }
@@ -241,6 +254,12 @@ public final class Forwarder {
                 && (root.findClientKey(certificate.client()) != null || root.isAuthentic(certificate));
     }
 
+    /** All home nodes share the leader's link, each in proportion to its window. */
+    private double getPacingRate(Window window) {
+        double share = (double) window.limit.getBytes(0) / (double) (2 * blockWindow.getBytes());
+        return (double) uplink.getQuorumRate() * (Math.min(share, 1) * 3 / 4 + 0.5 / weightByMember.length);
+    }
+
     /** All home nodes together may begin with what the quorum can move in one period of the block window. */
     private long getInitialWindowBytes() {
         long periodMillis = blockWindow.getPeriodMillis();
@@ -328,6 +347,8 @@ public final class Forwarder {
             window.outstandingBytes += queued.bundle.getEncodedLength();
         }
         queued.sentMillis = context.getTimeMillis();
+        window.pacedUntilMillis = Math.max(window.pacedUntilMillis, (double) queued.sentMillis)
+                + queued.bundle.getEncodedLength() / getPacingRate(window);
         queued.firstSentMillis = Math.min(queued.firstSentMillis, queued.sentMillis);
         sendToLeader(
                 Objects.requireNonNull(Objects.requireNonNull(queues.get(queued.bundle.getProducer())).certificate),

@@ -7,10 +7,23 @@ import org.balvane.auditlog.format.SignedHeader;
 
 /** Signed headers, each followed by its parent. */
 public record HeaderReply(List<SignedHeader> headers) implements Message {
+    /** About the length of a signed header. */
+    public static final int HEADER_BYTES = 400;
+
     public static final int MAX_HEADER_COUNT = 64;
 
     static HeaderReply readFrom(Decoder decoder) {
         return new HeaderReply(decoder.readList("headers", MAX_HEADER_COUNT, SignedHeader::readFrom));
+    }
+
+    @Override
+    public Priority getPriority() {
+        return Priority.REPAIR;
+    }
+
+    @Override
+    public int getDataLength() {
+        return headers.size() * HEADER_BYTES;
     }
 
     @Override

@@ -9,43 +9,35 @@ import org.jspecify.annotations.Nullable;
  * Measures the path to its recipient, and reports what the sender has measured. Nothing in it is proven.
  *
  * @param sentMillis the sender's monotonic clock, which starts again with each {@code bootId}
- * @param sentCount the votes and chunks that the sender has sent to the recipient, modulo 2^31
+ *
  * @param echo the newest heartbeat from the recipient, if one has arrived
  * @param hopMillis the one-way delay and processing time of the sender's quorum
  * @param workMillis the time that the sender's own computations and writes take
  * @param pacingRate the rate at which the sender's uplink is paced, in bytes per millisecond
+ * @param isSaturated whether the sender needs all of that rate
  */
 public record Heartbeat(
         long bootId,
         long sentMillis,
-        int sentCount,
+
         @Nullable Echo echo,
         long committedHeight,
         int hopMillis,
         int workMillis,
-        int pacingRate)
+        int pacingRate,
+        boolean isSaturated)
         implements Message {
-    /** The first three fields of a heartbeat, and the clock and counts of its recipient when it arrived. */
-    public record Echo(
-            long bootId, long sentMillis, int sentCount, long receivedMillis, int receivedCount, int receivedBytes)
-            implements Encodable {
+    /** The first two fields of a heartbeat, when it arrived, and the bytes that had arrived from its sender by then, modulo 2^31. */
+    public record Echo(long bootId, long sentMillis, long receivedMillis, int receivedBytes) implements Encodable {
         static Echo readFrom(Decoder decoder) {
-            return new Echo(
-                    decoder.readI64(),
-                    decoder.readU64(),
-                    decoder.readU32(),
-                    decoder.readU64(),
-                    decoder.readU32(),
-                    decoder.readU32());
+            return new Echo(decoder.readI64(), decoder.readU64(), decoder.readU64(), decoder.readU32());
         }
 
         @Override
         public void writeTo(Encoder encoder) {
             encoder.writeI64(bootId)
                     .writeI64(sentMillis)
-                    .writeU32(sentCount)
                     .writeI64(receivedMillis)
-                    .writeU32(receivedCount)
                     .writeU32(receivedBytes);
         }
     }
@@ -54,12 +46,12 @@ public record Heartbeat(
         return new Heartbeat(
                 decoder.readI64(),
                 decoder.readU64(),
-                decoder.readU32(),
                 decoder.readNullable(Echo::readFrom),
                 decoder.readU64(),
                 decoder.readU32(),
                 decoder.readU32(),
-                decoder.readU32());
+                decoder.readU32(),
+                decoder.readBoolean());
     }
 
     @Override
@@ -71,11 +63,11 @@ public record Heartbeat(
     public void writeTo(Encoder encoder) {
         encoder.writeI64(bootId)
                 .writeI64(sentMillis)
-                .writeU32(sentCount)
                 .writeNullable(echo)
                 .writeI64(committedHeight)
                 .writeU32(hopMillis)
                 .writeU32(workMillis)
-                .writeU32(pacingRate);
+                .writeU32(pacingRate)
+                .writeBoolean(isSaturated);
     }
 }

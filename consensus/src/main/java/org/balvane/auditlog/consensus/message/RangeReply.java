@@ -3,6 +3,7 @@ package org.balvane.auditlog.consensus.message;
 import org.balvane.auditlog.format.CertifiedRange;
 import org.balvane.auditlog.format.Decoder;
 import org.balvane.auditlog.format.Encoder;
+import org.balvane.auditlog.format.Signature;
 
 /** Committed headers, in answer to a {@link RangeRequest} or to an outdated {@link Status}. */
 public record RangeReply(CertifiedRange range) implements Message {
@@ -11,6 +12,17 @@ public record RangeReply(CertifiedRange range) implements Message {
 
     static RangeReply readFrom(Decoder decoder) {
         return new RangeReply(CertifiedRange.readFrom(decoder));
+    }
+
+    @Override
+    public Priority getPriority() {
+        return range.getHeaders().size() == 1 ? Priority.CONTROL : Priority.REPAIR;
+    }
+
+    @Override
+    public int getDataLength() {
+        return range.getHeaders().size() * HeaderReply.HEADER_BYTES
+                + range.last().signatures().signers().size() * Signature.LENGTH;
     }
 
     @Override

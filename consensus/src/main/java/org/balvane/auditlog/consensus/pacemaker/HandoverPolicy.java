@@ -33,9 +33,6 @@ public final class HandoverPolicy {
     /** A liar can claim a rollback, so each member's claim ends at most one term a day. */
     private static final long ROLLBACK_SPACING_MILLIS = 24 * 3_600_000;
 
-    /** More than the pacing rates of nodes on equal links differ. */
-    private static final int NARROW_LINK_FACTOR = 4;
-
     private final Context context;
     private final Uplink uplink;
     private final Committer committer;
@@ -108,7 +105,7 @@ public final class HandoverPolicy {
         if (!proposer.isLeader() || tree.getRoot().getHeader().term() != votes.getTerm()) {
             return;
         }
-        degraded.update(isSlow() || isLinkNarrow() || isPartlyCutOff());
+        degraded.update(isSlow() || uplink.isNarrow() || isPartlyCutOff());
         if (degraded.isSet() && now - tenureStartMillis >= spacingMillis) {
             proposer.requestHandover(Handover.DEGRADED);
         }
@@ -133,12 +130,5 @@ public final class HandoverPolicy {
         long limitMillis = estimator.getHopMillis() / 2 - Context.TICK_MILLIS;
         return 2 * estimator.countPeers(heartbeat -> heartbeat.hopMillis() < limitMillis)
                 > context.getCommittee().getMemberCount();
-    }
-
-    /** This node's link limits the shard, and a whole quorum without this node could send several times as fast. */
-    private boolean isLinkNarrow() {
-        return uplink.isSaturated()
-                && estimator.countPeers(heartbeat -> heartbeat.pacingRate() > NARROW_LINK_FACTOR * uplink.getRate())
-                        >= context.getQuorum();
     }
 }

@@ -121,7 +121,7 @@ public final class Pacemaker {
         }
         sentMillis = context.getTimeMillis();
         // Peers answer the status with their newest checkpoint, so that suspicions converge on one window.
-        context.broadcast(status.createStatus());
+        status.probeSome();
         context.broadcast(suspicion);
         terms.onSuspicion(context.self, suspicion);
     }

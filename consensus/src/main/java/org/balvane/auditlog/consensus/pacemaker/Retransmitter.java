@@ -71,7 +71,8 @@ public final class Retransmitter {
                                 .anyMatch(block -> now - block.getFirstSeenMillis()
                                         >= window.getBlockMillis() + intervalMillis))) {
             sentMillis = now;
-            resend(context.others);
+            status.probeSome();
+            resendVotes(context.others);
             elector.resendVote();
         }
     }

@@ -3,7 +3,7 @@ package org.balvane.auditlog.consensus.pacemaker;
 /** The length of every timeout that can end a term (journal/pacemaker.md). */
 final class TimeoutFunction {
     /** Rides out a pause of the leader's process. */
-    static final long FULL_SLACK_MILLIS = 640;
+    static final long FULL_SLACK_MILLIS = 720;
 
     /** Covers one retransmission. */
     static final long MIN_SLACK_MILLIS = 120;
@@ -25,7 +25,7 @@ final class TimeoutFunction {
         // Until then the slack falls, but not for the first timeout: one failure says nothing about the next leader.
         long slackMillis = doublingCount > 0
                 ? FULL_SLACK_MILLIS << doublingCount
-                : Math.clamp(2 * FULL_SLACK_MILLIS - run.stalledMillis() / 2, MIN_SLACK_MILLIS, FULL_SLACK_MILLIS);
+                : Math.clamp((3 * FULL_SLACK_MILLIS - run.stalledMillis()) / 2, MIN_SLACK_MILLIS, FULL_SLACK_MILLIS);
         return slackMillis + deadline.getHopCount() * hopMillis + transferMillis;
     }
 }

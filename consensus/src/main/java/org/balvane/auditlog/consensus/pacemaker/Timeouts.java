@@ -60,7 +60,7 @@ public final class Timeouts {
 
     /** Returns the time that the quorum's links, processors and disks may need for {@code payloadBytes}. */
     public long getTransferMillis(long payloadBytes) {
-        return payloadBytes * TRANSFER_FACTOR / Math.max(1, Math.min(uplink.getRate(), estimator.getPeerPacingRate()))
+        return payloadBytes * TRANSFER_FACTOR / uplink.getQuorumRate()
                 + payloadBytes * estimator.getWorkMillis() / DeliveryWindow.MIN_BYTES;
     }
 

@@ -5,7 +5,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
-import org.balvane.auditlog.consensus.message.Delivery;
+import org.balvane.auditlog.consensus.PacketCounts;
 import org.balvane.auditlog.consensus.message.Heartbeat;
 import org.balvane.auditlog.consensus.message.Message;
 import org.balvane.auditlog.format.MemberSet;
@@ -22,7 +22,6 @@ public final class NetworkEstimator {
     private final long bootId;
     private final int quorum;
     private final PeerPath[] paths;
-    private final int[] sentCounts;
     private MemberSet peers = MemberSet.EMPTY;
     private long hopMillis;
     private long peerHopMillis;
@@ -33,28 +32,20 @@ public final class NetworkEstimator {
         this.bootId = bootId;
         this.quorum = quorum;
         this.paths = new PeerPath[memberCount];
-        this.sentCounts = new int[memberCount];
+
         Arrays.setAll(paths, _ -> new PeerPath());
     }
 
-    public void recordSent(MemberSet recipients, Message message) {
-        if (isUnreliable(message)) {
-            for (int member : recipients.toArray()) {
-                sentCounts[member] = (sentCounts[member] + 1) & Integer.MAX_VALUE;
-            }
-        }
-    }
-
     public void recordReceived(int sender, Message message) {
-        paths[sender].countMessage(isUnreliable(message) ? 1 : 0, message.estimateWireBytes());
+        paths[sender].countBytes(message.estimateWireBytes());
     }
 
-    public void recordHeartbeat(int sender, Heartbeat heartbeat, long nowMillis) {
+    public void recordHeartbeat(int sender, Heartbeat heartbeat, PacketCounts counts, long nowMillis) {
         Heartbeat previous = paths[sender].findNewest();
         if (previous != null && previous.bootId() != heartbeat.bootId()) {
             paths[sender] = new PeerPath();
         }
-        paths[sender].recordHeartbeat(heartbeat, bootId, nowMillis);
+        paths[sender].recordHeartbeat(heartbeat, counts, bootId, nowMillis);
     }
 
     /** Keeps what is lost while {@code member} is unreachable from being taken for congestion. */
@@ -63,16 +54,21 @@ public final class NetworkEstimator {
     }
 
     public Heartbeat createHeartbeat(
-            int recipient, long nowMillis, long committedHeight, long workMillis, long pacingRate) {
+            int recipient,
+            long nowMillis,
+            long committedHeight,
+            long workMillis,
+            long pacingRate,
+            boolean isSaturated) {
         return new Heartbeat(
                 bootId,
                 nowMillis,
-                sentCounts[recipient],
                 paths[recipient].findOwnEcho(),
                 committedHeight,
                 (int) hopMillis,
                 (int) Math.min(workMillis, MAX_HOP_MILLIS),
-                (int) pacingRate);
+                (int) pacingRate,
+                isSaturated);
     }
 
     /** Takes the peers among which the quorum is chosen, and the time that this node's own work takes. */
@@ -111,8 +107,14 @@ public final class NetworkEstimator {
         return paths[member].getRoundTripMillis();
     }
 
-    public long getQueueMillis(int member) {
-        return paths[member].getQueueMillis();
+    /** Returns the figures of the path to {@code member} alone. */
+    public PathSample getSample(int member) {
+        return paths[member].getLastSample();
+    }
+
+    public boolean isSaturated(int member) {
+        Heartbeat heartbeat = paths[member].findNewest();
+        return heartbeat != null && heartbeat.isSaturated();
     }
 
     /** Returns the bytes per millisecond that the quorum's other nodes say they can send. */
@@ -142,7 +144,7 @@ public final class NetworkEstimator {
         return new PathSample(
                 Math.min(MAX_HOP_MILLIS, selectQuorumValue(PeerPath::getQueueMillis)),
                 best.stream().mapToDouble(PeerPath::getLossRate).average().orElseThrow(),
-                selectQuorumValue(PeerPath::getSentCount) * best.size(),
+                selectQuorumValue(PeerPath::getPacketCount) * best.size(),
                 Arrays.stream(paths).mapToDouble(PeerPath::getDeliveryRate).sum(),
                 selectQuorumValue(PeerPath::getRoundTripMillis));
     }
@@ -150,10 +152,6 @@ public final class NetworkEstimator {
     /** Begins the next sample, without the messages that were sent before {@code startMillis}. */
     public void startSample(long startMillis) {
         Arrays.stream(paths).forEach(path -> path.startSample(startMillis));
-    }
-
-    private static boolean isUnreliable(Message message) {
-        return message.getDelivery() == Delivery.VOTE || message.getDelivery() == Delivery.CHUNK;
     }
 
     /** Returns the (q - 1)th smallest value, or the largest if there are fewer peers, or 0 if there are none. */

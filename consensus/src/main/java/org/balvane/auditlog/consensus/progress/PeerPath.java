@@ -1,5 +1,6 @@
 package org.balvane.auditlog.consensus.progress;
 
+import org.balvane.auditlog.consensus.PacketCounts;
 import org.balvane.auditlog.consensus.message.Heartbeat;
 import org.balvane.auditlog.consensus.runtime.Context;
 import org.balvane.auditlog.consensus.runtime.PeakAverage;
@@ -17,29 +18,26 @@ final class PeerPath {
     private Heartbeat.@Nullable Echo previousEcho;
     private Heartbeat.@Nullable Echo sampledEcho;
     private long sampleStartMillis;
-    private int receivedCount;
     private int receivedBytes;
+    private double lastLossRate;
+    private long lastPacketCount;
+    private PacketCounts newestCounts = PacketCounts.NONE;
+    private PacketCounts sampledCounts = PacketCounts.NONE;
 
     /** The least one-way delay, plus the unknown difference between the two clocks. */
     private double leastDelayMillis = Double.POSITIVE_INFINITY;
 
-    void countMessage(int messageCount, int byteCount) {
-        receivedCount = (receivedCount + messageCount) & Integer.MAX_VALUE;
+    void countBytes(int byteCount) {
         receivedBytes = (receivedBytes + byteCount) & Integer.MAX_VALUE;
     }
 
-    void recordHeartbeat(Heartbeat heartbeat, long ownBootId, long nowMillis) {
+    void recordHeartbeat(Heartbeat heartbeat, PacketCounts counts, long ownBootId, long nowMillis) {
         if (newest != null && heartbeat.sentMillis() <= newest.sentMillis()) {
             return;
         }
         newest = heartbeat;
-        ownEcho = new Heartbeat.Echo(
-                heartbeat.bootId(),
-                heartbeat.sentMillis(),
-                heartbeat.sentCount(),
-                nowMillis,
-                receivedCount,
-                receivedBytes);
+        ownEcho = new Heartbeat.Echo(heartbeat.bootId(), heartbeat.sentMillis(), nowMillis, receivedBytes);
+
         Heartbeat.Echo echo = heartbeat.echo();
         if (echo == null || echo.bootId() != ownBootId || echo.sentMillis() > nowMillis) {
             return;
@@ -56,8 +54,10 @@ final class PeerPath {
             leastDelayMillis = Math.min(leastDelayMillis + driftMillis, (double) getDelayMillis(echo));
             previousEcho = newestEcho;
             newestEcho = echo;
+            newestCounts = counts;
             if (sampledEcho == null && echo.sentMillis() >= sampleStartMillis) {
                 sampledEcho = echo;
+                sampledCounts = counts;
             }
         }
     }
@@ -86,26 +86,23 @@ final class PeerPath {
 
     /** Returns when this node sent the last message that the sample covers. */
     long getMeasuredMillis() {
-        return newestEcho == null || getSentCount() == 0 ? Context.NEVER : newestEcho.sentMillis();
+        return newestEcho == null || sampledEcho == null || newestEcho.equals(sampledEcho)
+                ? Context.NEVER
+                : newestEcho.sentMillis();
     }
 
-    /** Returns the messages sent since {@link #startSample} whose fate is known. */
-    int getSentCount() {
-        return newestEcho == null || sampledEcho == null
-                ? 0
-                : (newestEcho.sentCount() - sampledEcho.sentCount()) & Integer.MAX_VALUE;
+    /** Returns the datagrams of the sample. */
+    long getPacketCount() {
+        return Math.max(0, newestCounts.reportedCount() - sampledCounts.reportedCount());
     }
 
-    /** Returns the share of {@link #getSentCount} that had not arrived. */
     double getLossRate() {
-        return newestEcho == null || sampledEcho == null || getSentCount() == 0
+        return getPacketCount() == 0
                 ? 0
-                : Math.max(
+                : Math.clamp(
+                        (double) (newestCounts.lostCount() - sampledCounts.lostCount()) / (double) getPacketCount(),
                         0,
-                        1
-                                - (double) ((newestEcho.receivedCount() - sampledEcho.receivedCount())
-                                                & Integer.MAX_VALUE)
-                                        / getSentCount());
+                        1);
     }
 
     /** Returns the bytes per millisecond that the peer has received since {@link #startSample}. */
@@ -118,7 +115,10 @@ final class PeerPath {
 
     /** Begins the next sample where this one ends, but leaves out what was sent before {@code startMillis}. */
     void startSample(long startMillis) {
+        lastLossRate = getLossRate();
+        lastPacketCount = getPacketCount();
         sampleStartMillis = startMillis;
+        sampledCounts = newestCounts;
         sampledEcho = newestEcho != null && newestEcho.sentMillis() >= startMillis ? newestEcho : null;
     }
 
@@ -126,6 +126,11 @@ final class PeerPath {
         sampledEcho = null;
         newestEcho = null;
         previousEcho = null;
+    }
+
+    /** Returns the present delay, and the loss of the last complete sample. */
+    PathSample getLastSample() {
+        return new PathSample(getQueueMillis(), lastLossRate, lastPacketCount, getDeliveryRate(), getRoundTripMillis());
     }
 
     private static long getDelayMillis(Heartbeat.Echo echo) {

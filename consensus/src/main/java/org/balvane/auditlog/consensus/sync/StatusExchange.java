@@ -17,6 +17,8 @@ import org.balvane.auditlog.format.CertifiedRange;
 public final class StatusExchange {
     public static final long INTERVAL_MILLIS = 200;
 
+    private static final int PROBED_PEER_COUNT = 6;
+
     /** About the size of a term's proof and a checkpoint. */
     public static final int REPLY_BYTES = 16 * 1024;
 
@@ -85,6 +87,16 @@ public final class StatusExchange {
                 || status.epoch() < context.getEpoch()
                 || status.committedHeight() < tree.getRootHeight()) {
             probe(sender);
+        }
+    }
+
+    /** Sends this node's status to a few random peers. Each one that is ahead answers with the same proofs. */
+    public void probeSome() {
+        int[] reachable = peers.getUsable().toArray();
+        for (int count = 0; count < Math.min(PROBED_PEER_COUNT, reachable.length); count++) {
+            int index = context.random.nextInt(count, reachable.length);
+            context.send(reachable[index], createStatus());
+            reachable[index] = reachable[count];
         }
     }
 }

@@ -2,6 +2,7 @@ package org.balvane.auditlog.testkit.liar;
 
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.balvane.auditlog.consensus.PacketCounts;
 import org.balvane.auditlog.consensus.ReplicaHost;
 
 /** Forwards everything but {@link #send} to another host. */
@@ -30,5 +31,10 @@ public abstract class ForwardingHost implements ReplicaHost {
     @Override
     public <T> void compute(Supplier<T> task, Consumer<T> callback) {
         host.compute(task, callback);
+    }
+
+    @Override
+    public PacketCounts getPacketCounts(int member) {
+        return host.getPacketCounts(member);
     }
 }

@@ -9,6 +9,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
+import org.balvane.auditlog.consensus.PacketCounts;
 import org.balvane.auditlog.consensus.Replica;
 import org.balvane.auditlog.consensus.ReplicaConfig;
 import org.balvane.auditlog.consensus.ReplicaHost;
@@ -29,6 +30,7 @@ import org.balvane.auditlog.testkit.liar.LyingHost;
 import org.balvane.auditlog.testkit.simulator.resources.MeshModel;
 import org.balvane.auditlog.testkit.simulator.resources.Processor;
 import org.balvane.auditlog.testkit.simulator.resources.ResourceModel;
+import org.balvane.auditlog.transport.datagram.PathMonitor;
 import org.jspecify.annotations.Nullable;
 
 /** One process: a production {@link Replica} with a simulated clock, processor, network and disk. */
@@ -268,6 +270,16 @@ public final class SimulatedNode implements ReplicaHost, MeshModel.Host {
     void losePower() {
         running = false;
         store.losePower();
+    }
+
+    @Override
+    public PacketCounts getPacketCounts(int peer) {
+        SimulatedNode node = shard.findNode(peer);
+        if (mesh == null || node == null) {
+            return PacketCounts.NONE;
+        }
+        PathMonitor path = mesh.getPath(node.getMesh());
+        return new PacketCounts(path.getReportedPacketCount(), path.getLostPacketCount());
     }
 
     private void runOrDefer(Runnable action) {

@@ -14,6 +14,7 @@ import org.balvane.auditlog.consensus.Replica;
 import org.balvane.auditlog.consensus.message.Ballot;
 import org.balvane.auditlog.consensus.message.CheckpointVote;
 import org.balvane.auditlog.consensus.message.Chunk;
+import org.balvane.auditlog.consensus.message.EarlyPrepare;
 import org.balvane.auditlog.consensus.message.Forward;
 import org.balvane.auditlog.consensus.message.HeaderRequest;
 import org.balvane.auditlog.consensus.message.HistoryMissing;
@@ -83,7 +84,7 @@ class RegressionTest {
     }
 
     @Test
-    void floodingLiarsMakeHonestNodesAskForParityOnVotes() {
+    void floodingLiarsWithoutValidVotesMakeHonestNodesAskForParityOnVotes() {
         Scenario scenario = Scenario.startWithLiars(45, 2);
         scenario.shard.getWorkload().addProducer(scenario.getFollower(), 10);
         Replica replica = scenario.shard.getNode(scenario.getFollower()).getReplica();
@@ -91,6 +92,9 @@ class RegressionTest {
         assertThat(replica.isLosingVotes()).isFalse();
 
         scenario.shard.setLies(Set.of(Lie.FLOOD));
+
+        scenario.network.setFilter((sender, _, message) -> !(scenario.settings.liars.contains(sender)
+                && (message instanceof Prepare || message instanceof EarlyPrepare)));
 
         scenario.waitUntil(replica::isLosingVotes);
     }

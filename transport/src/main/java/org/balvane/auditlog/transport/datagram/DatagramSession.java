@@ -182,6 +182,10 @@ public final class DatagramSession {
         }
     }
 
+    public PathMonitor getPath() {
+        return path;
+    }
+
     private void readBatch(int batchNumber, Bytes batch) {
         FormatException.checkRange("batch length", batch.length(), Feedback.LENGTH, FragmentHeader.MAX_BATCH_LENGTH);
         received = received.withBatch(batchNumber, receivedFragmentCount);

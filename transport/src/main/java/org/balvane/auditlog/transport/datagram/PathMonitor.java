@@ -37,6 +37,10 @@ public final class PathMonitor {
     private final Consumer<DatagramMessage> retransmitter;
     private final Counters counters;
     private long unacknowledgedBytes;
+    private long reportedPacketCount;
+    private long lostPacketCount;
+    private int lastSentCount;
+    private int lastReceivedCount;
 
     private boolean isOpen;
     private int ticksWithoutProgress;
@@ -93,6 +97,16 @@ public final class PathMonitor {
             return;
         }
         ticksWithoutProgress = 0;
+        if (newest.number() == feedback.newestBatch()) {
+            // What was lost while the path was closed says nothing about it now.
+            if (newest.probeLength() == 0) {
+                reportedPacketCount += newest.fragmentCount() - lastSentCount;
+                lostPacketCount +=
+                        (newest.fragmentCount() - lastSentCount) - (feedback.fragmentCount() - lastReceivedCount);
+            }
+            lastSentCount = newest.fragmentCount();
+            lastReceivedCount = feedback.fragmentCount();
+        }
         if (newest.probeLength() > 0) {
             lossEstimator.discardSample();
         } else if (newest.number() == feedback.newestBatch()
@@ -135,6 +149,15 @@ public final class PathMonitor {
         for (SentBatch batch = unacknowledged.poll(); batch != null; batch = unacknowledged.poll()) {
             batch.reliableMessages().forEach(retransmitter);
         }
+    }
+
+    /** Returns the packets on which the peer has reported. */
+    public long getReportedPacketCount() {
+        return reportedPacketCount;
+    }
+
+    public long getLostPacketCount() {
+        return lostPacketCount;
     }
 
     private void tripBreaker(int probeDelayTicks) {

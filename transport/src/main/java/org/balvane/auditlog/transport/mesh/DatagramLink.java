@@ -8,6 +8,7 @@ import org.balvane.auditlog.transport.HostAddresses;
 import org.balvane.auditlog.transport.datagram.DatagramMessage;
 import org.balvane.auditlog.transport.datagram.DatagramSession;
 import org.balvane.auditlog.transport.datagram.DatagramTransport;
+import org.balvane.auditlog.transport.datagram.PathMonitor;
 import org.balvane.auditlog.transport.datagram.SessionKey;
 import org.balvane.auditlog.transport.datagram.SessionListener;
 import org.balvane.auditlog.transport.tls.Identity;
@@ -63,6 +64,11 @@ final class DatagramLink {
     void startExchange(Connection control) {
         receivedKeyCount = 0;
         sendKey(control);
+    }
+
+    @Nullable
+    PathMonitor findPath() {
+        return session == null ? null : session.getPath();
     }
 
     private SessionKey sendKey(Connection control) {

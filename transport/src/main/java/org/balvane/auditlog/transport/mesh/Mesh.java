@@ -20,6 +20,7 @@ import org.balvane.auditlog.transport.Scheduling;
 import org.balvane.auditlog.transport.Sockets;
 import org.balvane.auditlog.transport.datagram.DatagramMessage;
 import org.balvane.auditlog.transport.datagram.DatagramTransport;
+import org.balvane.auditlog.transport.datagram.PathMonitor;
 import org.balvane.auditlog.transport.datagram.Protection;
 import org.balvane.auditlog.transport.tls.Identity;
 import org.jspecify.annotations.Nullable;
@@ -151,6 +152,11 @@ public final class Mesh {
 
     static void logClosure(Connection connection, String reason) {
         LOGGER.debug("The {} connection with {} closed: {}", connection.getPurpose(), connection.getPeer(), reason);
+    }
+
+    /** Returns the datagram path to {@code member}, or null if there is none. */
+    public @Nullable PathMonitor findPath(int member) {
+        return peers[member].findPath();
     }
 
     private void maintainLinks() {

@@ -13,6 +13,7 @@ import org.balvane.auditlog.transport.Purpose;
 import org.balvane.auditlog.transport.RejectedConnectionException;
 import org.balvane.auditlog.transport.datagram.DatagramMessage;
 import org.balvane.auditlog.transport.datagram.DatagramTransport;
+import org.balvane.auditlog.transport.datagram.PathMonitor;
 import org.balvane.auditlog.transport.datagram.SessionKey;
 import org.balvane.auditlog.transport.datagram.SessionListener;
 import org.balvane.auditlog.transport.tls.Identity;
@@ -143,6 +144,11 @@ final class Peer implements ConnectionHandler, SessionListener {
         if (datagrams != null && control.getConnection() == null) {
             datagrams.closeSession();
         }
+    }
+
+    @Nullable
+    PathMonitor findPath() {
+        return datagrams == null ? null : datagrams.findPath();
     }
 
     private void deliverDatagramMessage(int channel, Bytes body) {

@@ -81,6 +81,10 @@ public final class DatagramModel {
         }
     }
 
+    PathMonitor getPath() {
+        return path;
+    }
+
     /** Sends a batch after the tasks that the event loop has queued; without messages it carries only feedback. */
     private void scheduleFlush() {
         if (!isFlushScheduled) {

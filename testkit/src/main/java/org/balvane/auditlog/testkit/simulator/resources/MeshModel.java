@@ -9,6 +9,7 @@ import org.balvane.auditlog.consensus.message.Message;
 import org.balvane.auditlog.format.MemberSet;
 import org.balvane.auditlog.transport.Endpoint;
 import org.balvane.auditlog.transport.Purpose;
+import org.balvane.auditlog.transport.datagram.PathMonitor;
 import org.balvane.auditlog.transport.datagram.Protection;
 import org.balvane.auditlog.transport.mesh.TrafficClass;
 import org.balvane.auditlog.transport.mesh.TrafficPolicy;
@@ -121,6 +122,10 @@ public final class MeshModel {
             });
         }
         flushes.add(new Flush(Math.floorMod(recipient.host.getMember() - host.getMember(), model.memberCount), action));
+    }
+
+    public PathMonitor getPath(MeshModel recipient) {
+        return getPeer(recipient).datagrams().getPath();
     }
 
     private void advanceTick() {

@@ -28,7 +28,7 @@ final class OpenLoopProducer {
     private static final int USUAL_WAIT_MILLIS = 120;
     private static final int TARGET_OUTSTANDING_BUNDLE_COUNT = 12;
 
-    private static final int MAX_BUNDLE_ENTRY_COUNT = 128;
+    private static final int MAX_BUNDLE_ENTRY_COUNT = 64;
     private static final int RESUBMIT_MILLIS = 2000;
 
     /** The entries that were created at one time and end before {@code endSequence}. */
