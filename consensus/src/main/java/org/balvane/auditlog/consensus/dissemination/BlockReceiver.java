@@ -172,7 +172,11 @@ public final class BlockReceiver implements BlockTree.Observer {
     MemberSet getRecipients() {
         MemberSet recipients = context.others.subtract(progress.getPeers(PeerState.CATCHING_UP));
         for (int member : progress.getPeers(PeerState.LAGGING).union(progress.getPeers(PeerState.UNREACHABLE))) {
-            if (uplink.isPathCongested(member) || progress.getSilenceMillis(member) > ProgressTracker.MAX_LAG_MILLIS) {
+            // A peer that has just returned is no longer silent, but is classified only at the next tick.
+            boolean hasJustReturned = progress.isReachable(member)
+                    && progress.getPeers(PeerState.UNREACHABLE).contains(member);
+            long absentMillis = hasJustReturned ? progress.getLagMillis(member) : progress.getSilenceMillis(member);
+            if (uplink.isPathCongested(member) || absentMillis > ProgressTracker.MAX_LAG_MILLIS) {
                 recipients = recipients.without(member);
             }
         }
