@@ -31,7 +31,7 @@ public final class LeaderCodedDissemination implements Dissemination {
     private static final long MAX_CHUNK_BYTES = 192 * 1024;
 
     /** With shorter chunks, headers, parity and votes take over a fifth of a link. */
-    private static final long EFFICIENT_CHUNK_BYTES = (long) 10 * Message.PACKET_BYTES;
+    private static final long EFFICIENT_CHUNK_BYTES = 10L * Message.PACKET_BYTES;
 
     private final class CodedPayload implements Encoding {
         private final int dataChunkCount;

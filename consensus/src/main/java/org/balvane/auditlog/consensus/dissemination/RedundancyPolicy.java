@@ -16,6 +16,9 @@ public final class RedundancyPolicy {
     /** The share of the honest followers whose chunks rebuild a payload, while the others may be withholding theirs. */
     private static final int CAUTIOUS_DATA_CHUNK_PERCENT = 80;
 
+    /** Under saturation bandwidth matters more than the wait for slower relays. */
+    private static final int SATURATED_DATA_CHUNK_PERCENT = 75;
+
     /** A missed certificate outweighs this many complete ones. A minimal quorum of 31 at 2% loss misses 45% of them. */
     private static final int MISS_WEIGHT = 4;
 
@@ -61,7 +64,9 @@ public final class RedundancyPolicy {
         MemberSet relays = progress.getPeers(PeerState.CURRENT);
         int count = isSaturated.getAsBoolean() && !hasDeadline
                 ? Math.max(relays.size(), honestCount)
-                        * Math.max((int) 75, context.config.tuning().dataChunkPercent())
+                        * Math.max(
+                                SATURATED_DATA_CHUNK_PERCENT,
+                                context.config.tuning().dataChunkPercent())
                         / 100
                 : Math.max(relays.size(), honestCount) * context.config.tuning().dataChunkPercent() / 100;
         if (hasDeadline || isHolding(chunkShortageMillis)) {
