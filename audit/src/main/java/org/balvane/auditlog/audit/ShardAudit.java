@@ -227,6 +227,7 @@ final class ShardAudit implements Closeable {
                 segmentCount,
                 anchoredSize,
                 matchedCount,
+                history.getGapEntries().describeGaps(shard),
                 history.getActivations(),
                 history.getTerms(),
                 history.getEligibilityChanges(),

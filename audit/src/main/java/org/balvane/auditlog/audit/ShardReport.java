@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param expiry what a member's signed record says about the missing start of the log, or null
  * @param anchoredSize the entries that an anchor in another shard confirms
  * @param matchedCheckpointCount the checkpoints of receipts and anchors that equal this log's
+ * @param gaps the gap entries, in which gateways state that records of their sources may be missing or repeated
  * @param members the standings that the replay recomputed
  */
 public record ShardReport(
@@ -28,6 +29,7 @@ public record ShardReport(
         long segmentCount,
         long anchoredSize,
         long matchedCheckpointCount,
+        List<String> gaps,
         List<Activation> activations,
         List<Term> terms,
         List<EligibilityChange> eligibilityChanges,

@@ -83,10 +83,14 @@ final class ReportText {
         report.shards().stream()
                 .filter(shard -> shard.expiry() != null)
                 .forEach(shard -> lines.add("shard " + shard.shard() + ": " + shard.expiry()));
+        List<String> gaps =
+                report.shards().stream().flatMap(shard -> shard.gaps().stream()).toList();
+        gaps.forEach(gap -> lines.add("warning: " + gap));
         report.warnings().forEach(warning -> lines.add("warning: " + warning));
         report.findings().forEach(finding -> lines.add("FAILED: " + finding));
         if (report.findings().isEmpty()) {
-            lines.add("OK: " + describeScope(report));
+            lines.add("OK: " + describeScope(report)
+                    + (gaps.isEmpty() ? "" : "; its gap entries say that some records may not have reached it"));
         }
         return String.join("\n", lines) + "\n";
     }
