@@ -259,6 +259,10 @@ final class ClientCommandsIT {
             assertThat(append(writeInput(expected.getKey())).expectExitCode(2).errors())
                     .contains(expected.getValue());
         }
+        Process piped = startAppend(receiptsFile, "/dev/stdin", 120);
+        writeLines(piped, List.of("edited", "two", "three", "four"));
+        piped.getOutputStream().close();
+        assertThat(piped.waitFor()).isEqualTo(2);
         Path input = writeInput("one\ntwo\nthree\nfour\nfive\n");
         Path otherClient = cluster.getDirectory().getMember(1).getClientFile();
         assertThat(Auditlog.run("append", "--client", otherClient, "--key", "k", "--receipts", receiptsFile, input)

@@ -1,5 +1,6 @@
 package org.balvane.auditlog.cli.client;
 
+import java.io.BufferedInputStream;
 import java.io.FileDescriptor;
 import java.io.FileInputStream;
 import java.io.IOException;
@@ -80,7 +81,8 @@ public final class AppendCommand implements Callable<Integer> {
                         ClientOptions.DEFAULT.withMaxBufferedBytes(AppendJob.MAX_PENDING_BYTES))) {
             appendLines(
                     client,
-                    new LineReader(input, isStandardInput ? "standard input" : inputFile.toString(), format),
+                    new BufferedInputStream(input),
+                    isStandardInput ? "standard input" : inputFile.toString(),
                     keyBytes,
                     totalBytes);
         }
@@ -102,14 +104,16 @@ public final class AppendCommand implements Callable<Integer> {
         return Files.size(inputFile);
     }
 
-    private void appendLines(AuditLogClient client, LineReader lines, Bytes keyBytes, long totalBytes)
+    private void appendLines(
+            AuditLogClient client, BufferedInputStream inputStream, String inputName, Bytes keyBytes, long totalBytes)
             throws IOException, InterruptedException, ExecutionException {
         PrintWriter errors = command.commandLine().getErr();
         int shard = client.computeShard(keyBytes);
         ClientId clientId = client.getClientId();
+        LineReader lines = new LineReader(inputStream, inputName, format);
         EntrySource input = new EntrySource(
                 lines,
-                totalBytes > 0 ? inputFile : null,
+                inputStream,
                 keyBytes,
                 isPlaintext ? null : client.getConfig().getSealingDirectory().createSealer(client.getShardCount()));
         if (inputFile.toString().endsWith(".csv")

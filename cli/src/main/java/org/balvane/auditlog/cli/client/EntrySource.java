@@ -1,31 +1,33 @@
 package org.balvane.auditlog.cli.client;
 
+import java.io.BufferedInputStream;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
-import java.io.InputStream;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.HashSet;
 import java.util.Set;
 import org.balvane.auditlog.client.seal.Sealer;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.Entry;
+import org.balvane.auditlog.format.FormatException;
 import org.jspecify.annotations.Nullable;
 
 /** The entries of an {@code append}: one per record, all with one key. Sealing them is repeatable within a session. */
 final class EntrySource {
+    private static final int MAX_SAMPLE_BYTES = 4 << 20;
+
     /** A record before sealing; {@code endPosition} is the input offset after it. */
     record Item(Bytes data, long ordinal, long lineNumber, long endPosition) {}
 
     private final LineReader lines;
-    private final @Nullable Path regularFile;
+    private final BufferedInputStream input;
     private final Bytes key;
     private @Nullable Sealer sealer;
     private @Nullable Item next;
     private long ordinal;
 
-    /** {@code sealer} is null for plaintext, and {@code regularFile} if {@code lines} reads a pipe. */
-    EntrySource(LineReader lines, @Nullable Path regularFile, Bytes key, @Nullable Sealer sealer) {
-        this.regularFile = regularFile;
+    /** {@code sealer} is null for plaintext. {@code lines} reads from {@code input}. */
+    EntrySource(LineReader lines, BufferedInputStream input, Bytes key, @Nullable Sealer sealer) {
+        this.input = input;
         this.lines = lines;
         this.key = key;
         this.sealer = sealer;
@@ -57,17 +59,25 @@ final class EntrySource {
         return InputJournal.computeDigest(key, item.data());
     }
 
-    /** Returns the digests of the first {@code maxCount} records, or none if the input cannot be read again. */
+    /**
+     * Returns the digests of up to {@code maxCount} first records, of those that have arrived with the first byte. It
+     * consumes nothing, and must precede {@link #peek}.
+     */
     Set<Long> sampleDigests(int maxCount) throws IOException {
+        input.mark(MAX_SAMPLE_BYTES);
+        var _ = input.read();
+        input.reset();
+        LineReader sample = lines.withInput(
+                new ByteArrayInputStream(input.readNBytes(Math.min(MAX_SAMPLE_BYTES, input.available()))));
+        input.reset();
         Set<Long> digests = new HashSet<>();
-        if (regularFile != null) {
-            try (InputStream input = Files.newInputStream(regularFile)) {
-                LineReader sample = lines.withInput(input);
-                Bytes data = sample.readLine();
-                for (int count = 0; count < maxCount && data != null; count++, data = sample.readLine()) {
-                    digests.add(InputJournal.computeDigest(key, data));
-                }
+        try {
+            Bytes data = sample.readLine();
+            for (int count = 0; count < maxCount && data != null; count++, data = sample.readLine()) {
+                digests.add(InputJournal.computeDigest(key, data));
             }
+        } catch (FormatException _) {
+            // The sample may end inside a record. The append itself reports one that is malformed.
         }
         return digests;
     }

@@ -284,6 +284,7 @@ final class ReceiptFile implements Closeable {
         if (submitted.getRecordCount() == 0) {
             return true;
         }
+        Set<Long> unmatched = input.sampleDigests(SAMPLE_RECORD_COUNT);
         EntrySource.Item first = input.peek();
         if (first == null) {
             throw createMismatch("its input is now empty");
@@ -291,7 +292,6 @@ final class ReceiptFile implements Closeable {
         if (submitted.readDigest(0) == input.computeDigest(first)) {
             return true;
         }
-        Set<Long> unmatched = input.sampleDigests(SAMPLE_RECORD_COUNT);
         long comparedCount = Math.min(unmatched.size(), submitted.getRecordCount());
         int sharedCount = 0;
         for (int ordinal = 0; ordinal < Math.min(SAMPLE_RECORD_COUNT, submitted.getRecordCount()); ordinal++) {

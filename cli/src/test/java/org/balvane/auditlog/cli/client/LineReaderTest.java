@@ -10,6 +10,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import org.balvane.auditlog.client.input.RecordFormat;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.FormatException;
 import org.balvane.auditlog.format.Limits;
@@ -65,5 +66,14 @@ final class LineReaderTest {
         assertThatThrownBy(() -> readLines("a\n\n" + LONGEST_LINE + "x".repeat(excessLength) + "\nb", 4096))
                 .isInstanceOf(FormatException.class)
                 .hasMessageContainingAll("line 3", "262144");
+    }
+
+    @ParameterizedTest
+    @ValueSource(chars = {',', ';', '\t'})
+    void quotedCsvFieldSpansLinesAfterAnySeparator(char separator) throws IOException {
+        String record = "a,\"b\nc\",d".replace(',', separator);
+        InputStream input = new ByteArrayInputStream((record + "\n").getBytes(StandardCharsets.UTF_8));
+
+        assertThat(new LineReader(input, "input", RecordFormat.CSV).readLine()).isEqualTo(Bytes.fromUtf8(record));
     }
 }

@@ -27,7 +27,7 @@ final class CsvScanner {
                 case AFTER_QUOTE ->
                     switch (next) {
                         case '"' -> State.QUOTED;
-                        case ',' -> State.FIELD_START;
+                        case ',', ';', '\t' -> State.FIELD_START;
                         case '\r' -> State.AFTER_CARRIAGE_RETURN;
                         default -> State.MALFORMED;
                     };
@@ -48,7 +48,8 @@ final class CsvScanner {
         state = State.FIELD_START;
         return switch (last) {
             case QUOTED -> "a quoted CSV field has no closing quote";
-            case MALFORMED -> "a closing CSV quote is followed by another character than a comma or a newline";
+            case MALFORMED ->
+                "a closing CSV quote is followed by another character than a comma, semicolon, tab or newline";
             case BARE_CARRIAGE_RETURN ->
                 "a carriage return outside CSV quotes has no line feed; expected LF or CRLF line ends";
             default -> null;
@@ -57,7 +58,7 @@ final class CsvScanner {
 
     private static State scanUnquoted(byte next) {
         return switch (next) {
-            case ',' -> State.FIELD_START;
+            case ',', ';', '\t' -> State.FIELD_START;
             case '\r' -> State.AFTER_CARRIAGE_RETURN;
             default -> State.UNQUOTED;
         };

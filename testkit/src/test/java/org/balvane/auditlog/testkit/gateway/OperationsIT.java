@@ -264,10 +264,13 @@ class OperationsIT {
             String metrics = gateway.get("monitor", "/metrics").body()
                     + cluster.getProbe(new NodeId(2, 0)).readMetrics();
 
-            // A counter with labels is absent until its first event.
+            // A metric with labels is absent until its first event.
             assertThat(findAll(rules, "(auditlog_\\w+)"))
                     .filteredOn(name -> !metrics.contains("\n" + name))
-                    .isSubsetOf("auditlog_warnings_total", "auditlog_term_changes_total");
+                    .isSubsetOf(
+                            "auditlog_warnings_total",
+                            "auditlog_term_changes_total",
+                            "auditlog_gateway_source_last_gap_timestamp_seconds");
         }
         assertThat(
                         findAll(
