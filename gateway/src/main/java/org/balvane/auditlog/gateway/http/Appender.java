@@ -19,6 +19,7 @@ import org.balvane.auditlog.format.Entry;
 import org.balvane.auditlog.format.FormatException;
 import org.balvane.auditlog.format.receipt.Receipt;
 import org.balvane.auditlog.gateway.GatewayFiles;
+import org.balvane.auditlog.gateway.store.DeliveryRejection;
 import org.balvane.auditlog.gateway.store.Idempotency;
 import org.balvane.auditlog.gateway.store.Position;
 import org.balvane.auditlog.gateway.store.ReceiptStore;
@@ -175,18 +176,25 @@ public final class Appender {
                                     : HttpResponseStatus.SERVICE_UNAVAILABLE,
                             String.valueOf(e.getMessage()),
                             e.mayBeSaved());
+                case DeliveryRejection e ->
+                    createSpooledError(
+                            e.getMessage()
+                                    + "; the entries stay spooled, and cannot be saved until an operator removes the cause",
+                            idempotency);
                 case TimeoutException _ ->
-                    new HttpError(
-                            HttpResponseStatus.SERVICE_UNAVAILABLE,
+                    createSpooledError(
                             "no receipt within " + files.settings().http().timeoutSeconds()
-                                    + " s; the entries stay spooled and will be saved. "
-                                    + (idempotency == null
-                                            ? "A retry appends them again, because the request has no "
-                                                    + IDEMPOTENCY_KEY
-                                            : "Retry with the same " + IDEMPOTENCY_KEY + " to get their receipts"),
-                            true);
+                                    + " s; the entries stay spooled, and the gateway keeps sending them",
+                            idempotency);
                 case Throwable other -> new CompletionException(other);
             };
         });
+    }
+
+    private static HttpError createSpooledError(String detail, @Nullable Idempotency idempotency) {
+        String retryAdvice = idempotency == null
+                ? "A retry appends them again, because the request has no " + IDEMPOTENCY_KEY
+                : "Retry with the same " + IDEMPOTENCY_KEY + " to get their receipts";
+        return new HttpError(HttpResponseStatus.SERVICE_UNAVAILABLE, detail + ". " + retryAdvice, true);
     }
 }

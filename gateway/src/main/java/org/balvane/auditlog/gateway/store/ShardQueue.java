@@ -3,6 +3,7 @@ package org.balvane.auditlog.gateway.store;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -68,6 +69,7 @@ final class ShardQueue {
     private final Map<Long, CompletableFuture<Receipt>> waitersByNumber = new HashMap<>();
     private @Nullable Progress progress;
     private @Nullable Throwable failure;
+    private @Nullable DeliveryRejection rejection;
     private long savedEnd;
     private long durableEnd;
     private long sentBytes;
@@ -146,9 +148,22 @@ final class ShardQueue {
         return savedEnd == durableEnd ? Duration.ZERO : Duration.ofNanos(System.nanoTime() - progressNanos);
     }
 
-    /** Returns null if the receipt of entry {@code number} is stored already. Earlier entries' receipts are stored first. */
+    /** Returns the shard's rejection, if there was one since the last receipt. */
+    synchronized @Nullable DeliveryRejection findRejection() {
+        return rejection;
+    }
+
+    /**
+     * Returns null if the receipt of entry {@code number} is stored already. Earlier entries' receipts are stored first.
+     * The result can fail with a {@link DeliveryRejection}.
+     */
     synchronized @Nullable CompletableFuture<Receipt> findPendingReceipt(long number) {
-        return number < savedEnd ? null : waitersByNumber.computeIfAbsent(number, _ -> new CompletableFuture<>());
+        if (number < savedEnd) {
+            return null;
+        }
+        return rejection != null
+                ? CompletableFuture.failedFuture(rejection)
+                : waitersByNumber.computeIfAbsent(number, _ -> new CompletableFuture<>());
     }
 
     void deliverForever() throws InterruptedException {
@@ -167,12 +182,25 @@ final class ShardQueue {
             if (problem instanceof AppendException error && error.getReason() == AppendException.Reason.CONFLICT) {
                 isSuperseded = true;
             }
+            if (problem instanceof AppendException error && error.getReason() == AppendException.Reason.REJECTED) {
+                recordRejection(new DeliveryRejection(shard, error.getDetail()));
+            }
             if (!lastProblem.equals(problem.getMessage())) {
                 lastProblem = String.valueOf(problem.getMessage());
                 LOG.warn("Shard {}: producer {} keeps its entries and retries: {}", shard, stream.getId(), lastProblem);
             }
             Thread.sleep(RETRY_DELAY);
         }
+    }
+
+    private void recordRejection(DeliveryRejection newRejection) {
+        List<CompletableFuture<Receipt>> waiters;
+        synchronized (this) {
+            rejection = newRejection;
+            waiters = List.copyOf(waitersByNumber.values());
+            waitersByNumber.clear();
+        }
+        waiters.forEach(waiter -> waiter.completeExceptionally(newRejection));
     }
 
     private Progress findNumbering() throws ExecutionException, InterruptedException {
@@ -321,6 +349,7 @@ final class ShardQueue {
                 savedEnd = after.next().number();
             }
             progressNanos = System.nanoTime();
+            rejection = null;
             waiter = waitersByNumber.remove(after.next().number() - 1);
             resolveEntry(length);
         }

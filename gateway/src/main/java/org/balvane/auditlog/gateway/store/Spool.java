@@ -282,6 +282,10 @@ public final class Spool {
                     "the sealed entries have " + length + " bytes; the limit of the spool is " + maxBytes);
         }
         for (ShardQueue target : entries.stream().map(this::getQueue).distinct().toList()) {
+            DeliveryRejection rejection = target.findRejection();
+            if (rejection != null) {
+                throw new SpoolRefusal(SpoolRefusal.Reason.STALLED, String.valueOf(rejection.getMessage()));
+            }
             Duration stallTime = target.getStallTime();
             if (stallTime.compareTo(STALL_LIMIT) > 0) {
                 throw new SpoolRefusal(
