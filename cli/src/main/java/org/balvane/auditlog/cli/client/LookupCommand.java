@@ -53,13 +53,14 @@ public final class LookupCommand implements Callable<Integer> {
     @Option(names = "--complete", description = "Examine every entry of the time range instead of asking an index.")
     boolean complete;
 
-    // Saves about two thirds of a scan's CPU time. It is off because it misses an entry that its own member filed under
+    // Saves about three quarters of a long scan's CPU time. It is off because it misses an entry that its own member
+    // filed under
     // a
     // false tag; turn it on for a long range when the members are trusted that far. See journal/archive-queries.md.
     @Option(
             names = "--tags-only",
             description =
-                    "With --complete: compare sealed entries by tag instead of opening each. As fast as 'audit', but trusts each member to tag its entries correctly.")
+                    "With --complete: compare sealed entries by tag instead of opening each. Nearly as fast as 'audit', but trusts each member to tag its entries correctly.")
     boolean tagsOnly;
 
     private LogSource.@Nullable LookupResult result;

@@ -19,7 +19,7 @@ enum OutputFormat {
     TEXT,
     CSV;
 
-    static final String DESCRIPTION = "json (JSON Lines, the default), text or csv.";
+    static final String DESCRIPTION = "json (JSON Lines), text or csv.";
 
     private static final CsvMapper CSV_MAPPER =
             CsvMapper.builder().enable(CsvWriteFeature.ALWAYS_QUOTE_STRINGS).build();

@@ -4,15 +4,14 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import org.balvane.auditlog.cli.archive.ArchiveLocation;
-import org.balvane.auditlog.cli.source.ArchiveSource;
+import org.balvane.auditlog.cli.archive.ArchiveOptions;
 import org.balvane.auditlog.cli.source.ClusterSource;
 import org.balvane.auditlog.cli.source.LogSource;
-import org.balvane.auditlog.cli.verify.GenesisOption;
 import org.balvane.auditlog.client.seal.KeyRing;
 import org.balvane.auditlog.client.seal.SealingDirectory;
 import org.balvane.auditlog.format.FormatException;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Option;
 
@@ -22,33 +21,21 @@ final class SourceOptions {
     private @Nullable ClientMixin client;
 
     @ArgGroup(exclusive = false, heading = "From an archive, with no cluster:%n")
-    private @Nullable ArchiveGroup archive;
+    private @Nullable ArchiveOptions archive;
 
     @Option(
             names = "--sealing-directory",
+            showDefaultValue = CommandLine.Help.Visibility.NEVER,
             paramLabel = "D",
             description = "A directory with identities or a member's tag.secret, besides the client's own. Repeatable.")
     private List<Path> sealingPaths = List.of();
-
-    static final class ArchiveGroup extends GenesisOption {
-        @Option(
-                names = "--archive",
-                required = true,
-                paramLabel = "LOCATION",
-                description = "A directory, or s3://BUCKET/PREFIX.")
-        private String location;
-
-        @Option(names = "--s3-config", paramLabel = "FILE", description = ArchiveLocation.S3_CONFIG_DESCRIPTION)
-        private @Nullable Path s3ConfigFile;
-    }
 
     LogSource openSource() throws IOException {
         if (client != null && archive == null) {
             return new ClusterSource(client.openClient());
         }
         if (archive != null && client == null) {
-            return new ArchiveSource(
-                    archive.readChain(), new ArchiveLocation(archive.location, archive.s3ConfigFile).openArchive());
+            return archive.openSource();
         }
         throw new FormatException("expected either --client, or --genesis with --archive");
     }
