@@ -20,6 +20,7 @@ import org.balvane.auditlog.format.ConfigurationChain;
 import org.balvane.auditlog.format.Decoder;
 import org.balvane.auditlog.format.Encoder;
 import org.balvane.auditlog.format.Evidence;
+import org.balvane.auditlog.format.FormatException;
 import org.balvane.auditlog.format.UnknownEpochException;
 import org.balvane.auditlog.format.VerificationException;
 import org.balvane.auditlog.format.json.TextFiles;
@@ -37,6 +38,7 @@ public final class Audit implements Closeable {
     private final ScratchFile anchorRows = new ScratchFile(ANCHOR_ROW_LENGTH);
     private final List<Finding> findings = new ArrayList<>();
     private final List<String> warnings = new ArrayList<>();
+    private final EquivocationSearch equivocations = new EquivocationSearch();
     private ConfigurationChain chain;
     private long anchorCount;
     private long receiptCount;
@@ -59,6 +61,7 @@ public final class Audit implements Closeable {
         try (Audit audit = new Audit(genesis, options)) {
             audit.addSegments(genesis, inventory, onProgress);
             audit.addExpiryRecords(inventory.getExpiryRecords());
+            audit.addRetainedHeaders(inventory);
             audit.checkAnchors();
             for (Path file : options.receiptFiles()) {
                 try {
@@ -160,11 +163,22 @@ public final class Audit implements Closeable {
                             file.path() + ": " + e.getMessage()));
             return;
         }
+        equivocations.addSegment(file, segment);
         if (getShard(shard).addValid(file, segment) && options.wholeCluster()) {
             Encoder rows = new Encoder();
             segment.anchors().forEach(rows::write);
             anchorRows.writeRows(anchorCount, rows.toBytes());
             anchorCount += segment.anchors().size();
+        }
+    }
+
+    private void addRetainedHeaders(SegmentInventory inventory) throws IOException {
+        for (Path directory : inventory.getDataDirectories()) {
+            try {
+                equivocations.addDataDirectory(directory);
+            } catch (FormatException e) {
+                warnings.add("damaged headers were not searched for equivocation: " + e.getMessage());
+            }
         }
     }
 
@@ -244,6 +258,13 @@ public final class Audit implements Closeable {
                         new Finding(Finding.Kind.MISSING_SHARD, shard, 1, 0, "no segment of this shard was found"));
             }
         }
+        equivocations.findProofs(chain, evidence).forEach((name, proof) -> {
+            evidence.add(proof);
+            warnings.add(
+                    "member " + name + " signed conflicting headers in shard "
+                            + proof.first().header().origin().shard()
+                            + ", and no audited log holds the proof: write it with 'audit --export' and send it with 'evidence --submit'");
+        });
         findings.sort(Finding.ORDER);
         return new AuditReport(
                 findings,

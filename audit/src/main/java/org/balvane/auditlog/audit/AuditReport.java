@@ -11,7 +11,7 @@ import org.balvane.auditlog.format.Evidence;
  * @param warnings the limits of what was proved
  * @param receiptsInLog false if a receipt is of a shard or of a part of the log that was not read
  * @param chain genesis and every configuration found
- * @param evidence the proofs of equivocation in the log
+ * @param evidence the proofs of equivocation in the log, and those that stored but uncommitted headers yield
  */
 public record AuditReport(
         List<Finding> findings,

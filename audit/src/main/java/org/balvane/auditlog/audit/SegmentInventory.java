@@ -20,6 +20,7 @@ import org.balvane.auditlog.storage.SegmentFiles;
 /** The segment files, prune markers and expiry records below some paths: any mix of data directories, archives and single segments. */
 public final class SegmentInventory {
     private final List<SegmentFile> files = new ArrayList<>();
+    private final List<Path> dataDirectories = new ArrayList<>();
     private final Map<Path, Long> prunedHeightsByDirectory = new HashMap<>();
     private final List<Path> expiryRecords = new ArrayList<>();
     private long byteCount;
@@ -52,6 +53,10 @@ public final class SegmentInventory {
         return byteCount;
     }
 
+    List<Path> getDataDirectories() {
+        return dataDirectories;
+    }
+
     /** Returns the greatest height that a prune marker names in the data directory of {@code file}. Markers are not signed. */
     long getPrunedHeight(SegmentFile file) {
         return prunedHeightsByDirectory.entrySet().stream()
@@ -69,6 +74,7 @@ public final class SegmentInventory {
                 if (!SegmentFiles.isDataDirectory(directory)) {
                     return FileVisitResult.CONTINUE;
                 }
+                dataDirectories.add(directory);
                 addFiles(directory);
                 expiryRecords.addAll(SegmentFiles.listExpiryRecords(directory));
                 SegmentFiles.listPruned(directory)

@@ -5,6 +5,7 @@ import java.util.Set;
 import org.balvane.auditlog.format.BlockHeader;
 import org.balvane.auditlog.format.Checkpoint;
 import org.balvane.auditlog.format.Hash;
+import org.balvane.auditlog.format.SignedHeader;
 import org.balvane.auditlog.ledger.LedgerState;
 
 /** The outcome of verifying one segment by itself. */
@@ -20,12 +21,14 @@ sealed interface SegmentResult {
      * @param start the header before the first block
      * @param checkpointDigests one {@link CheckpointTable#computeDigest} per height, from {@code start} to {@code end}
      * @param uncommitted the checkpoints that would certify the intact blocks after {@code end}
+     * @param uncommittedHeaders the unverified headers of the stored blocks that the segment does not commit
      */
     record Valid(
             BlockHeader start,
             LedgerState end,
             List<Hash> checkpointDigests,
             Set<Checkpoint> uncommitted,
+            List<SignedHeader> uncommittedHeaders,
             List<AnchorRow> anchors,
             ShardHistory history)
             implements SegmentResult {}

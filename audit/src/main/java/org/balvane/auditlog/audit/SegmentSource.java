@@ -1,10 +1,12 @@
 package org.balvane.auditlog.audit;
 
 import java.io.IOException;
+import java.util.List;
 import java.util.Objects;
 import org.balvane.auditlog.format.Block;
 import org.balvane.auditlog.format.CertifiedCheckpoint;
 import org.balvane.auditlog.format.CertifiedHeader;
+import org.balvane.auditlog.format.SignedHeader;
 import org.balvane.auditlog.format.Snapshot;
 import org.balvane.auditlog.format.VerificationException;
 import org.balvane.auditlog.storage.SegmentFile;
@@ -38,6 +40,17 @@ final class SegmentSource {
             }
         }
         throw createChangedException(file, height);
+    }
+
+    /** Returns no header if the file is an open segment without blocks that its node has deleted. */
+    static List<SignedHeader> readCommittedHeaders(SegmentFile file) throws IOException, VerificationException {
+        SegmentFile current = findCurrent(file);
+        if (current == null) {
+            return List.of();
+        }
+        try (SegmentReader reader = SegmentReader.open(current)) {
+            return reader.readSignedHeaders(true);
+        }
     }
 
     /** Returns the first stored checkpoint at or above {@code height} of a verified segment. */

@@ -139,7 +139,13 @@ final class SegmentVerifier {
             verifyChainEnds(previous, state);
         }
         return new SegmentResult.Valid(
-                start, state, checkpointDigests, findUncommitted(reader, state), anchors, history);
+                start,
+                state,
+                checkpointDigests,
+                findUncommitted(reader, state),
+                reader.readSignedHeaders(false),
+                anchors,
+                history);
     }
 
     /** A node stores a block before it learns of the block's checkpoint, so a killed node may lack only the latter. */

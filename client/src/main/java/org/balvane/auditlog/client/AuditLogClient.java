@@ -258,6 +258,12 @@ public final class AuditLogClient implements AutoCloseable {
         call(shard, null, new Request.SubmitConfiguration(configuration));
     }
 
+    /** Offers a proof of equivocation to one node of {@code shard}. The ban is in force once a checkpoint lists it. */
+    public void submitEvidence(int shard, @Nullable Integer member, Evidence evidence)
+            throws IOException, VerificationException, InterruptedException {
+        call(shard, member, new Request.SubmitEvidence(evidence));
+    }
+
     /** Returns the verified proofs of equivocation that one node holds: that of {@code member}, or any if it is null. */
     public List<Evidence> fetchEvidence(int shard, @Nullable Integer member)
             throws IOException, VerificationException, InterruptedException {

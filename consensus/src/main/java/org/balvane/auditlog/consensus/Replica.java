@@ -27,6 +27,7 @@ import org.balvane.auditlog.consensus.message.EarlyPrepare;
 import org.balvane.auditlog.consensus.message.Escalation;
 import org.balvane.auditlog.consensus.message.Forward;
 import org.balvane.auditlog.consensus.message.ForwardRequest;
+import org.balvane.auditlog.consensus.message.HeaderOffer;
 import org.balvane.auditlog.consensus.message.HeaderReply;
 import org.balvane.auditlog.consensus.message.HeaderRequest;
 import org.balvane.auditlog.consensus.message.Heartbeat;
@@ -75,6 +76,7 @@ import org.balvane.auditlog.consensus.safety.CommitVoter;
 import org.balvane.auditlog.consensus.safety.Committer;
 import org.balvane.auditlog.consensus.safety.Convictions;
 import org.balvane.auditlog.consensus.safety.Elector;
+import org.balvane.auditlog.consensus.safety.EquivocationDetector;
 import org.balvane.auditlog.consensus.safety.HeaderRegistry;
 import org.balvane.auditlog.consensus.safety.PendingBlock;
 import org.balvane.auditlog.consensus.safety.PrepareTally;
@@ -131,6 +133,7 @@ public final class Replica {
     private final InclusionTimers inclusion;
     private final RecordPool records;
     private final Convictions convictions;
+    private final EquivocationDetector equivocations;
     private final HeaderRegistry headers;
     private final BlockServer server;
     private final StatusExchange status;
@@ -179,7 +182,9 @@ public final class Replica {
         inclusion = new InclusionTimers(context, tree, votes, health, timeouts);
         records = new RecordPool(context, tree, votes, inclusion);
         convictions = new Convictions(context, tree, votes, records::publish);
-        headers = new HeaderRegistry(context, convictions);
+        equivocations = new EquivocationDetector(context, tree, convictions);
+        equivocations.loadHeaders(stored.retainedHeaders());
+        headers = new HeaderRegistry(context, convictions, equivocations);
         server = new BlockServer(context, peers, tree, headers, uplink::hasRoom);
         status = new StatusExchange(context, peers, tree, votes, head, server);
         validator = new BlockValidator(context, tree);
@@ -446,6 +451,7 @@ public final class Replica {
         switch (message) {
             case Escalation escalation -> censorship.onEscalation(sender, escalation);
             case RecordOffer offer -> acceptRecord(sender, offer.record());
+            case HeaderOffer offer -> headers.compare(sender, offer.header());
             case Status peerStatus -> status.onStatus(sender, peerStatus);
             case Suspicion suspicion -> terms.onSuspicion(sender, suspicion);
             case TermAnnouncement announcement -> terms.onProof(sender, announcement.proof());
@@ -502,6 +508,7 @@ public final class Replica {
     private void tick() {
         context.schedule(Context.TICK_MILLIS, this::tick);
         context.selectSigner();
+        equivocations.tick();
         health.tick();
         progress.update(head.getHeight(), health.getUnpausedMillis(), estimator.getPeerHopMillis());
         progress.getPeers(PeerState.UNREACHABLE).forEach(estimator::discardSample);
@@ -556,6 +563,7 @@ public final class Replica {
         checkpointTally.onCheckpoint();
         records.onCheckpoint();
         convictions.onCheckpoint(blocks);
+        equivocations.onCheckpoint(blocks);
         forwarder.onCheckpoint(isNewEpoch);
         censorship.onCheckpoint(blocks, isNewEpoch);
         inclusion.onCheckpoint();

@@ -7,6 +7,7 @@ import org.balvane.auditlog.format.Block;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.CertifiedHeader;
 import org.balvane.auditlog.format.CertifiedRange;
+import org.balvane.auditlog.format.RetainedHeaders;
 import org.balvane.auditlog.format.Snapshot;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +21,9 @@ public interface ReplicaStore {
 
     /** Atomically replaces the vote state (at most 128 KiB). The replica has at most one such write outstanding. */
     void writeVoteState(Bytes voteState, Runnable onDurable);
+
+    /** Atomically replaces the retained headers. The replica has at most one such write outstanding. */
+    void writeRetainedHeaders(RetainedHeaders headers, Runnable onDurable);
 
     /**
      * Appends durable {@code blocks} to the log; {@code certified} is the header of the last. Other stored blocks at

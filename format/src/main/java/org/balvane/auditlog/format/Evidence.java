@@ -33,6 +33,11 @@ public record Evidence(SignedHeader first, SignedHeader second) implements Contr
         return first.header().epoch();
     }
 
+    /** Returns the name that the accused member had when it signed. Requires that {@code chain} has reached that epoch. */
+    public String getAccusedName(ConfigurationChain chain) {
+        return chain.getConfiguration(getEpoch()).members().get(getAccused()).name();
+    }
+
     /** Verifies the proof, which may come from any shard and epoch of {@code chain}. */
     public void verify(ConfigurationChain chain) throws VerificationException {
         if (!isConflict(first.header(), second.header())) {

@@ -16,6 +16,15 @@ public record SignedHeader(BlockHeader header, Signature signature) implements E
                 && committee.isSignedBy(header.leader(), header.getSignedMessage(), signature);
     }
 
+    /** Like {@link #isAuthentic(Committee)}, for a header of any shard and epoch of {@code chain}. */
+    public boolean isAuthentic(ConfigurationChain chain) {
+        try {
+            return isAuthentic(chain.findCommittee(header.origin(), header.epoch()));
+        } catch (VerificationException _) {
+            return false;
+        }
+    }
+
     @Override
     public void writeTo(Encoder encoder) {
         encoder.write(header).write(signature);

@@ -55,7 +55,12 @@ final class BlockRecord {
 
     /** Reads the header of a record without checking the record's checksum. */
     static BlockHeader readHeader(ReadableFile input, DiskRecord.Frame frame) throws IOException {
-        return BlockHeader.readFrom(new Decoder(frame.readBodyPrefix(input, MAX_HEADER_BYTES)));
+        return readSignedHeader(input, frame).header();
+    }
+
+    /** Like {@link #readHeader}, with the leader's signature. */
+    static SignedHeader readSignedHeader(ReadableFile input, DiskRecord.Frame frame) throws IOException {
+        return SignedHeader.readFrom(new Decoder(frame.readBodyPrefix(input, MAX_HEADER_BYTES)));
     }
 
     /**

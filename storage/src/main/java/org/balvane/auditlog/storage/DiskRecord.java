@@ -25,7 +25,8 @@ record DiskRecord(Type type, List<Bytes> bodyParts) {
         BLOCK,
         CHECKPOINT,
         SNAPSHOT,
-        INDEX
+        INDEX,
+        HEADERS
     }
 
     /** A frame whose own checksum is valid. */

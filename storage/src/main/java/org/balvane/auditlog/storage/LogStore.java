@@ -20,6 +20,7 @@ import org.balvane.auditlog.format.FormatException;
 import org.balvane.auditlog.format.Handover;
 import org.balvane.auditlog.format.Hash;
 import org.balvane.auditlog.format.Origin;
+import org.balvane.auditlog.format.RetainedHeaders;
 import org.balvane.auditlog.format.Snapshot;
 import org.jspecify.annotations.Nullable;
 
@@ -51,11 +52,14 @@ public final class LogStore implements Closeable {
     private final long segmentBytes;
     private final LogWriter logWriter;
     private final VoteWriter voteWriter;
+    private final StoreHealth health;
+    private final RetainedHeaders recoveredHeaders;
     private final RecentBlocks recentBlocks = new RecentBlocks();
     private final LogHistory history;
     private final HistoryMaintenance maintenance;
     private final AtomicBoolean closed = new AtomicBoolean();
     private @Nullable RecoveredState recoveredState;
+    private volatile @Nullable Thread headerWriter;
     private OpenSegment segment;
     private long sealLength;
     private boolean sealRequested;
@@ -73,11 +77,12 @@ public final class LogStore implements Closeable {
         this.segmentBytes = segmentBytes;
         Recovery.Result result = new Recovery(catalog, member, listener).recover();
         recoveredState = result.state();
+        recoveredHeaders = RetainedHeaderFile.recover(catalog.getDisk(), catalog.getLayout(), listener);
         segment = result.segment();
         sealLength = segmentBytes;
         storedCheckpointHeight = segment.getCommittedHeight();
         publishIndex();
-        StoreHealth health = new StoreHealth(listener);
+        health = new StoreHealth(listener);
         VoteFile voteFile = new VoteFile(catalog.getDisk(), catalog.getLayout());
         try {
             logWriter = new LogWriter(catalog, health, result.slot().syncedPosition());
@@ -137,6 +142,11 @@ public final class LogStore implements Closeable {
         return state;
     }
 
+    /** Returns the retained headers that the directory held when it was opened. */
+    public RetainedHeaders getRecoveredHeaders() {
+        return recoveredHeaders;
+    }
+
     public LogHistory getHistory() {
         return history;
     }
@@ -158,6 +168,16 @@ public final class LogStore implements Closeable {
     /** Atomically replaces the vote state, of at most 128 KiB. Call it again only after {@code onDurable}. */
     public void writeVoteState(Bytes voteState, Runnable onDurable) {
         voteWriter.write(voteState, onDurable);
+    }
+
+    /** Atomically replaces the retained headers. Call it again only after {@code onDurable}. */
+    public synchronized void writeRetainedHeaders(RetainedHeaders headers, Runnable onDurable) {
+        if (!closed.get()) {
+            headerWriter = health.startThread("header-writer", Thread.NORM_PRIORITY, () -> {
+                RetainedHeaderFile.write(catalog.getDisk(), catalog.getLayout(), headers);
+                health.acknowledge(onDurable);
+            });
+        }
     }
 
     /**
@@ -218,6 +238,10 @@ public final class LogStore implements Closeable {
         try (lock) {
             logWriter.stop();
             voteWriter.stop();
+            Thread lastHeaderWriter = headerWriter;
+            if (lastHeaderWriter != null) {
+                lastHeaderWriter.join();
+            }
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
             throw new InterruptedIOException(

@@ -2,6 +2,8 @@ package org.balvane.auditlog.storage;
 
 import java.io.Closeable;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Consumer;
 import org.balvane.auditlog.format.Block;
 import org.balvane.auditlog.format.Bytes;
@@ -10,6 +12,7 @@ import org.balvane.auditlog.format.Decoder;
 import org.balvane.auditlog.format.FormatException;
 import org.balvane.auditlog.format.Hash;
 import org.balvane.auditlog.format.Origin;
+import org.balvane.auditlog.format.SignedHeader;
 import org.balvane.auditlog.format.Snapshot;
 import org.jspecify.annotations.Nullable;
 
@@ -120,6 +123,17 @@ public final class SegmentReader implements Closeable {
                 consumer.accept(scan.readBlock(block));
             }
         }
+    }
+
+    /** Returns the unverified headers of the committed blocks, or of all the other stored blocks. Reads no payload. */
+    public List<SignedHeader> readSignedHeaders(boolean isCommitted) throws IOException {
+        List<SignedHeader> headers = new ArrayList<>();
+        for (SegmentScan.BlockLocation block : scan.getBlocks()) {
+            if (block.equals(scan.findCommittedBlock(block.height())) == isCommitted) {
+                headers.add(BlockRecord.readSignedHeader(input, block.frame()));
+            }
+        }
+        return headers;
     }
 
     @Override

@@ -180,7 +180,7 @@ final class SegmentScan {
                                 .header()
                                 .height(),
                         frame);
-            case START, INDEX ->
+            case START, INDEX, HEADERS ->
                 throw new FormatException(
                         "the " + frame.type() + " record at offset " + frame.offset() + " is not allowed there");
         }

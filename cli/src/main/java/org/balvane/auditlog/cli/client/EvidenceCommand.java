@@ -3,6 +3,7 @@ package org.balvane.auditlog.cli.client;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.Callable;
@@ -12,6 +13,7 @@ import org.balvane.auditlog.format.Evidence;
 import org.balvane.auditlog.format.VerificationException;
 import org.balvane.auditlog.format.json.EvidenceFile;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -20,7 +22,8 @@ import picocli.CommandLine.Spec;
 
 @Command(
         name = "evidence",
-        description = "Exports the proofs of equivocation that the nodes hold, and prints their files.")
+        description =
+                "Exports the proofs of equivocation that the nodes hold, and prints their files; or submits a proof.")
 public final class EvidenceCommand implements Callable<Integer> {
     @Spec
     CommandSpec spec;
@@ -28,8 +31,21 @@ public final class EvidenceCommand implements Callable<Integer> {
     @Mixin
     ClientMixin clientOptions;
 
-    @Option(names = "--output-directory", required = true, paramLabel = "D")
-    Path directory;
+    @ArgGroup(multiplicity = "1")
+    Action action = new Action();
+
+    static final class Action {
+        @Option(names = "--output-directory", paramLabel = "D", description = "Export the proofs to this directory.")
+        @Nullable
+        Path outputDirectory;
+
+        @Option(
+                names = "--submit",
+                paramLabel = "FILE",
+                description = "Verify this evidence file and offer it to every shard.")
+        @Nullable
+        Path submittedFile;
+    }
 
     @Option(names = "--node", paramLabel = "M", description = "Ask this member's nodes instead of the home member's.")
     @Nullable
@@ -37,6 +53,28 @@ public final class EvidenceCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, VerificationException, InterruptedException {
+        if (action.submittedFile != null) {
+            submitProof(action.submittedFile);
+        } else {
+            exportProofs(Objects.requireNonNull(action.outputDirectory));
+        }
+        return ExitCode.SUCCESS;
+    }
+
+    private void submitProof(Path file) throws IOException, VerificationException, InterruptedException {
+        try (AuditLogClient client = clientOptions.openClient()) {
+            EvidenceFile.Conviction conviction = EvidenceFile.verify(file, client.getConfigurations());
+            for (int shard = 0; shard < client.getShardCount(); shard++) {
+                client.submitEvidence(shard, member, conviction.evidence());
+            }
+            spec.commandLine()
+                    .getOut()
+                    .println("a node of every shard accepted the proof against member "
+                            + conviction.member().name() + "; 'auditlog status' shows the ban once it is logged");
+        }
+    }
+
+    private void exportProofs(Path directory) throws IOException, VerificationException, InterruptedException {
         Files.createDirectories(directory);
         Set<Path> files = new TreeSet<>();
         try (AuditLogClient client = clientOptions.openClient()) {
@@ -51,6 +89,5 @@ public final class EvidenceCommand implements Callable<Integer> {
                 .getErr()
                 .println("exported " + files.size()
                         + " proofs of equivocation, from one node of each shard; 'status' lists the bans in the log");
-        return ExitCode.SUCCESS;
     }
 }

@@ -41,7 +41,7 @@ public final class AuditCommand implements Callable<Integer> {
     @Option(
             names = "--export",
             paramLabel = "DIRECTORY",
-            description = "Write genesis.json, configurations.json and the evidence found in the log.")
+            description = "Write genesis.json, configurations.json and the proofs of equivocation found.")
     private @Nullable Path exportDirectory;
 
     @Override

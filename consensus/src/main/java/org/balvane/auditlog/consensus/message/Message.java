@@ -27,6 +27,7 @@ public sealed interface Message extends Encodable
                 LockReply,
                 HeaderRequest,
                 HeaderReply,
+                HeaderOffer,
                 RangeRequest,
                 RangeReply,
                 PayloadRequest,
@@ -56,6 +57,7 @@ public sealed interface Message extends Encodable
             .register(16, LockReply.class, LockReply::readFrom)
             .register(17, HeaderRequest.class, HeaderRequest::readFrom)
             .register(18, HeaderReply.class, HeaderReply::readFrom)
+            .register(40, HeaderOffer.class, HeaderOffer::readFrom)
             .register(19, RangeRequest.class, RangeRequest::readFrom)
             .register(20, RangeReply.class, RangeReply::readFrom, RangeReply.MAX_HEADER_BYTES)
             .register(21, PayloadRequest.class, PayloadRequest::readFrom)

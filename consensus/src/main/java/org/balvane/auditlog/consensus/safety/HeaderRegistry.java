@@ -31,15 +31,17 @@ public final class HeaderRegistry {
 
     private final Context context;
     private final Convictions convictions;
+    private final EquivocationDetector detector;
 
     /** The comparator ignores the hash. */
     private final NavigableMap<BlockId, Registration> bySlot = new TreeMap<>(BlockId.ORDER);
 
     private final Map<BlockKey, Registration> byKey = new HashMap<>();
 
-    public HeaderRegistry(Context context, Convictions convictions) {
+    public HeaderRegistry(Context context, Convictions convictions, EquivocationDetector detector) {
         this.context = context;
         this.convictions = convictions;
+        this.detector = detector;
     }
 
     public @Nullable SignedHeader find(BlockKey key) {
@@ -63,13 +65,14 @@ public final class HeaderRegistry {
 
     /** Adds an authentic header of an elected leader. Returns null if its slot holds a different one. */
     public @Nullable Registration register(SignedHeader signedHeader) {
-        compare(context.self, signedHeader);
+        compareWithNeighbors(context.self, signedHeader);
         BlockHeader header = signedHeader.header();
         if (!bySlot.containsKey(getSlot(header))) {
             Registration registration =
                     new Registration(signedHeader, new BlockKey(header.height(), header.computeHash()));
             bySlot.put(getSlot(header), registration);
             byKey.put(registration.key, registration);
+            detector.addProposedHeader(signedHeader);
             if (bySlot.size() > CAPACITY) {
                 byKey.remove(bySlot.pollFirstEntry().getValue().key);
             }
@@ -77,8 +80,15 @@ public final class HeaderRegistry {
         return findRegistration(header);
     }
 
-    /** Convicts the signer if an unverified header from {@code sender} conflicts with a registered one. */
+    /** Convicts the signer if an unverified header from {@code sender} conflicts with any other, now or later. */
     public void compare(int sender, SignedHeader signedHeader) {
+        if (findRegistration(signedHeader.header()) == null) {
+            compareWithNeighbors(sender, signedHeader);
+            detector.addRelayedHeader(sender, signedHeader);
+        }
+    }
+
+    private void compareWithNeighbors(int sender, SignedHeader signedHeader) {
         BlockId slot = getSlot(signedHeader.header());
         for (Map.Entry<BlockId, Registration> neighbor :
                 Arrays.asList(bySlot.floorEntry(slot), bySlot.higherEntry(slot))) {

@@ -10,6 +10,7 @@ import org.balvane.auditlog.format.Block;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.CertifiedHeader;
 import org.balvane.auditlog.format.CertifiedRange;
+import org.balvane.auditlog.format.RetainedHeaders;
 import org.balvane.auditlog.format.Snapshot;
 import org.balvane.auditlog.storage.HistoryUnavailableException;
 import org.balvane.auditlog.storage.LogStore;
@@ -31,7 +32,13 @@ public final class DiskReplicaStore implements ReplicaStore {
     /** Returns what the disk held when the store was opened. It can be called once. */
     public StoredState takeStoredState() {
         RecoveredState state = store.takeRecoveredState();
-        return new StoredState(state.intact(), state.voteState(), state.snapshot(), state.blocks(), state.checkpoint());
+        return new StoredState(
+                state.intact(),
+                state.voteState(),
+                state.snapshot(),
+                state.blocks(),
+                state.checkpoint(),
+                store.getRecoveredHeaders());
     }
 
     @Override
@@ -42,6 +49,11 @@ public final class DiskReplicaStore implements ReplicaStore {
     @Override
     public void writeVoteState(Bytes voteState, Runnable onDurable) {
         store.writeVoteState(voteState, () -> replicaExecutor.execute(onDurable));
+    }
+
+    @Override
+    public void writeRetainedHeaders(RetainedHeaders headers, Runnable onDurable) {
+        store.writeRetainedHeaders(headers, () -> replicaExecutor.execute(onDurable));
     }
 
     @Override

@@ -8,6 +8,7 @@ import org.balvane.auditlog.format.Block;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.CertifiedHeader;
 import org.balvane.auditlog.format.CertifiedRange;
+import org.balvane.auditlog.format.RetainedHeaders;
 import org.balvane.auditlog.format.Snapshot;
 import org.jspecify.annotations.Nullable;
 
@@ -21,6 +22,11 @@ public record MeasuredStore(ReplicaStore delegate, NodeMetrics metrics) implemen
     @Override
     public void writeVoteState(Bytes voteState, Runnable onDurable) {
         delegate.writeVoteState(voteState, metrics.measureSync("vote", onDurable));
+    }
+
+    @Override
+    public void writeRetainedHeaders(RetainedHeaders headers, Runnable onDurable) {
+        delegate.writeRetainedHeaders(headers, onDurable);
     }
 
     @Override

@@ -15,11 +15,9 @@ import org.balvane.auditlog.format.Bundle;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.CertifiedCheckpoint;
 import org.balvane.auditlog.format.CertifiedHeader;
-import org.balvane.auditlog.format.ConfigurationChain;
+import org.balvane.auditlog.format.Evidence;
 import org.balvane.auditlog.format.FormatException;
 import org.balvane.auditlog.format.ProducerId;
-import org.balvane.auditlog.format.SignedConfiguration;
-import org.balvane.auditlog.format.VerificationException;
 import org.balvane.auditlog.node.service.ReceiptTracker.LoggedBundle;
 import org.balvane.auditlog.storage.HistoryUnavailableException;
 import org.balvane.auditlog.storage.LogHistory;
@@ -45,6 +43,7 @@ public final class ClientService implements Acceptor, AutoCloseable {
     private final FreshnessGate gate;
     private final PageServer pages;
     private final WorkQueue proofs;
+    private final RecordAdmission records;
     private final Set<ClientSession> sessions = new HashSet<>();
     private final Map<ClientSession, BundleAdmission> producers = new LinkedHashMap<>();
     private final Future<?> ticker;
@@ -55,6 +54,7 @@ public final class ClientService implements Acceptor, AutoCloseable {
         this.gate = new FreshnessGate(context);
         this.pages = new PageServer(history, host, replica::isCongested);
         this.proofs = new WorkQueue(host.loop(), host.blockingExecutor(), 1);
+        this.records = new RecordAdmission(context, host);
         this.ticker = host.loop()
                 .scheduleWithFixedDelay(this::checkTimeouts, TICK_MILLIS, TICK_MILLIS, TimeUnit.MILLISECONDS);
     }
@@ -208,8 +208,8 @@ public final class ClientService implements Acceptor, AutoCloseable {
             case Request.GetStatus _ -> session.respond(requestId, replica.getStatus());
             case Request.GetEvidence _ -> session.respond(requestId, new Response.EvidenceList(replica.getEvidence()));
             case Request.HandOver _ -> handOver(session, requestId);
-            case Request.SubmitConfiguration(SignedConfiguration configuration) ->
-                submitConfiguration(session, requestId, configuration);
+            case Request.SubmitConfiguration(Bytes encoded) -> records.submitConfiguration(session, requestId, encoded);
+            case Request.SubmitEvidence(Evidence evidence) -> records.submitEvidence(session, requestId, evidence);
         }
     }
 
@@ -252,31 +252,5 @@ public final class ClientService implements Acceptor, AutoCloseable {
                             + context.origin().shard());
         }
         session.respond(requestId, new Response.Accepted());
-    }
-
-    private void submitConfiguration(ClientSession session, long requestId, SignedConfiguration configuration) {
-        context.requireCheckpoint();
-        ConfigurationChain active = context.replica().getState().getConfigurations();
-        context.verifications()
-                .submit(
-                        session,
-                        () -> {
-                            try {
-                                return active.extendAll(List.of(configuration));
-                            } catch (VerificationException e) {
-                                boolean skipsEpoch =
-                                        configuration.configuration().epoch() > active.getEpoch() + 1;
-                                throw new RefusalException(
-                                        skipsEpoch ? RefusalReason.BEHIND : RefusalReason.INVALID,
-                                        String.valueOf(e.getMessage()));
-                            }
-                        },
-                        extended -> {
-                            if (extended.getEpoch() > active.getEpoch()) {
-                                context.replica().submitConfiguration(configuration);
-                            }
-                            session.respond(requestId, new Response.Accepted());
-                        },
-                        refusal -> session.respond(requestId, refusal));
     }
 }

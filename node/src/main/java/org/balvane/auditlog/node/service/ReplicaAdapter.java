@@ -14,10 +14,10 @@ import org.balvane.auditlog.consensus.TermChange;
 import org.balvane.auditlog.format.Bundle;
 import org.balvane.auditlog.format.CertifiedHeader;
 import org.balvane.auditlog.format.ClientCertificate;
+import org.balvane.auditlog.format.ControlRecord;
 import org.balvane.auditlog.format.Evidence;
 import org.balvane.auditlog.format.Handover;
 import org.balvane.auditlog.format.ProducerId;
-import org.balvane.auditlog.format.SignedConfiguration;
 import org.balvane.auditlog.ledger.LedgerState;
 import org.balvane.auditlog.transport.api.NodeStatus;
 import org.balvane.auditlog.transport.api.RefusalReason;
@@ -71,8 +71,8 @@ public final class ReplicaAdapter implements ServedReplica {
     }
 
     @Override
-    public void submitConfiguration(SignedConfiguration configuration) {
-        guard.execute(() -> replica.submitRecord(configuration));
+    public void submitRecord(ControlRecord record) {
+        guard.execute(() -> replica.submitRecord(record));
     }
 
     @Override

@@ -5,9 +5,9 @@ import java.util.function.Consumer;
 import org.balvane.auditlog.format.Bundle;
 import org.balvane.auditlog.format.CertifiedHeader;
 import org.balvane.auditlog.format.ClientCertificate;
+import org.balvane.auditlog.format.ControlRecord;
 import org.balvane.auditlog.format.Evidence;
 import org.balvane.auditlog.format.ProducerId;
-import org.balvane.auditlog.format.SignedConfiguration;
 import org.balvane.auditlog.ledger.LedgerState;
 import org.balvane.auditlog.transport.api.NodeStatus;
 import org.balvane.auditlog.transport.api.RefusalReason;
@@ -31,7 +31,8 @@ public interface ServedReplica {
 
     void withdrawBundles(ProducerId producer);
 
-    void submitConfiguration(SignedConfiguration configuration);
+    /** Offers a verified configuration or proof of equivocation to the shard. */
+    void submitRecord(ControlRecord record);
 
     /** Returns false unless this node leads. */
     boolean requestHandover();

@@ -12,8 +12,10 @@ import java.util.concurrent.LinkedBlockingQueue;
 import org.balvane.auditlog.format.Bundle;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.Ed25519;
+import org.balvane.auditlog.format.Evidence;
 import org.balvane.auditlog.format.ProducerId;
 import org.balvane.auditlog.format.ProducerState;
+import org.balvane.auditlog.format.SignedHeader;
 import org.balvane.auditlog.format.Signer;
 import org.balvane.auditlog.ledger.TestChain;
 import org.balvane.auditlog.storage.LogStore;
@@ -96,6 +98,25 @@ final class ClientServiceTest implements ConnectionHandler {
         assertThat(replica.submittedBundles)
                 .extracting(Bundle::getEnd)
                 .containsExactly(first.getEnd(), second.getEnd(), third.getEnd());
+    }
+
+    @Test
+    void onlyVerifiedRecordsReachTheReplica() throws Exception {
+        Evidence proof = chain.createEvidence(2);
+        for (Request invalid : List.of(
+                new Request.SubmitEvidence(new Evidence(proof.first(), proof.first())),
+                new Request.SubmitEvidence(new Evidence(
+                        proof.first(), SignedHeader.sign(proof.second().header(), Ed25519.generate()))),
+                new Request.SubmitConfiguration(Bytes.wrap(new byte[100_000])))) {
+            sendRequest(invalid);
+            assertThat(((Response.Refusal) TestNetwork.takeNext(responses).message()).reason())
+                    .isEqualTo(RefusalReason.INVALID);
+        }
+
+        sendRequest(new Request.SubmitEvidence(proof));
+
+        assertThat(TestNetwork.takeNext(responses).message()).isEqualTo(new Response.Accepted());
+        assertThat(replica.submittedRecords).containsExactly(proof);
     }
 
     @Test

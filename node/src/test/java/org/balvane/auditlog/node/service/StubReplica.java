@@ -7,9 +7,9 @@ import java.util.function.Consumer;
 import org.balvane.auditlog.format.Bundle;
 import org.balvane.auditlog.format.CertifiedHeader;
 import org.balvane.auditlog.format.ClientCertificate;
+import org.balvane.auditlog.format.ControlRecord;
 import org.balvane.auditlog.format.Evidence;
 import org.balvane.auditlog.format.ProducerId;
-import org.balvane.auditlog.format.SignedConfiguration;
 import org.balvane.auditlog.ledger.LedgerState;
 import org.balvane.auditlog.ledger.TestChain;
 import org.balvane.auditlog.transport.api.NodeStatus;
@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 /** A recovered replica at the end of a {@link TestChain}, which records the bundles that it takes. */
 final class StubReplica implements ServedReplica {
     final BlockingQueue<Bundle> submittedBundles = new LinkedBlockingQueue<>();
+    final BlockingQueue<ControlRecord> submittedRecords = new LinkedBlockingQueue<>();
     volatile boolean congested;
 
     private final TestChain chain;
@@ -57,8 +58,8 @@ final class StubReplica implements ServedReplica {
     public void withdrawBundles(ProducerId producer) {}
 
     @Override
-    public void submitConfiguration(SignedConfiguration configuration) {
-        throw new UnsupportedOperationException();
+    public void submitRecord(ControlRecord record) {
+        submittedRecords.add(record);
     }
 
     @Override

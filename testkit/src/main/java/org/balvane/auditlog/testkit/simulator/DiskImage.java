@@ -17,6 +17,7 @@ import org.balvane.auditlog.format.BlockHeader;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.CertifiedHeader;
 import org.balvane.auditlog.format.CertifiedRange;
+import org.balvane.auditlog.format.RetainedHeaders;
 import org.balvane.auditlog.format.Snapshot;
 import org.jspecify.annotations.Nullable;
 
@@ -45,6 +46,7 @@ public final class DiskImage {
     private @Nullable Commit snapshotCommit;
     private @Nullable Commit syncedCommit;
     private Bytes voteState = Bytes.EMPTY;
+    private RetainedHeaders retainedHeaders = RetainedHeaders.EMPTY;
     private boolean intact;
 
     /** Creates a disk that is initialized for genesis if {@code intact}, and empty otherwise. */
@@ -64,6 +66,7 @@ public final class DiskImage {
         copy.snapshotCommit = snapshotCommit;
         copy.syncedCommit = syncedCommit;
         copy.voteState = voteState;
+        copy.retainedHeaders = retainedHeaders;
         return copy;
     }
 
@@ -82,6 +85,10 @@ public final class DiskImage {
 
     public boolean isIntact() {
         return intact;
+    }
+
+    public RetainedHeaders getRetainedHeaders() {
+        return retainedHeaders;
     }
 
     public Collection<Block> getCommittedBlocks() {
@@ -120,7 +127,8 @@ public final class DiskImage {
                 voteState,
                 snapshotCommit == null ? null : snapshotCommit.snapshot().get(),
                 List.copyOf(tailBlocks),
-                syncedCommit == null ? null : syncedCommit.certified());
+                syncedCommit == null ? null : syncedCommit.certified(),
+                retainedHeaders);
     }
 
     void writeBlock(Block block) {
@@ -132,6 +140,10 @@ public final class DiskImage {
     void writeVoteState(Bytes newVoteState) {
         voteState = newVoteState;
         intact = true;
+    }
+
+    void writeRetainedHeaders(RetainedHeaders headers) {
+        retainedHeaders = headers;
     }
 
     void commit(List<Block> blocks, CertifiedHeader certified, Supplier<Snapshot> snapshot) {

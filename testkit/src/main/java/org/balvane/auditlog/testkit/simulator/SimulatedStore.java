@@ -12,6 +12,7 @@ import org.balvane.auditlog.format.Block;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.CertifiedHeader;
 import org.balvane.auditlog.format.CertifiedRange;
+import org.balvane.auditlog.format.RetainedHeaders;
 import org.balvane.auditlog.format.Snapshot;
 import org.jspecify.annotations.Nullable;
 
@@ -76,6 +77,14 @@ final class SimulatedStore implements ReplicaStore {
         scheduleCompletion(drawSyncMillis(), () -> {
             image.writeVoteState(voteState);
             unsyncedVoteState = null;
+            onDurable.run();
+        });
+    }
+
+    @Override
+    public void writeRetainedHeaders(RetainedHeaders headers, Runnable onDurable) {
+        scheduleCompletion(settings.maxSyncMillis, () -> {
+            image.writeRetainedHeaders(headers);
             onDurable.run();
         });
     }

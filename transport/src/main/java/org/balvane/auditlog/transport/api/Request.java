@@ -7,6 +7,7 @@ import org.balvane.auditlog.format.ClientCertificate;
 import org.balvane.auditlog.format.Decoder;
 import org.balvane.auditlog.format.Encodable;
 import org.balvane.auditlog.format.Encoder;
+import org.balvane.auditlog.format.Evidence;
 import org.balvane.auditlog.format.Limits;
 import org.balvane.auditlog.format.ProducerId;
 import org.balvane.auditlog.format.SignedConfiguration;
@@ -36,10 +37,11 @@ public sealed interface Request extends Encodable {
             .register(
                     8,
                     SubmitConfiguration.class,
-                    decoder -> new SubmitConfiguration(SignedConfiguration.readFrom(decoder)))
+                    decoder -> new SubmitConfiguration(decoder.readRaw(decoder.getRemainingLength())))
             .register(9, GetEvidence.class, decoder -> new GetEvidence())
             .register(10, FindKey.class, FindKey::readFrom)
-            .register(11, FindTime.class, decoder -> new FindTime(decoder.readU64(), decoder.readU64()));
+            .register(11, FindTime.class, decoder -> new FindTime(decoder.readU64(), decoder.readU64()))
+            .register(12, SubmitEvidence.class, decoder -> new SubmitEvidence(Evidence.readFrom(decoder)));
 
     /**
      * The first request of a connection. The node sends each epoch after {@code knownEpoch} as a {@link
@@ -144,11 +146,26 @@ public sealed interface Request extends Encodable {
         public void writeTo(Encoder encoder) {}
     }
 
-    /** Offers the next configuration to the shard. Its signatures are its authority. */
-    record SubmitConfiguration(SignedConfiguration configuration) implements Request {
+    /** Offers a proof of equivocation to the shard. Any client may send it; its signatures are its authority. */
+    record SubmitEvidence(Evidence evidence) implements Request {
         @Override
         public void writeTo(Encoder encoder) {
-            encoder.write(configuration);
+            encoder.write(evidence);
+        }
+    }
+
+    /**
+     * Offers the next configuration to the shard. Its signatures are its authority. It stays encoded, because decoding
+     * a configuration can take too long for the event loop.
+     */
+    record SubmitConfiguration(Bytes encodedConfiguration) implements Request {
+        public SubmitConfiguration(SignedConfiguration configuration) {
+            this(configuration.encode());
+        }
+
+        @Override
+        public void writeTo(Encoder encoder) {
+            encoder.writeRaw(encodedConfiguration);
         }
     }
 
