@@ -105,11 +105,10 @@ final class Dispatcher implements MeshListener, Acceptor, CrossShardRelay.Host {
 
     @Override
     public void onSiblingMessage(int shard, int channel, Bytes message) {
-        decoder.decode(
-                new Identity.Node(mesh.getSelf().member(), shard),
-                message,
-                SiblingMessage.CODEC,
-                decoded -> relay.onSiblingMessage(shard, decoded));
+        decoder.decode(new Identity.Node(mesh.getSelf().member(), shard), message, SiblingMessage.CODEC, decoded -> {
+            context.decorator().observeSiblingMessage(decoded);
+            relay.onSiblingMessage(shard, decoded);
+        });
     }
 
     @Override

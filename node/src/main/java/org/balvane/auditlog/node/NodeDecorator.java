@@ -3,10 +3,11 @@ package org.balvane.auditlog.node;
 import org.balvane.auditlog.consensus.ReplicaConfig;
 import org.balvane.auditlog.consensus.ReplicaHost;
 import org.balvane.auditlog.consensus.message.Message;
+import org.balvane.auditlog.node.relay.SiblingMessage;
 
 /**
  * Lets a program that embeds a node stand between the replica and its network and clock. No setting selects one: it
- * takes another main class. Both methods run on the replica's thread.
+ * takes another main class. Its methods run on the replica's thread.
  */
 public interface NodeDecorator {
     NodeDecorator NONE = new NodeDecorator() {};
@@ -20,4 +21,7 @@ public interface NodeDecorator {
     default boolean shouldDeliver(int sender, Message message) {
         return true;
     }
+
+    /** Is shown each message from this member's nodes in other shards. */
+    default void observeSiblingMessage(SiblingMessage message) {}
 }

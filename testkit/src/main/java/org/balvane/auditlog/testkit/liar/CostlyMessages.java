@@ -64,7 +64,7 @@ final class CostlyMessages implements Behavior {
         MemberSet recipients = kind == Kind.CONFIGURATION || header.leader() == liar.self
                 ? liar.getHonestMembers()
                 : MemberSet.of(header.leader());
-        for (int count = kind == Kind.SNAPSHOT ? 1 : scaleCount(MESSAGES_PER_TICK); count > 0; count--) {
+        for (int count = kind == Kind.SNAPSHOT ? 1 : liar.scaleCount(MESSAGES_PER_TICK); count > 0; count--) {
             liar.send(recipients, message);
         }
     }
@@ -75,7 +75,7 @@ final class CostlyMessages implements Behavior {
                 new SnapshotReply(new Snapshot(
                         new CertifiedHeader(header, MemberSignatures.EMPTY),
                         MerkleFrontier.EMPTY,
-                        Collections.nCopies(scaleCount(SNAPSHOT_CONFIGURATION_COUNT), createConfiguration()),
+                        Collections.nCopies(liar.scaleCount(SNAPSHOT_CONFIGURATION_COUNT), createConfiguration()),
                         Bytes.EMPTY));
             case CONFIGURATION -> new RecordOffer(createConfiguration());
             case FORWARD -> createForward(header);
@@ -84,9 +84,9 @@ final class CostlyMessages implements Behavior {
 
     /** Each address is matched against a regular expression when it is decoded. */
     private SignedConfiguration createConfiguration() {
-        List<String> addresses = Collections.nCopies(scaleCount(Limits.MAX_SHARD_COUNT), "a:1");
+        List<String> addresses = Collections.nCopies(liar.scaleCount(Limits.MAX_SHARD_COUNT), "a:1");
         List<Member> members = IntStream.range(
-                        0, Math.max(Limits.MIN_MEMBER_COUNT, scaleCount(Limits.MAX_MEMBER_COUNT)))
+                        0, Math.max(Limits.MIN_MEMBER_COUNT, liar.scaleCount(Limits.MAX_MEMBER_COUNT)))
                 .mapToObj(index -> new Member("m" + index, drawPublicKey(), drawPublicKey(), Bytes.EMPTY, addresses))
                 .toList();
         return new SignedConfiguration(
@@ -104,16 +104,11 @@ final class CostlyMessages implements Behavior {
                 client.signBundle(
                         0,
                         new ProducerState(1, Hash.ZERO),
-                        scaleCount(Limits.MAX_BLOCK_ENTRY_COUNT),
-                        Bytes.wrap(new byte[1])));
+                        liar.scaleCount(Limits.MAX_BLOCK_ENTRY_COUNT),
+                        LyingClient.TINY_DATA));
     }
 
     private PublicKey drawPublicKey() {
         return new PublicKey(liar.drawHash().toBytes());
-    }
-
-    /** Decoding takes no simulated time, so full-size messages would only slow a simulation down. */
-    private int scaleCount(int fullCount) {
-        return liar.isRealProcess ? fullCount : 1;
     }
 }

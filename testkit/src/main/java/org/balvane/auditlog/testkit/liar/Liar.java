@@ -22,10 +22,12 @@ import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.Candidacy;
 import org.balvane.auditlog.format.Checkpoint;
 import org.balvane.auditlog.format.Configuration;
+import org.balvane.auditlog.format.Handover;
 import org.balvane.auditlog.format.Hash;
 import org.balvane.auditlog.format.MemberSet;
 import org.balvane.auditlog.format.MemberSignatures;
 import org.balvane.auditlog.format.Origin;
+import org.balvane.auditlog.format.PayloadDescriptor;
 import org.balvane.auditlog.format.PrepareCertificate;
 import org.balvane.auditlog.format.SignedHeader;
 import org.balvane.auditlog.format.Signer;
@@ -135,6 +137,13 @@ final class Liar {
         }
     }
 
+    /** Signs a header that takes its other fields from {@code base}. */
+    SignedHeader signHeader(BlockHeader base, long height, Hash parentHash, PayloadDescriptor payload) {
+        return SignedHeader.sign(
+                new BlockHeader(origin, base.leadership(), height, parentHash, payload, base.summary(), Handover.NONE),
+                signer);
+    }
+
     Prepare signPrepare(BlockId id) {
         return new Prepare(id, signer.sign(id.getPrepareMessage(origin)));
     }
@@ -168,6 +177,11 @@ final class Liar {
     MemberSignatures forgeQuorum(Bytes message) {
         int quorum = getGenesis().getQuorum();
         return new MemberSignatures(MemberSet.ofAll(quorum), Collections.nCopies(quorum, signer.sign(message)));
+    }
+
+    /** Returns 1 in the simulator, where messages of full size would only slow a campaign down. */
+    int scaleCount(int fullCount) {
+        return isRealProcess ? fullCount : 1;
     }
 
     Hash drawHash() {

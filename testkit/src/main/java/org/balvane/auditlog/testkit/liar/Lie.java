@@ -4,6 +4,10 @@ package org.balvane.auditlog.testkit.liar;
 public enum Lie {
     /** As leader, sends half of the honest members a second, valid chain. */
     EQUIVOCATE,
+    /** As leader, shows one honest member a conflicting header up to 20 s after the real one. */
+    EQUIVOCATE_LATE,
+    /** As leader, also proposes blocks of one-byte entries above a parent that does not exist. */
+    ORPHAN_BLOCKS,
     /** As leader, sends chunks that verify and decode to garbage; as follower, relays corrupted chunks. */
     BAD_CODING,
     /**
@@ -29,6 +33,12 @@ public enum Lie {
     FALSE_REPORTS,
     /** Also reports that its own disk was rolled back, which nobody can check. */
     FALSE_ROLLBACK,
+    /** Also claims heights, terms and epochs that nobody has reached, in votes and in its status. */
+    INFLATE_CLAIMS,
+    /** Uses up its member's streams, forwards bundles of further streams, and then escalates a valid bundle. */
+    REFUSED_BUNDLES,
+    /** Offers the oldest unanchored checkpoint of each other shard every 3 s. */
+    STALE_ANCHORS,
     /** Suspects every term. */
     FALSE_SUSPICIONS,
     /** Escalates one bundle and gives the leader another with the same sequence number. */
@@ -67,6 +77,8 @@ public enum Lie {
     Behavior createBehavior(Liar liar) {
         return switch (this) {
             case EQUIVOCATE -> new Equivocation(liar);
+            case EQUIVOCATE_LATE -> new LateEquivocation(liar);
+            case ORPHAN_BLOCKS -> new OrphanBlocks(liar);
             case BAD_CODING -> new BadCoding(liar);
             case CERTIFY_UNOBTAINABLE -> new UnusableCertificates(liar, false);
             case CERTIFY_INVALID -> new UnusableCertificates(liar, true);
@@ -77,6 +89,9 @@ public enum Lie {
             case FALSE_DATA -> new FalseData(liar);
             case FALSE_REPORTS -> new FalseReports(liar, false);
             case FALSE_ROLLBACK -> new FalseReports(liar, true);
+            case INFLATE_CLAIMS -> new InflatedClaims(liar);
+            case REFUSED_BUNDLES -> new RefusedBundles(liar);
+            case STALE_ANCHORS -> new StaleAnchors(liar);
             case FALSE_SUSPICIONS -> new FalseSuspicions(liar);
             case CONFLICTING_ESCALATIONS -> new ConflictingEscalations(liar);
             case CENSOR -> new Censorship(liar);

@@ -11,6 +11,8 @@ import org.balvane.auditlog.format.ProducerState;
 
 /** A client that a lying member has certified for itself. It signs with the member's admin key. */
 final class LyingClient {
+    static final Bytes TINY_DATA = Bytes.wrap(new byte[1]);
+
     final ClientCertificate certificate;
 
     private final Liar liar;

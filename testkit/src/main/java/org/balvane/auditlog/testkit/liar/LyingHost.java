@@ -11,6 +11,7 @@ import org.balvane.auditlog.consensus.ReplicaHost;
 import org.balvane.auditlog.consensus.message.Message;
 import org.balvane.auditlog.format.MemberSet;
 import org.balvane.auditlog.format.Signer;
+import org.balvane.auditlog.node.relay.SiblingMessage;
 
 /** Stands between a real replica and its host. With no {@link Lie} switched on, it changes nothing. */
 public final class LyingHost extends ForwardingHost {
@@ -55,6 +56,10 @@ public final class LyingHost extends ForwardingHost {
             delivered &= behavior.onMessage(sender, message);
         }
         return delivered;
+    }
+
+    public void observeSiblingMessage(SiblingMessage message) {
+        behaviors.values().forEach(behavior -> behavior.onSiblingMessage(message));
     }
 
     @Override

@@ -14,6 +14,7 @@ import org.balvane.auditlog.format.Signer;
 import org.balvane.auditlog.format.json.Json;
 import org.balvane.auditlog.node.NodeDecorator;
 import org.balvane.auditlog.node.NodeMain;
+import org.balvane.auditlog.node.relay.SiblingMessage;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -57,6 +58,13 @@ public final class LyingNodeMain implements NodeDecorator {
     @Override
     public boolean shouldDeliver(int sender, Message message) {
         return Objects.requireNonNull(lyingHost).shouldDeliver(sender, message);
+    }
+
+    @Override
+    public void observeSiblingMessage(SiblingMessage message) {
+        if (lyingHost != null) {
+            lyingHost.observeSiblingMessage(message);
+        }
     }
 
     /** Returns whether a lie has ever been on in this process. Must run on the replica's thread. */

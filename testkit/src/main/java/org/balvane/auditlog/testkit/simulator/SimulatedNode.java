@@ -24,6 +24,7 @@ import org.balvane.auditlog.format.ConfigurationChain;
 import org.balvane.auditlog.format.Evidence;
 import org.balvane.auditlog.format.MemberSet;
 import org.balvane.auditlog.ledger.LedgerState;
+import org.balvane.auditlog.node.relay.SiblingMessage;
 import org.balvane.auditlog.testkit.liar.Conspiracy;
 import org.balvane.auditlog.testkit.liar.Lie;
 import org.balvane.auditlog.testkit.liar.LyingHost;
@@ -265,6 +266,13 @@ public final class SimulatedNode implements ReplicaHost, MeshModel.Host {
 
     MeshModel getMesh() {
         return Objects.requireNonNull(mesh, "Settings.resources is null");
+    }
+
+    void receiveFromSibling(int siblingShard, SiblingMessage message) {
+        if (lyingHost != null) {
+            lyingHost.observeSiblingMessage(message);
+        }
+        relay.onSiblingMessage(siblingShard, message);
     }
 
     void losePower() {

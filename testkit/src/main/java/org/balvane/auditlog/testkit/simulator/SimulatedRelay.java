@@ -30,7 +30,9 @@ final class SimulatedRelay implements CrossShardRelay.Host {
             if (shard.getIndex() != node.getShard().getIndex()) {
                 runOnSibling(
                         shard.getIndex(),
-                        sibling -> sibling.onSiblingConnected(node.getShard().getIndex()));
+                        sibling -> sibling.getRelay()
+                                .relay
+                                .onSiblingConnected(node.getShard().getIndex()));
             }
         }
         runRound();
@@ -41,9 +43,14 @@ final class SimulatedRelay implements CrossShardRelay.Host {
         relay.onCheckpoint(blocks, certified);
     }
 
+    void onSiblingMessage(int shard, SiblingMessage message) {
+        relay.onSiblingMessage(shard, message);
+    }
+
     @Override
     public void sendToSibling(int shard, SiblingMessage message) {
-        runOnSibling(shard, sibling -> sibling.onSiblingMessage(node.getShard().getIndex(), message));
+        runOnSibling(
+                shard, sibling -> sibling.receiveFromSibling(node.getShard().getIndex(), message));
     }
 
     @Override
@@ -71,10 +78,10 @@ final class SimulatedRelay implements CrossShardRelay.Host {
         node.schedule(CrossShardRelay.ROUND_MILLIS, this::runRound);
     }
 
-    private void runOnSibling(int shard, Consumer<CrossShardRelay> action) {
+    private void runOnSibling(int shard, Consumer<SimulatedNode> action) {
         SimulatedNode sibling = shards.get(shard).findNode(node.getMember());
         if (sibling != null) {
-            sibling.schedule(1, () -> action.accept(sibling.getRelay().relay));
+            sibling.schedule(1, () -> action.accept(sibling));
         }
     }
 }

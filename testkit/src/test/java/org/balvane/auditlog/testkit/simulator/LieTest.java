@@ -36,6 +36,8 @@ class LieTest {
     @EnumSource(
             names = {
                 "EQUIVOCATE",
+                "EQUIVOCATE_LATE",
+                "ORPHAN_BLOCKS",
                 "BAD_CODING",
                 "CERTIFY_UNOBTAINABLE",
                 "CERTIFY_INVALID",

@@ -1,8 +1,11 @@
 package org.balvane.auditlog.testkit.simulator.checkers;
 
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.balvane.auditlog.format.Block;
 import org.balvane.auditlog.format.BlockHeader;
 import org.balvane.auditlog.format.CertifiedHeader;
@@ -16,7 +19,7 @@ import org.balvane.auditlog.testkit.simulator.SimulatedShard;
 import org.balvane.auditlog.testkit.simulator.Violation;
 
 /**
- * P6: conflicting blocks on two connected honest nodes lead to a proof, every proof verifies and ends in a ban in
+ * P6: conflicting blocks on two honest nodes lead to a proof, every proof verifies and ends in a ban in
  * every shard, and no block follows the ban of its leader.
  */
 final class AccountabilityChecker extends Checker {
@@ -28,6 +31,10 @@ final class AccountabilityChecker extends Checker {
     private record Slot(int epoch, long term, long height) {}
 
     private final LinkedHashMap<Slot, BlockHeader> storedHeaders = new LinkedHashMap<>();
+
+    /** The nodes that stored a liar's block and then ran for {@link #QUIET_MILLIS}, connected or not. */
+    private final Map<BlockHeader, MemberSet> witnessesByHeader = new LinkedHashMap<>();
+
     private MemberSet expectedBans = MemberSet.EMPTY;
     private MemberSet banned = MemberSet.EMPTY;
     private long checkedHeight;
@@ -39,6 +46,13 @@ final class AccountabilityChecker extends Checker {
     @Override
     public void onBlockWrite(SimulatedNode node, Block block) {
         BlockHeader header = block.header();
+        if (settings.liars.contains(header.leader()) && node.getEndpoint() == node.getMember()) {
+            node.schedule(QUIET_MILLIS, () -> {
+                if (node.isResponsive()) {
+                    witnessesByHeader.merge(header, MemberSet.of(node.getMember()), MemberSet::union);
+                }
+            });
+        }
         if (!settings.liars.contains(header.leader())
                 || !shard.getConnectivity().core().contains(node.getEndpoint())) {
             return;
@@ -100,11 +114,33 @@ final class AccountabilityChecker extends Checker {
         for (SimulatedShard other : shard.getSimulation().getShards()) {
             MemberSet missing = expectedBans
                     .union(banned)
+                    .union(findWitnessedEquivocators())
                     .subtract(other.getNewestHeader().summary().banned());
             expect(
                     unmet,
                     missing.isEmpty(),
                     () -> "members " + missing + " equivocated and are not banned in shard " + other.getIndex());
         }
+    }
+
+    /** A committed header that every node has pruned cannot be compared, so this applies only to complete logs. */
+    private MemberSet findWitnessedEquivocators() {
+        MemberSet equivocators = MemberSet.EMPTY;
+        if (shard.getNewestHeader().height() > settings.retainedBlockCount) {
+            return equivocators;
+        }
+
+        Map<Slot, BlockHeader> headersBySlot = new HashMap<>();
+        for (Map.Entry<BlockHeader, MemberSet> witnessed : witnessesByHeader.entrySet()) {
+            BlockHeader header = witnessed.getKey();
+            if (!IntStream.of(witnessed.getValue().toArray()).allMatch(shard::hasReplacedDisk)) {
+                BlockHeader other =
+                        headersBySlot.putIfAbsent(new Slot(header.epoch(), header.term(), header.height()), header);
+                if (other != null && Evidence.isConflict(other, header)) {
+                    equivocators = equivocators.with(header.leader());
+                }
+            }
+        }
+        return equivocators;
     }
 }
