@@ -64,7 +64,10 @@ public final class Connection {
     private final Runnable readTask = this::readFrame;
     private @Nullable ConnectionHandler handler;
     private @Nullable ReassemblyBudget budget;
+
+    /** Null during the handshake, and in a client. */
     private LoopBudget.@Nullable Account account;
+
     private int maxFrameLength = MAX_HANDSHAKE_FRAME_BYTES;
     private int maxFramesPerTick = 20_000 * Endpoint.TICK_MILLIS / 1000;
     private int tickFrameCount;
@@ -230,7 +233,9 @@ public final class Connection {
         handler = newHandler;
         maxFrameLength = maxInboundLength;
         budget = newBudget;
-        account = endpoint.getLoopBudget().getAccount(getPeer());
+        account = isDialer() && getPurpose() == Purpose.CLIENT
+                ? null
+                : endpoint.getLoopBudget().getAccount(getPeer());
         Sockets.setAcknowledgementTimeout(channel, 0);
     }
 

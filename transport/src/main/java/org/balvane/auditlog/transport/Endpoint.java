@@ -4,6 +4,8 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.EventLoop;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.net.InetSocketAddress;
 import java.security.cert.CertificateException;
 import java.util.ArrayList;
@@ -71,8 +73,11 @@ public final class Endpoint implements AutoCloseable {
         this.bootId = bootId;
         this.tls = new TlsContext(credentials, new TrustStore(configurations.getNewest()));
         // Unlike execute, schedule lets the loop read its sockets between a task and the task that it submits.
-        this.loopBudget =
-                new LoopBudget(System::nanoTime, task -> eventLoop.schedule(task, 0, TimeUnit.NANOSECONDS), counters);
+        this.loopBudget = new LoopBudget(
+                System::nanoTime,
+                () -> ThreadClock.THREADS.getCurrentThreadCpuTime(),
+                task -> eventLoop.schedule(task, 0, TimeUnit.NANOSECONDS),
+                counters);
         this.ticker =
                 eventLoop.scheduleWithFixedDelay(this::advanceTick, TICK_MILLIS, TICK_MILLIS, TimeUnit.MILLISECONDS);
     }
@@ -231,5 +236,10 @@ public final class Endpoint implements AutoCloseable {
 
     private void forEachConnection(Consumer<Connection> action) {
         new ArrayList<>(connections).forEach(action);
+    }
+
+    /** Loads the management classes on first use, which a client never reaches. */
+    private static final class ThreadClock {
+        static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
     }
 }

@@ -28,7 +28,11 @@ public final class LoopBudget {
     /** Keeps a turn that was long because the loop was idle or paused from being followed by another long one. */
     private static final long MAX_SHARED_NANOS = 100_000_000;
 
+    /** Reading the thread's processor time is a system call, so it is done at most this often. */
+    private static final long SAMPLE_INTERVAL_NANOS = 1_000_000;
+
     private final LongSupplier nanoClock;
+    private final LongSupplier processorClock;
     private final Executor nextTurnExecutor;
     private final Counters counters;
     private final Map<Object, Account> accountsByOwner = new HashMap<>();
@@ -39,14 +43,21 @@ public final class LoopBudget {
 
     private long allowanceNanos = QUANTUM_NANOS;
     private long turnStartNanos;
+    private long sampleTimeNanos;
+    private long sampledProcessorNanos;
     private boolean isTurnEndScheduled;
 
-    /** @param nextTurnExecutor runs a task after the loop has read its ready sockets */
-    LoopBudget(LongSupplier nanoClock, Executor nextTurnExecutor, Counters counters) {
+    /**
+     * @param processorClock yields the processor time of the calling thread, in nanoseconds
+     * @param nextTurnExecutor runs a task after the loop has read its ready sockets
+     */
+    LoopBudget(LongSupplier nanoClock, LongSupplier processorClock, Executor nextTurnExecutor, Counters counters) {
         this.nanoClock = nanoClock;
         this.nextTurnExecutor = nextTurnExecutor;
         this.counters = counters;
+        this.processorClock = processorClock;
         this.turnStartNanos = nanoClock.getAsLong();
+        this.sampleTimeNanos = turnStartNanos;
     }
 
     /** Returns the account of a node, or the one that all clients of a member or auditor share. */
@@ -104,6 +115,14 @@ public final class LoopBudget {
         return turnNanos[(turnNanos.length - 1) / 2];
     }
 
+    /** Returns the processor time since the previous sample. */
+    private long sampleProcessorTime(long nowNanos) {
+        long previousNanos = sampledProcessorNanos;
+        sampleTimeNanos = nowNanos;
+        sampledProcessorNanos = processorClock.getAsLong();
+        return sampledProcessorNanos - previousNanos;
+    }
+
     private void scheduleTurnEnd() {
         if (!isTurnEndScheduled) {
             isTurnEndScheduled = true;
@@ -143,10 +162,17 @@ public final class LoopBudget {
 
         void runCharged(Runnable task) {
             long startNanos = nanoClock.getAsLong();
+            if (startNanos - sampleTimeNanos > SAMPLE_INTERVAL_NANOS) {
+                sampleProcessorTime(startNanos);
+            }
             try {
                 task.run();
             } finally {
                 long elapsedNanos = nanoClock.getAsLong() - startNanos;
+                if (elapsedNanos > SAMPLE_INTERVAL_NANOS) {
+                    // The sender is not charged for a garbage collection, or for time in which the thread did not run.
+                    elapsedNanos = Math.min(elapsedNanos, sampleProcessorTime(startNanos + elapsedNanos));
+                }
                 debtNanos += elapsedNanos;
                 turnNanos += elapsedNanos;
                 activate();

@@ -22,7 +22,9 @@ class LoopBudgetTest {
     private final Counters counters = new Counters();
     private final long[] usedNanos = new long[PEER_COUNT];
     private long nowNanos;
-    private final LoopBudget budget = new LoopBudget(() -> nowNanos, turnEndTasks::add, counters);
+    private long pausedNanos;
+    private final LoopBudget budget =
+            new LoopBudget(() -> nowNanos, () -> nowNanos - pausedNanos, turnEndTasks::add, counters);
     private final List<LoopBudget.Account> peers = IntStream.range(0, PEER_COUNT)
             .mapToObj(member -> budget.addPeer(new Identity.Node(member, 0)))
             .toList();
@@ -57,6 +59,19 @@ class LoopBudgetTest {
         }
 
         assertThat(counters.get(Counters.Counter.DEFERRED_MESSAGES)).isZero();
+    }
+
+    @Test
+    void pauseDuringAMessageIsNotChargedToItsSender() {
+        nowNanos += 500 * MILLISECOND;
+        peers.getFirst().execute(() -> {
+            pausedNanos = 10_000 * MILLISECOND;
+            nowNanos += pausedNanos;
+        });
+
+        submitMessages(0, 1, MILLISECOND);
+
+        assertThat(usedNanos[0]).isEqualTo(MILLISECOND);
     }
 
     @Test
