@@ -3,11 +3,14 @@ package org.balvane.auditlog.testkit.liar;
 import java.util.List;
 import org.balvane.auditlog.consensus.message.CheckpointVote;
 import org.balvane.auditlog.consensus.message.Commit;
+import org.balvane.auditlog.consensus.message.Heartbeat;
 import org.balvane.auditlog.consensus.message.HistoryMissing;
+import org.balvane.auditlog.consensus.message.Message;
 import org.balvane.auditlog.consensus.message.Status;
 import org.balvane.auditlog.consensus.message.TentativeCheckpointVote;
 import org.balvane.auditlog.format.BlockId;
 import org.balvane.auditlog.format.Checkpoint;
+import org.balvane.auditlog.format.MemberSet;
 
 /** See {@link Lie#INFLATE_CLAIMS}. */
 final class InflatedClaims implements Behavior {
@@ -17,6 +20,23 @@ final class InflatedClaims implements Behavior {
 
     InflatedClaims(Liar liar) {
         this.liar = liar;
+    }
+
+    @Override
+    public void send(MemberSet recipients, Message message, Outlet outlet) {
+        outlet.send(
+                recipients,
+                message instanceof Heartbeat heartbeat
+                        ? new Heartbeat(
+                                heartbeat.bootId(),
+                                heartbeat.sentMillis(),
+                                heartbeat.echo(),
+                                HUGE_OFFSET,
+                                Integer.MAX_VALUE,
+                                Integer.MAX_VALUE,
+                                Integer.MAX_VALUE,
+                                heartbeat.isSaturated())
+                        : message);
     }
 
     @Override

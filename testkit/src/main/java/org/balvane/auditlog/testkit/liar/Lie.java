@@ -33,7 +33,7 @@ public enum Lie {
     FALSE_REPORTS,
     /** Also reports that its own disk was rolled back, which nobody can check. */
     FALSE_ROLLBACK,
-    /** Also claims heights, terms and epochs that nobody has reached, in votes and in its status. */
+    /** Also claims heights, terms and epochs that nobody has reached, and the greatest delays and rates. */
     INFLATE_CLAIMS,
     /** Uses up its member's streams, forwards bundles of further streams, and then escalates a valid bundle. */
     REFUSED_BUNDLES,

@@ -5,14 +5,16 @@ import org.balvane.auditlog.consensus.message.Forward;
 import org.balvane.auditlog.consensus.message.Message;
 import org.balvane.auditlog.format.BlockHeader;
 import org.balvane.auditlog.format.Bundle;
+import org.balvane.auditlog.format.ClientCertificate;
 import org.balvane.auditlog.format.Limits;
 import org.balvane.auditlog.format.ProducerState;
 
-/** See {@link Lie#REFUSED_BUNDLES}. The lowest liar signs all bundles, and one accomplice forwards half of them. */
+/** See {@link Lie#REFUSED_BUNDLES}. The lowest liar signs all bundles, and its accomplices each forward a share. */
 final class RefusedBundles implements Behavior {
     private static final int CLIENT_NUMBER = 1_000_002;
     private static final int OPENED_STREAMS_PER_TICK = 32;
     private static final int TICKS_PER_ATTEMPT = 50;
+    private static final int MAX_SENDER_COUNT = 4;
 
     /** About what a leader queues for one sender. */
     private static final int BUNDLES_PER_SENDER = 1500;
@@ -52,9 +54,12 @@ final class RefusedBundles implements Behavior {
             forwardBundles(header.leader(), header, openedStreamCount, OPENED_STREAMS_PER_TICK);
             openedStreamCount += OPENED_STREAMS_PER_TICK;
         } else if (tickCount % TICKS_PER_ATTEMPT == 0) {
-            forwardBundles(header.leader(), header, openedStreamCount, BUNDLES_PER_SENDER);
-            if (liars.length > 1) {
-                forwardBundles(liars[1], header, openedStreamCount + BUNDLES_PER_SENDER, BUNDLES_PER_SENDER);
+            for (int index = 0; index < Math.min(liars.length, MAX_SENDER_COUNT); index++) {
+                forwardBundles(
+                        index == 0 ? header.leader() : liars[index],
+                        header,
+                        openedStreamCount + index * BUNDLES_PER_SENDER,
+                        BUNDLES_PER_SENDER);
             }
         } else if (tickCount % TICKS_PER_ATTEMPT == 1) {
             // Stream 0 is open, and each attempt extends its entries by one.
@@ -65,13 +70,15 @@ final class RefusedBundles implements Behavior {
     }
 
     private void forwardBundles(int recipient, BlockHeader header, int firstStream, int streamCount) {
+        // Without a certificate, a bundle claims only that its client is registered.
+        ClientCertificate certificate = firstStream < Limits.MAX_PRODUCERS_PER_MEMBER ? client.certificate : null;
         for (int stream = firstStream; stream < firstStream + streamCount; stream++) {
             liar.send(
                     recipient,
                     new Forward(
                             header.epoch(),
                             header.term(),
-                            client.certificate,
+                            certificate,
                             client.signBundle(stream, ProducerState.INITIAL, 1, LyingClient.TINY_DATA)));
         }
     }
