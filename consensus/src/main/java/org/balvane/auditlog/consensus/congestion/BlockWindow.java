@@ -46,7 +46,7 @@ public final class BlockWindow {
 
     /** Returns how long a block takes when the window is full. */
     public long getPeriodMillis() {
-        return 2 * (baseMillis + Context.TICK_MILLIS);
+        return 3 * (baseMillis + Context.TICK_MILLIS);
     }
 
     /** Returns the time from first seeing a block to its commit. */

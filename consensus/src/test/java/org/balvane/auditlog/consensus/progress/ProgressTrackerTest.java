@@ -1,0 +1,75 @@
+package org.balvane.auditlog.consensus.progress;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.balvane.auditlog.consensus.runtime.Context;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class ProgressTrackerTest {
+    private long nowMillis;
+    private long height;
+    private final ProgressTracker tracker = new ProgressTracker(4, 0, () -> nowMillis);
+
+    @ParameterizedTest
+    @CsvSource({
+        "250, 0, CURRENT",
+        "400, 0, LAGGING",
+        "400, 100, CURRENT",
+        "2000, 0, LAGGING",
+        "2200, 0, CATCHING_UP",
+        "2200, 100, LAGGING",
+        "600000, 100, CATCHING_UP"
+    })
+    void stateFollowsTheLagBeyondTheMeasuredDelay(long lagMillis, long hopMillis, PeerState expected) {
+        certifyFor(lagMillis, hopMillis);
+
+        assertThat(tracker.getPeers(expected)).containsExactly(1);
+        assertThat(tracker.classify(0)).isEqualTo(expected);
+        assertThat(tracker.getPeers(PeerState.UNREACHABLE)).containsExactly(2, 3);
+    }
+
+    @Test
+    void voteIsCreditedOnlyUpToTheProvenHeight() {
+        tracker.recordVote(1, 1L << 60, height);
+
+        certifyFor(3000, 0);
+
+        assertThat(tracker.getPeers(PeerState.CATCHING_UP)).containsExactly(1);
+        assertThat(tracker.getLagMillis(1)).isGreaterThan(ProgressTracker.MAX_LAG_MILLIS);
+    }
+
+    @Test
+    void claimWithoutAVoteEarnsNoScore() {
+        certifyFor(3000, 0);
+
+        tracker.recordHeight(1, height, height);
+        tracker.update(height, nowMillis, 0);
+
+        assertThat(tracker.getPeers(PeerState.CURRENT)).containsExactly(1);
+        assertThat(tracker.getLagMillis(1)).isGreaterThan(ProgressTracker.MAX_LAG_MILLIS);
+    }
+
+    @Test
+    void peerOfAStalledShardStaysCurrentUntilItRestarts() {
+        certifyFor(1000, 0);
+        tracker.recordVote(1, height, height);
+
+        tracker.update(height, nowMillis + 60_000, 0);
+        assertThat(tracker.getPeers(PeerState.CURRENT)).containsExactly(1);
+
+        tracker.recordRestart(1);
+        tracker.update(height, nowMillis + 60_000, 0);
+        assertThat(tracker.getPeers(PeerState.CATCHING_UP)).containsExactly(1);
+    }
+
+    /** Certifies one block per tick, while only peer 1 is heard. */
+    private void certifyFor(long durationMillis, long hopMillis) {
+        for (long tick = 0; tick < durationMillis / Context.TICK_MILLIS; tick++) {
+            nowMillis += Context.TICK_MILLIS;
+            tracker.recordMessage(1);
+            tracker.update(++height, nowMillis, hopMillis);
+        }
+    }
+}

@@ -1,0 +1,136 @@
+package org.balvane.auditlog.testkit.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.SplittableRandom;
+import org.balvane.auditlog.consensus.message.Chunk;
+import org.balvane.auditlog.consensus.message.ChunkReply;
+import org.balvane.auditlog.consensus.message.Escalation;
+import org.balvane.auditlog.consensus.message.Forward;
+import org.balvane.auditlog.consensus.message.HeaderReply;
+import org.balvane.auditlog.consensus.message.PayloadReply;
+import org.balvane.auditlog.consensus.message.Prepare;
+import org.balvane.auditlog.consensus.message.Proposal;
+import org.balvane.auditlog.format.BlockId;
+import org.balvane.auditlog.format.Bundle;
+import org.balvane.auditlog.format.Bytes;
+import org.balvane.auditlog.format.ClientCertificate;
+import org.balvane.auditlog.format.ClientId;
+import org.balvane.auditlog.format.Entry;
+import org.balvane.auditlog.format.Hash;
+import org.balvane.auditlog.format.Limits;
+import org.balvane.auditlog.format.MemberSet;
+import org.balvane.auditlog.format.ProducerId;
+import org.balvane.auditlog.format.ProducerState;
+import org.balvane.auditlog.format.Signature;
+import org.balvane.auditlog.format.Signer;
+import org.junit.jupiter.api.Test;
+
+/** Nothing that a faulty member controls may excuse it, or count against an honest leader. */
+class LeaderJudgmentScenarioTest {
+    private static final Entry ENTRY = new Entry(Bytes.EMPTY, Bytes.wrap(new byte[1]));
+
+    private final Signer key = new SimulatedKey(new SplittableRandom(1));
+
+    @Test
+    void deadMemberIsExcludedWhateverHeightItClaimed() {
+        Scenario scenario = Scenario.startWithLiars(7, 2);
+        int liar = scenario.settings.liars.toArray()[0];
+        Prepare vote = new Prepare(new BlockId(0, 0, 1L << 60, Hash.ZERO), new Signature(Bytes.wrap(new byte[64])));
+
+        scenario.shard.getHonestNodes().forEach(node -> node.receive(liar, vote));
+        scenario.shard.crash(liar);
+        scenario.runFor(30_000);
+
+        assertThat(scenario.getStanding(liar).eligible()).isFalse();
+    }
+
+    @Test
+    void bundlesThatTheLedgerRefusesDoNotDelayAnEscalation() {
+        Settings settings = Scenario.createSettings(7);
+        settings.liars = Scenario.findCandidates(settings, 4, 2);
+        // The ledger state of a thousand producers exceeds the checker's object count.
+        settings.properties.remove(Property.BOUNDED_MEMORY);
+        Scenario scenario = new Scenario(settings);
+        int owner = settings.liars.toArray()[0];
+        ClientCertificate certificate =
+                scenario.simulation.getConsortium().issueCertificate(new ClientId(owner, 7000), key);
+        for (int stream = 0; stream < Limits.MAX_PRODUCERS_PER_MEMBER; stream++) {
+            scenario.shard
+                    .getNode(owner)
+                    .getReplica()
+                    .submitBundle(certificate, signBundle(scenario, owner, stream, ProducerState.INITIAL));
+        }
+        scenario.assertStableFor(6000);
+        SimulatedNode leader = scenario.shard.getNode(scenario.shard.getLeader());
+
+        int stream = 2000;
+        for (int liar : settings.liars) {
+            for (int count = 0; count < 1500; count++) {
+                leader.receive(
+                        liar,
+                        new Forward(
+                                0,
+                                scenario.getTerm(),
+                                null,
+                                signBundle(scenario, owner, stream++, ProducerState.INITIAL)));
+            }
+        }
+        ProducerState end = leader.getReplica().getCheckpointedState().getProducerState(new ProducerId(owner, 7000, 0));
+        scenario.shard
+                .getNode(owner)
+                .send(
+                        MemberSet.ofAll(7).without(owner),
+                        new Escalation(certificate, signBundle(scenario, owner, 0, end)));
+
+        scenario.runFor(1);
+        assertThat(leader.getReplica().getStatus().queuedBytes()).isLessThan(1_000_000);
+        scenario.assertStableFor(6000);
+    }
+
+    @Test
+    void leaderThatThrottlesEveryMemberIsReplaced() {
+        Settings settings = Scenario.createSettings(45);
+        settings.producerCount = 45;
+        settings.bundleIntervalMillis = 100;
+        settings.maxBundleEntryCount = 54;
+        settings.maxEntryBytes = 2048;
+        settings.retainedBlockCount = 64;
+        settings.liars = Scenario.findCandidates(settings, 1, 1);
+        settings.properties.remove(Property.BOUNDED_MEMORY);
+        Scenario scenario = new Scenario(settings);
+        int liar = scenario.shard.getLeader();
+        scenario.assertStableFor(2000);
+        EventLoop loop = scenario.simulation.getLoop();
+
+        scenario.network.setFilter((sender, recipient, message) -> {
+            if (recipient == liar && message instanceof Escalation) {
+                loop.schedule(2000, () -> scenario.shard.getNode(liar).receive(sender, message));
+                return false;
+            }
+            if (sender == liar && (message instanceof Proposal || message instanceof Chunk)) {
+                loop.schedule(330, () -> scenario.shard.getNode(recipient).receive(liar, message));
+                return false;
+            }
+            return !(recipient == liar && message instanceof Forward)
+                    && !(sender == liar
+                            && (message instanceof HeaderReply
+                                    || message instanceof PayloadReply
+                                    || message instanceof ChunkReply));
+        });
+
+        long replacementMillis = scenario.waitUntil(() -> scenario.shard.getLeader() != liar);
+        Scenario.printMeasurement("throttling leader replaced after, ms", replacementMillis);
+        assertThat(replacementMillis).isLessThan(10_000);
+    }
+
+    private Bundle signBundle(Scenario scenario, int member, int stream, ProducerState start) {
+        return Bundle.sign(
+                scenario.shard.getNewestHeader().origin(),
+                new ProducerId(member, 7000, stream),
+                start,
+                List.of(ENTRY),
+                key);
+    }
+}
