@@ -5,7 +5,6 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.charset.StandardCharsets;
-import java.util.function.BooleanSupplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.balvane.auditlog.format.Bytes;
@@ -34,15 +33,13 @@ final class RelpReceiver {
     private final SyslogConnection connection;
     private final InputStream input;
     private final SourceContext context;
-    private final BooleanSupplier isStopping;
     private final StringBuilder pendingResponses = new StringBuilder();
     private boolean hasMessageWithoutId;
 
-    RelpReceiver(SyslogConnection connection, SourceContext context, BooleanSupplier isStopping) {
+    RelpReceiver(SyslogConnection connection, SourceContext context) {
         this.connection = connection;
         this.input = connection.getInput();
         this.context = context;
-        this.isStopping = isStopping;
     }
 
     /** Returns whether {@code input} starts a RELP session. A syslog message has '&lt;' where the command would be. */
@@ -58,9 +55,7 @@ final class RelpReceiver {
                     sendResponses();
                     return;
                 }
-                // Without acknowledgements the sender stops at its window, so a stopping gateway can read all of it.
-                boolean isWithheld = isStopping.getAsBoolean() && !hasMessageWithoutId;
-                if (pendingResponses.length() > MAX_PENDING_RESPONSE_BYTES || !(isWithheld || connection.hasInput())) {
+                if (pendingResponses.length() > MAX_PENDING_RESPONSE_BYTES || !connection.hasInput()) {
                     sendResponses();
                 }
             }

@@ -156,7 +156,7 @@ final class SyslogListener {
         watch.recordWatching();
         try {
             if (RelpReceiver.isSessionStart(connection.getInput())) {
-                new RelpReceiver(connection, context, server::isClosed).receiveMessages();
+                new RelpReceiver(connection, context).receiveMessages();
                 return;
             }
             SyslogFrames frames = new SyslogFrames(connection.getInput());

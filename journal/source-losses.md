@@ -1,0 +1,61 @@
+# Losses in followed files and syslog
+
+## Problem
+
+The gateway lost records without a trace. After a power loss PostgreSQL appended to a shortened file, and 194 of 500 records were skipped. A
+truncating rotation under a backlog lost 18,652 of 30,000 with the problem counter at 0. A restart under rsyslog lost 474 of 15,000. The goal:
+a record is saved once, or the log says that it may not be.
+
+## Knowing that a file is unchanged
+
+| Option | Result |
+|---|---|
+| A hash of the first 4 KiB (0.1.0) | Misses every change after them |
+| Also the 4 KiB before the position | Sees a change, but not where it starts, so the whole file repeats. Not built |
+| A fingerprint per record | Chosen. 8 bytes a record, kept until 7 days after the file is gone. Reading resumes at the first changed record |
+
+Each poll hashes three 4 KiB samples. The third lies before the largest size seen, because a backlog that is truncated has no read bytes to
+compare. A changed file is also compared with its fingerprints, 256 KiB a poll, and all at once after a start.
+
+Spooling 200,000 records of 300 bytes took 5.3, 5.4 and 4.8 s and 10.1 to 10.8 s of processor time; 0.1.0 took 4.8, 4.7 and 5.0 s and 9.2 to
+9.3 s. The runs alternated, with cold JVMs on a machine with a load of 42 on 32 cores.
+
+A rewritten file gets a new cursor, and the old one is retired with its fingerprints. That made copies the same case: a new file inherits from
+any cursor whose records it starts with. A writer that renamed, copied and truncated, or replaced its file about 100 times in 45 s, while the
+gateway was killed four times, had each record saved once in three runs (44,200, 43,800 and 43,720 records).
+
+Wrong guess: reading deleted files first, as 0.1.0 did. Once a poll no longer blocked on a full spool, a deleted file overtook an older backlog.
+Files are now ordered by their last known modification time.
+
+## A record without its newline
+
+Nothing tells a paused writer from a finished one. Waiting for ever would never save such a last record, and any timeout can split one. So the
+cursor stays before the record: if it grows after the timeout, the whole record is saved too, with a gap entry.
+
+## RELP and repeated messages
+
+All runs used rsyslog 8.2302 and a real gateway.
+
+| Option | Result |
+|---|---|
+| Fingerprints of each session's last 1,024 messages, compared at the start of the next session | Exact through a 35 s outage (3,000) and four kills (60,001). But in two other runs rsyslog repeated one message 50 and 4,300 messages later, and it was saved twice. It also has to guess whether equal bytes are one event. Built, committed and removed |
+| An id from the sender's template, stored like an idempotency key | Chosen. Exact through a 35 s outage (3,000), and a SIGTERM and two kills (30,001) |
+
+| rsyslog's queue | Result |
+|---|---|
+| In memory, assisted by a disk | A burst of 100,000 arrived whole but reordered |
+| On disk, with the default size | Lost 5 of 15,001. I suspected the gateway. The debug log showed that a disk queue also holds only 1,000 messages, and then drops new ones |
+| On disk, with `queue.size` and `queue.timeoutEnqueue` | Chosen: whole and in order |
+
+Stopping rsyslog itself while the gateway was down lost 23 and 1 of 6,000. Wrong guess: that these were unacknowledged messages, which a stopping
+gateway could rescue by withholding acknowledgements and reading on. With an idle connection, 51 and 11 of 3,000 were still lost, all from the
+batch that rsyslog was retrying, so that code was removed. `queue.dequeueBatchSize="1"` cut the loss to 2 in both of two runs, and still delivered
+50,000 messages in 6.3 s. I found no setting that makes it 0. Such a loss coincides with a `not_watching` gap entry.
+
+## Gap entries
+
+They are not sealed, because `audit` has no keys. The alert uses the time of the newest gap, not the increase of a counter: most gaps are
+appended at a start, before the first scrape, where Prometheus sees no increase.
+
+`/ready` stays 200 during a lasting problem. A 503 would let one expired certificate, or any stranger's failed handshake, take the gateway out of
+its load balancer.
