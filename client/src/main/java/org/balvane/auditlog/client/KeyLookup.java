@@ -29,7 +29,6 @@ import org.jspecify.annotations.Nullable;
  * only the verdict of {@link #scanRange} can prove that none is missing. Blocking, and not thread-safe.
  */
 public final class KeyLookup {
-    private static final int MAX_KEY_COUNT = 4;
 
     /** Each match retains its whole page until the sink has it. */
     private static final int MAX_STEP_BYTES = 12 << 20;
@@ -207,7 +206,7 @@ public final class KeyLookup {
         TreeSet<Long> indexes = new TreeSet<>();
         long nextIndex = Long.MAX_VALUE;
         for (List<Bytes> keys : request.keys().stream()
-                .gather(Gatherers.windowFixed(MAX_KEY_COUNT))
+                .gather(Gatherers.windowFixed(Request.FindKey.MAX_KEY_COUNT))
                 .toList()) {
             Response.KeyMatches matches = session.await(connection.call(
                     new Request.FindKey(

@@ -105,7 +105,7 @@ public sealed interface Request extends Encodable {
     /** Asks for {@link Response.KeyMatches} from {@code firstIndex} to {@code treeSize}, with log times in a half-open range. */
     record FindKey(long treeSize, long firstIndex, List<Bytes> keys, long sinceMillis, long untilMillis)
             implements Request {
-        private static final int MAX_KEY_COUNT = 4;
+        public static final int MAX_KEY_COUNT = 4;
 
         static FindKey readFrom(Decoder decoder) {
             return new FindKey(
