@@ -25,6 +25,7 @@ import org.balvane.auditlog.cli.membership.AuditorCommand;
 import org.balvane.auditlog.cli.membership.ConfigurationCommand;
 import org.balvane.auditlog.cli.membership.GenesisCommand;
 import org.balvane.auditlog.cli.membership.MemberCommand;
+import org.balvane.auditlog.cli.membership.RevocationCommand;
 import org.balvane.auditlog.cli.operations.CheckCommand;
 import org.balvane.auditlog.cli.operations.RenewCommand;
 import org.balvane.auditlog.cli.operations.SealingCommand;
@@ -48,6 +49,7 @@ import picocli.CommandLine.Command;
             GenesisCommand.class,
             AuditorCommand.class,
             ConfigurationCommand.class,
+            RevocationCommand.class,
             DemoCommand.class,
             ClusterCommand.class,
             NodeCommand.class,

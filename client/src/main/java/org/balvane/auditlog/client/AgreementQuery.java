@@ -1,5 +1,6 @@
 package org.balvane.auditlog.client;
 
+import java.io.IOException;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.Iterator;
@@ -8,6 +9,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.balvane.auditlog.format.MemberSet;
+import org.balvane.auditlog.format.VerificationException;
 import org.jspecify.annotations.Nullable;
 
 /** Asks more and more nodes until f+1, at least one of them honest, give the same answer. Confined to the shard's event loop. */
@@ -30,6 +33,7 @@ final class AgreementQuery<T> {
     private final Map<Integer, T> answers = new HashMap<>();
     private final Consumer<Throwable> onProblem;
     private final BooleanSupplier isStillNeeded;
+    private MemberSet rejectingMembers = MemberSet.EMPTY;
     private @Nullable Throwable lastProblem;
 
     private AgreementQuery(
@@ -44,13 +48,20 @@ final class AgreementQuery<T> {
 
     /**
      * Starts a query that fails with {@link UnavailableException} after the timeout, but keeps its connections and
-     * answers for as long as {@code isStillNeeded} holds. Cancelling the result stops it.
+     * answers for as long as {@code isStillNeeded} holds. Cancelling the result stops it. Final refusals
+     * by f+1 nodes fail it with a {@link RefusedException}.
      */
     static <T> CompletableFuture<T> start(
             ShardContext shard, Question<T> question, Consumer<Throwable> onProblem, BooleanSupplier isStillNeeded) {
         AgreementQuery<T> query = new AgreementQuery<>(shard, question, onProblem, isStillNeeded);
         shard.getLoop().execute(query::run);
         return query.result;
+    }
+
+    static <T> T awaitAnswer(ShardContext shard, Question<T> question)
+            throws IOException, VerificationException, InterruptedException {
+        // The query has its own timeout, with a message that names the cause.
+        return Futures.await(start(shard, question, _ -> {}, () -> false), 2 * shard.getTimeoutMillis());
     }
 
     private void run() {
@@ -129,6 +140,13 @@ final class AgreementQuery<T> {
     private void recordFailure(int member, Throwable error) {
         if (result.isDone()) {
             return;
+        }
+        if (error instanceof RefusedException refusal && !refusal.getReason().isRetryable()) {
+            rejectingMembers = rejectingMembers.with(member);
+            if (rejectingMembers.size() >= requiredCount) {
+                result.completeExceptionally(refusal);
+                return;
+            }
         }
         if (error instanceof RefusedException || !(lastProblem instanceof RefusedException)) {
             lastProblem = error;

@@ -18,6 +18,7 @@ import org.balvane.auditlog.client.seal.SealingDirectory;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.CertifiedCheckpoint;
 import org.balvane.auditlog.format.ClientId;
+import org.balvane.auditlog.format.ClientRevocation;
 import org.balvane.auditlog.format.ConfigurationChain;
 import org.balvane.auditlog.format.Entry;
 import org.balvane.auditlog.format.Evidence;
@@ -153,9 +154,9 @@ public final class AuditLogClient implements AutoCloseable {
                 .toArray(CompletableFuture[]::new));
     }
 
-    /** Locks the lowest free stream, for appends with explicit sequence numbers. */
+    /** Locks a free stream, for appends with explicit sequence numbers. See {@link ProducerStream#setRetained}. */
     public ProducerStream lockFreeStream() throws IOException {
-        return lockStream(0, ProducerStream.FIRST_RESERVED_STREAM - 1);
+        return openStream(directory -> StreamLock.acquireFree(directory, true));
     }
 
     /**
@@ -163,7 +164,8 @@ public final class AuditLogClient implements AutoCloseable {
      * ProducerStream#FIRST_RESERVED_STREAM} to 65535.
      */
     public ProducerStream lockStream(int stream) throws IOException {
-        return lockStream(FormatException.checkRange("stream", stream, 0, 0xffff), stream);
+        FormatException.checkRange("stream", stream, 0, 0xffff);
+        return openStream(directory -> StreamLock.acquire(directory, stream));
     }
 
     /**
@@ -264,6 +266,21 @@ public final class AuditLogClient implements AutoCloseable {
         call(shard, member, new Request.SubmitEvidence(evidence));
     }
 
+    /**
+     * Submits {@code revocation}, and returns once more than f nodes of {@code shard} have it in their log.
+     *
+     * @throws RefusedException if more than f nodes find it invalid
+     */
+    public void revokeClient(int shard, ClientRevocation revocation)
+            throws IOException, VerificationException, InterruptedException {
+        AgreementQuery.awaitAnswer(
+                getShard(shard),
+                new AgreementQuery.Question<>(
+                        "the revocation of " + revocation.client(),
+                        connection ->
+                                connection.call(new Request.SubmitRevocation(revocation), Response.Accepted.class)));
+    }
+
     /** Returns the verified proofs of equivocation that one node holds: that of {@code member}, or any if it is null. */
     public List<Evidence> fetchEvidence(int shard, @Nullable Integer member)
             throws IOException, VerificationException, InterruptedException {
@@ -309,20 +326,18 @@ public final class AuditLogClient implements AutoCloseable {
         }
         synchronized (this) {
             if (automaticStream == null) {
-                automaticStream = lockFreeStream();
+                automaticStream = openStream(directory -> StreamLock.acquireFree(directory, false));
             }
             return automaticStream;
         }
     }
 
-    private synchronized ProducerStream lockStream(int firstStream, int lastStream) throws IOException {
+    private synchronized ProducerStream openStream(StreamLock.Selector selector) throws IOException {
         if (closed) {
             throw new IllegalStateException("the client is closed");
         }
         ProducerStream stream = new ProducerStream(
-                this::getShard,
-                config.getProducerCredential(),
-                StreamLock.acquire(config.getLockDirectory(), firstStream, lastStream));
+                this::getShard, config.getProducerCredential(), selector.acquire(config.getLockDirectory()));
         streams.removeIf(ProducerStream::isClosed);
         streams.add(stream);
         return stream;

@@ -23,8 +23,7 @@ final class LogEndQuery {
                 "the end of the log",
                 connection ->
                         connection.call(request, Response.Head.class).thenCompose(head -> verifyEpoch(shard, head)));
-        // The query has its own timeout, with a message that names the cause.
-        Futures.await(AgreementQuery.start(shard, question, _ -> {}, () -> false), 2 * shard.getTimeoutMillis());
+        AgreementQuery.awaitAnswer(shard, question);
         return Objects.requireNonNull(shard.getVerified().getNewestCheckpoint(shard.getShard()));
     }
 

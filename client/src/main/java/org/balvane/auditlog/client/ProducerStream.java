@@ -36,7 +36,8 @@ public final class ProducerStream implements AutoCloseable {
 
     /**
      * Sets whether other clients pass over this stream when they look for a free one, also after this process has ended.
-     * A caller that may have to continue its sequence after a crash retains the stream until it is done.
+     * A caller that may have to continue its sequence after a crash retains the stream until it is done. Once 16 streams
+     * are retained but not locked, {@link AuditLogClient#lockFreeStream} reuses the oldest.
      */
     public void setRetained(boolean isRetained) throws IOException {
         lock.setRetained(isRetained);

@@ -7,14 +7,30 @@ import java.nio.channels.FileLock;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.FileTime;
+import java.util.Collections;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import org.balvane.auditlog.format.Limits;
 import org.jspecify.annotations.Nullable;
 
 /** The exclusive use of one stream number among the processes that share a state directory. */
 final class StreamLock implements AutoCloseable {
+    /** The rest of a client's quota is for spools, which choose their own stream numbers. */
+    private static final int ASSIGNED_STREAM_COUNT = Limits.MAX_STREAMS_PER_CLIENT - 8;
+
+    /** A used stream occupies the ledger permanently, so only this many stay reserved for processes that have ended. */
+    private static final int MAX_ABANDONED_STREAM_COUNT = 16;
+
     /** Closing any channel of a file drops the process's POSIX locks on it, so a held file must not be opened again. */
     private static final Set<Path> HELD_FILES = ConcurrentHashMap.newKeySet();
+
+    /** Chooses and locks a stream. */
+    interface Selector {
+        StreamLock acquire(Path lockDirectory) throws IOException;
+    }
 
     private final Path file;
     private final FileChannel channel;
@@ -26,25 +42,73 @@ final class StreamLock implements AutoCloseable {
         this.stream = stream;
     }
 
-    /** Locks the lowest free stream from {@code firstStream} to {@code lastStream}, preferring one that is not retained. */
-    static StreamLock acquire(Path lockDirectory, int firstStream, int lastStream) throws IOException {
+    static StreamLock acquire(Path lockDirectory, int stream) throws IOException {
+        StreamLock lock = tryAcquire(Files.createDirectories(lockDirectory).toRealPath(), stream);
+        if (lock == null) {
+            throw new UnavailableException("stream " + stream + " is locked by another client in " + lockDirectory);
+        }
+        return lock;
+    }
+
+    /**
+     * Locks the lowest free stream that is not retained, or else the oldest abandoned one: retained, but not locked.
+     *
+     * @param mayRetain whether the caller could abandon the stream too. If {@link #MAX_ABANDONED_STREAM_COUNT} streams are
+     *     abandoned, such a caller takes the oldest of them in preference to a stream that was never used
+     */
+    static StreamLock acquireFree(Path lockDirectory, boolean mayRetain) throws IOException {
         Path directory = Files.createDirectories(lockDirectory).toRealPath();
-        for (boolean takesRetained : new boolean[] {false, true}) {
-            for (int stream = firstStream; stream <= lastStream; stream++) {
-                Path file = directory.resolve("stream-" + stream + ".lock");
-                StreamLock lock = takesRetained || file.toFile().length() == 0 ? tryAcquire(file, stream) : null;
-                if (lock != null) {
-                    return lock;
+        for (int stream = 0; stream < ASSIGNED_STREAM_COUNT; stream++) {
+            StreamLock lock = mayRetain && Files.notExists(getFile(directory, stream))
+                    ? tryReclaim(directory, MAX_ABANDONED_STREAM_COUNT)
+                    : null;
+            if (lock == null && !isRetained(directory, stream)) {
+                lock = tryAcquire(directory, stream);
+            }
+            if (lock != null) {
+                return lock;
+            }
+        }
+        StreamLock lock = tryReclaim(directory, 1);
+        if (lock == null) {
+            throw new UnavailableException("all " + ASSIGNED_STREAM_COUNT + " streams in " + directory
+                    + " are locked by other clients; wait for one to end, or use another credential");
+        }
+        return lock;
+    }
+
+    /** Locks the oldest abandoned stream, if there are at least {@code minAbandonedCount}. */
+    private static @Nullable StreamLock tryReclaim(Path directory, int minAbandonedCount) throws IOException {
+        Map<Integer, FileTime> retentionTimes = new TreeMap<>();
+        for (int stream = 0; stream < ASSIGNED_STREAM_COUNT; stream++) {
+            try (StreamLock probe = isRetained(directory, stream) ? tryAcquire(directory, stream) : null) {
+                if (probe != null) {
+                    retentionTimes.put(stream, Files.getLastModifiedTime(probe.file));
                 }
             }
         }
-        throw new UnavailableException((firstStream == lastStream
-                        ? "stream " + firstStream
-                        : "every stream from " + firstStream + " to " + lastStream)
-                + " is locked by another client in " + directory);
+        while (retentionTimes.size() >= minAbandonedCount) {
+            int oldest = Collections.min(retentionTimes.entrySet(), Map.Entry.comparingByValue())
+                    .getKey();
+            StreamLock lock = tryAcquire(directory, oldest);
+            if (lock != null) {
+                return lock;
+            }
+            retentionTimes.remove(oldest);
+        }
+        return null;
     }
 
-    private static @Nullable StreamLock tryAcquire(Path file, int stream) throws IOException {
+    private static Path getFile(Path directory, int stream) {
+        return directory.resolve("stream-" + stream + ".lock");
+    }
+
+    private static boolean isRetained(Path directory, int stream) {
+        return getFile(directory, stream).toFile().length() > 0;
+    }
+
+    private static @Nullable StreamLock tryAcquire(Path directory, int stream) throws IOException {
+        Path file = getFile(directory, stream);
         if (!HELD_FILES.add(file)) {
             return null;
         }

@@ -51,8 +51,12 @@ public record Configuration(
 
     /** Returns a genesis of the newest ledger version, with a random nonce and one shard per address of a member. */
     public static Configuration createGenesis(List<Member> members) {
+        return createGenesis(members, LedgerVersion.NEWEST);
+    }
+
+    public static Configuration createGenesis(List<Member> members, int ledgerVersion) {
         SecureRandom random = new SecureRandom();
-        Hash nonce = LedgerVersion.createGenesisNonce(LedgerVersion.NEWEST, random.nextLong(), random.nextLong());
+        Hash nonce = LedgerVersion.createGenesisNonce(ledgerVersion, random.nextLong(), random.nextLong());
         return new Configuration(0, nonce, members.getFirst().addresses().size(), members, List.of(), List.of());
     }
 

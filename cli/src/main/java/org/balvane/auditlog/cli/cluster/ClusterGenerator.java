@@ -23,6 +23,7 @@ import org.balvane.auditlog.format.ClientId;
 import org.balvane.auditlog.format.Configuration;
 import org.balvane.auditlog.format.ConfigurationChain;
 import org.balvane.auditlog.format.FormatException;
+import org.balvane.auditlog.format.LedgerVersion;
 import org.balvane.auditlog.format.Member;
 import org.balvane.auditlog.format.json.GenesisFile;
 import org.balvane.auditlog.gateway.GatewaySetup;
@@ -58,6 +59,18 @@ public final class ClusterGenerator {
     public static void generate(
             Path path, HostAssignment hosts, int basePort, List<String> settings, List<String> jvmOptions)
             throws IOException {
+        generate(path, hosts, basePort, settings, jvmOptions, LedgerVersion.NEWEST);
+    }
+
+    /** Generates a cluster that starts at {@code ledgerVersion}, to rehearse an upgrade. */
+    public static void generate(
+            Path path,
+            HostAssignment hosts,
+            int basePort,
+            List<String> settings,
+            List<String> jvmOptions,
+            int ledgerVersion)
+            throws IOException {
         List<PlannedNode> nodes = planNodes(hosts, basePort);
         try (Stream<Path> entries = Files.list(Files.createDirectories(path))) {
             if (entries.findAny().isPresent()) {
@@ -66,7 +79,7 @@ public final class ClusterGenerator {
         }
         ClusterDirectory directory = new ClusterDirectory(path);
         try {
-            writeFiles(directory, hosts, nodes, settings);
+            writeFiles(directory, hosts, nodes, settings, ledgerVersion);
             directory.writeManifest(
                     jvmOptions,
                     nodes.stream()
@@ -157,13 +170,17 @@ public final class ClusterGenerator {
     }
 
     private static void writeFiles(
-            ClusterDirectory directory, HostAssignment hosts, List<PlannedNode> nodes, List<String> settings)
+            ClusterDirectory directory,
+            HostAssignment hosts,
+            List<PlannedNode> nodes,
+            List<String> settings,
+            int ledgerVersion)
             throws IOException {
         List<Member> members = new ArrayList<>();
         for (int member = 0; member < hosts.getMemberCount(); member++) {
             members.add(directory.getMember(member).createKeys("member-" + member, listAddresses(nodes, member)));
         }
-        ConfigurationChain chain = ConfigurationChain.fromGenesis(Configuration.createGenesis(members));
+        ConfigurationChain chain = ConfigurationChain.fromGenesis(Configuration.createGenesis(members, ledgerVersion));
         Path genesisFile = directory.getGenesisFile();
         GenesisFile.write(genesisFile, chain);
         int firstGatewayPort = nodes.stream().mapToInt(PlannedNode::port).max().orElseThrow() + PORTS_PER_NODE;

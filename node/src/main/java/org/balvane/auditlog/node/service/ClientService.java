@@ -15,6 +15,7 @@ import org.balvane.auditlog.format.Bundle;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.CertifiedCheckpoint;
 import org.balvane.auditlog.format.CertifiedHeader;
+import org.balvane.auditlog.format.ClientRevocation;
 import org.balvane.auditlog.format.Evidence;
 import org.balvane.auditlog.format.FormatException;
 import org.balvane.auditlog.format.ProducerId;
@@ -41,6 +42,7 @@ public final class ClientService implements Acceptor, AutoCloseable {
     private final ServiceContext context;
     private final ServiceHost host;
     private final FreshnessGate gate;
+    private final RevocationService revocations;
     private final PageServer pages;
     private final WorkQueue proofs;
     private final RecordAdmission records;
@@ -51,6 +53,7 @@ public final class ClientService implements Acceptor, AutoCloseable {
     public ClientService(ServedReplica replica, LogHistory history, ServiceHost host) {
         this.context = new ServiceContext(replica, history, host);
         this.host = host;
+        this.revocations = new RevocationService(context);
         this.gate = new FreshnessGate(context);
         this.pages = new PageServer(history, host, replica::isCongested);
         this.proofs = new WorkQueue(host.loop(), host.blockingExecutor(), 1);
@@ -120,6 +123,7 @@ public final class ClientService implements Acceptor, AutoCloseable {
     }
 
     private void checkTimeouts() {
+        revocations.closeRevokedSessions(sessions);
         gate.releaseWaiters();
         pages.checkSends();
         producers.values().forEach(admission -> admission.getReceiptTracker().removeExpired());
@@ -153,6 +157,7 @@ public final class ClientService implements Acceptor, AutoCloseable {
 
     private void handleRequest(ClientSession session, long requestId, Request request) {
         ServedReplica replica = context.replica();
+        revocations.checkAccess(session, request);
         switch (request) {
             case Request.WatchConfigurations(int knownEpoch) -> {
                 session.watchConfigurations(knownEpoch);
@@ -207,6 +212,8 @@ public final class ClientService implements Acceptor, AutoCloseable {
                         checkpoint -> KeySearch.findTimeBoundary(context.history(), checkpoint, timeMillis));
             case Request.GetStatus _ -> session.respond(requestId, replica.getStatus());
             case Request.GetEvidence _ -> session.respond(requestId, new Response.EvidenceList(replica.getEvidence()));
+            case Request.SubmitRevocation(ClientRevocation revocation) ->
+                revocations.submitRevocation(session, requestId, revocation);
             case Request.HandOver _ -> handOver(session, requestId);
             case Request.SubmitConfiguration(Bytes encoded) -> records.submitConfiguration(session, requestId, encoded);
             case Request.SubmitEvidence(Evidence evidence) -> records.submitEvidence(session, requestId, evidence);

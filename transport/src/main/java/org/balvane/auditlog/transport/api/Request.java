@@ -4,6 +4,7 @@ import java.util.List;
 import org.balvane.auditlog.format.Bundle;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.ClientCertificate;
+import org.balvane.auditlog.format.ClientRevocation;
 import org.balvane.auditlog.format.Decoder;
 import org.balvane.auditlog.format.Encodable;
 import org.balvane.auditlog.format.Encoder;
@@ -41,7 +42,8 @@ public sealed interface Request extends Encodable {
             .register(9, GetEvidence.class, decoder -> new GetEvidence())
             .register(10, FindKey.class, FindKey::readFrom)
             .register(11, FindTime.class, decoder -> new FindTime(decoder.readU64(), decoder.readU64()))
-            .register(12, SubmitEvidence.class, decoder -> new SubmitEvidence(Evidence.readFrom(decoder)));
+            .register(12, SubmitEvidence.class, decoder -> new SubmitEvidence(Evidence.readFrom(decoder)))
+            .register(13, SubmitRevocation.class, decoder -> new SubmitRevocation(ClientRevocation.readFrom(decoder)));
 
     /**
      * The first request of a connection. The node sends each epoch after {@code knownEpoch} as a {@link
@@ -166,6 +168,14 @@ public sealed interface Request extends Encodable {
         @Override
         public void writeTo(Encoder encoder) {
             encoder.writeRaw(encodedConfiguration);
+        }
+    }
+
+    /** Offers a revocation to the shard. The answer is {@link Response.Accepted} only once the node's log holds it. */
+    record SubmitRevocation(ClientRevocation revocation) implements Request {
+        @Override
+        public void writeTo(Encoder encoder) {
+            encoder.write(revocation);
         }
     }
 

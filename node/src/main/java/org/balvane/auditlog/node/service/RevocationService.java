@@ -1,0 +1,92 @@
+package org.balvane.auditlog.node.service;
+
+import java.util.Set;
+import org.balvane.auditlog.format.ClientId;
+import org.balvane.auditlog.format.ClientRevocation;
+import org.balvane.auditlog.ledger.LedgerState;
+import org.balvane.auditlog.transport.api.RefusalReason;
+import org.balvane.auditlog.transport.api.Request;
+import org.balvane.auditlog.transport.api.Response;
+import org.balvane.auditlog.transport.tls.Identity;
+import org.jspecify.annotations.Nullable;
+
+/** Takes the revocations that members sign, and enforces those that the log holds. Confined to the event loop. */
+final class RevocationService {
+    /** Long enough for most requests of a revoked client to get their refusal first. */
+    private static final long CLOSE_INTERVAL_TICK_COUNT = 2000 / ClientService.TICK_MILLIS;
+
+    private final ServiceContext context;
+    private long tickCount;
+
+    RevocationService(ServiceContext context) {
+        this.context = context;
+    }
+
+    /** Bypasses {@link RecordAdmission}, whose one submission per member the client to be revoked could occupy. */
+    void submitRevocation(ClientSession session, long requestId, ClientRevocation revocation) {
+        context.requireCheckpoint();
+        LedgerState state = context.replica().getState();
+        if (state.isRevokedByMember(revocation.client())) {
+            session.respond(requestId, new Response.Accepted());
+            return;
+        }
+        context.verifications()
+                .submit(
+                        session,
+                        () -> verifyRevocation(revocation, state),
+                        verified -> {
+                            context.replica().submitRecord(verified);
+                            session.respond(
+                                    requestId,
+                                    new Response.Refusal(
+                                            RefusalReason.BEHIND, "the log does not hold the revocation yet"));
+                        },
+                        refusal -> session.respond(requestId, refusal));
+    }
+
+    /** Refuses a revoked client, except for the requests that precede an append or confirm a revocation. */
+    void checkAccess(ClientSession session, Request request) {
+        if (request instanceof Request.WatchConfigurations
+                || request instanceof Request.GetStatus
+                || request instanceof Request.GetProducerState
+                || request instanceof Request.SubmitRevocation) {
+            return;
+        }
+        String reason = findDenialReason(session);
+        if (reason != null) {
+            throw new RefusalException(RefusalReason.FORBIDDEN, reason);
+        }
+    }
+
+    /** Is called on every tick, and keeps revoked clients from holding their member's connections. */
+    void closeRevokedSessions(Set<ClientSession> sessions) {
+        if (++tickCount % CLOSE_INTERVAL_TICK_COUNT != 0) {
+            return;
+        }
+        for (ClientSession session : sessions) {
+            String reason = findDenialReason(session);
+            if (reason != null) {
+                session.close(reason);
+            }
+        }
+    }
+
+    private @Nullable String findDenialReason(ClientSession session) {
+        return session.getPeer() instanceof Identity.Client(ClientId client)
+                        && context.replica().getState().isRevokedByMember(client)
+                ? client + " is revoked"
+                : null;
+    }
+
+    private static ClientRevocation verifyRevocation(ClientRevocation revocation, LedgerState state) {
+        String violation = state.findViolation(revocation);
+        if (violation != null) {
+            throw new RefusalException(RefusalReason.INVALID, violation);
+        }
+        if (!state.isAuthentic(revocation)) {
+            throw new RefusalException(
+                    RefusalReason.INVALID, "the revocation of " + revocation.client() + " has an invalid signature");
+        }
+        return revocation;
+    }
+}

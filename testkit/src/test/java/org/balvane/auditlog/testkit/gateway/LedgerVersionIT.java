@@ -1,0 +1,190 @@
+package org.balvane.auditlog.testkit.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.balvane.auditlog.testkit.gateway.GatewayProcess.waitUntil;
+
+import java.io.IOException;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
+import org.balvane.auditlog.cli.cluster.ClusterGenerator;
+import org.balvane.auditlog.cli.cluster.HostAssignment;
+import org.balvane.auditlog.cli.cluster.LaunchHooks;
+import org.balvane.auditlog.cli.cluster.LocalCluster;
+import org.balvane.auditlog.cli.cluster.MemberDirectory;
+import org.balvane.auditlog.cli.cluster.NodeId;
+import org.balvane.auditlog.client.AuditLogClient;
+import org.balvane.auditlog.client.SavedEntry;
+import org.balvane.auditlog.format.Bytes;
+import org.balvane.auditlog.format.Entry;
+import org.balvane.auditlog.format.ProducerState;
+import org.balvane.auditlog.testkit.Auditlog;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A cluster of real processes writes a log under ledger version 1, upgrades it, uses the new rules, and is audited. */
+final class LedgerVersionIT {
+    private static final int SHARD_COUNT = 2;
+    private static final int LATE_MEMBER = 3;
+
+    @TempDir
+    private Path directory;
+
+    private LocalCluster cluster;
+
+    @BeforeEach
+    void startQuorumAtVersion1() throws Exception {
+        HostAssignment hosts = HostAssignment.createLoopback(4, SHARD_COUNT);
+        Path path = directory.resolve("cluster");
+        ClusterGenerator.generate(path, hosts, ClusterGenerator.findFreeBasePort(hosts), List.of(), List.of(), 1);
+        cluster = LocalCluster.open(path, LaunchHooks.NONE);
+        startNodes(node -> node.member() != LATE_MEMBER);
+    }
+
+    @AfterEach
+    void stopCluster() throws IOException {
+        cluster.close();
+    }
+
+    @Test
+    void upgradedLogEnforcesTheNewRulesAndPassesTheAudit() throws Exception {
+        appendLines(0, "before").expectExitCode(0);
+        Auditlog.runSuccessfully(
+                "revocation",
+                "sign",
+                "--genesis",
+                getGenesisFile(),
+                "--directory",
+                getMember(0).path(),
+                "--number",
+                0,
+                "--output",
+                directory.resolve("revocation.json"));
+        assertThat(submitRevocation().expectExitCode(3).errors()).contains("ledger version 1");
+
+        startNodes(node -> node.member() == LATE_MEMBER);
+        for (NodeId node : cluster.getNodes()) {
+            waitUntil(
+                    node + " is at ledger version 2",
+                    () -> cluster.getProbe(node).readMetrics().contains("auditlog_ledger_version 2.0"));
+        }
+        assertStreamQuota();
+        revokeRunningGateway();
+        assertClientIsRevoked();
+        appendLines(2, "after").expectExitCode(0);
+
+        cluster.stop(cluster.getNodes());
+        Auditlog.runSuccessfully(
+                "audit",
+                "--genesis",
+                getGenesisFile(),
+                "--receipts",
+                directory.resolve("before"),
+                "--receipts",
+                directory.resolve("after"),
+                getMember(2).getDataDirectory(0),
+                getMember(2).getDataDirectory(1));
+    }
+
+    private void assertStreamQuota() throws Exception {
+        try (AuditLogClient client = AuditLogClient.open(getMember(1).getClientFile())) {
+            List<CompletableFuture<SavedEntry>> results = new ArrayList<>();
+            for (int stream = 0; stream < 128; stream++) {
+                results.add(appendToNewStream(client, stream));
+            }
+            CompletableFuture.allOf(results.toArray(CompletableFuture[]::new)).get(2, TimeUnit.MINUTES);
+            assertThatThrownBy(() -> appendToNewStream(client, 128).get(2, TimeUnit.MINUTES))
+                    .hasMessageContaining("limit of 128 streams");
+        }
+    }
+
+    private static CompletableFuture<SavedEntry> appendToNewStream(AuditLogClient client, int stream) throws Exception {
+        Entry entry = new Entry(Bytes.fromUtf8("key"), Bytes.fromUtf8("data"));
+        return client.lockStream(stream)
+                .openProducer(client.computeShard(entry.key()), ProducerState.INITIAL)
+                .append(0, entry);
+    }
+
+    private void revokeRunningGateway() throws Exception {
+        try (GatewayProcess gateway = new GatewayProcess(cluster, 0).start()) {
+            assertThat(postEntry(gateway, "saved").statusCode()).isBetween(200, 201);
+            assertThat(submitRevocation().expectExitCode(0).output().lines()).hasSize(SHARD_COUNT);
+
+            assertThat(postEntry(gateway, "spooled").body()).contains("is revoked", "cannot be saved");
+            assertThat(postEntry(gateway, "refused").body()).contains("is revoked", "nothing was appended");
+        }
+        Path replacement = getMember(0).path().resolve("replacement.toml");
+        Auditlog.runSuccessfully(
+                "member",
+                "client",
+                "--genesis",
+                getGenesisFile(),
+                "--directory",
+                getMember(0).path(),
+                "--number",
+                1,
+                "--output",
+                replacement);
+        try (GatewayProcess gateway = new GatewayProcess(cluster, 0, "client = '" + replacement + "'").start()) {
+            gateway.expectEntries("gateway", List.of("saved", "spooled"));
+        }
+    }
+
+    private static HttpResponse<String> postEntry(GatewayProcess gateway, String text) throws Exception {
+        return gateway.post("/v1/entries", text, "Routing-Key", "gateway", "Idempotency-Key", text);
+    }
+
+    private void assertClientIsRevoked() throws Exception {
+        assertThat(appendLines(0, "revoked").expectExitCode(2).errors()).contains("client 0 of member 0 is revoked");
+        for (int shard = 0; shard < SHARD_COUNT; shard++) {
+            Auditlog.Result result =
+                    Auditlog.run("read", "--client", getMember(0).getClientFile(), "--shard", shard);
+            assertThat(result.expectExitCode(3).errors()).contains("is revoked");
+            assertThat(result.output()).isEmpty();
+        }
+    }
+
+    private Auditlog.Result appendLines(int member, String receiptsName) throws Exception {
+        Path input = Files.writeString(directory.resolve("input"), "first\nsecond\n");
+        return Auditlog.run(
+                "append",
+                "--client",
+                getMember(member).getClientFile(),
+                "--key",
+                "key",
+                "--receipts",
+                directory.resolve(receiptsName),
+                input);
+    }
+
+    private Auditlog.Result submitRevocation() throws Exception {
+        return Auditlog.run(
+                "revocation",
+                "submit",
+                "--client",
+                getMember(0).getOperatorFile(),
+                directory.resolve("revocation.json"));
+    }
+
+    private void startNodes(Predicate<NodeId> isSelected) throws Exception {
+        cluster.start(cluster.selectNodes(isSelected));
+        cluster.waitUntilReady(cluster.selectNodes(isSelected), Duration.ofMinutes(2));
+    }
+
+    private MemberDirectory getMember(int member) {
+        return cluster.getDirectory().getMember(member);
+    }
+
+    private Path getGenesisFile() {
+        return cluster.getDirectory().getGenesisFile();
+    }
+}
