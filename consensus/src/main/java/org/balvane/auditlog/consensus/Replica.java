@@ -349,6 +349,11 @@ public final class Replica {
         retransmitter.resend(MemberSet.of(member));
     }
 
+    /** A process that ends closes its connections at every peer at once, long before its silence would show. */
+    public void onPeerDisconnected(int member) {
+        context.asEvent(() -> progress.recordDisconnection(member)).run();
+    }
+
     /**
      * Queues a bundle whose signature, size and keys the caller has verified. The replica forwards it until it is
      * checkpointed, superseded or 30 s old; the result appears only through {@link ReplicaListener#onCheckpoint}.

@@ -99,6 +99,11 @@ final class Dispatcher implements MeshListener, Acceptor, CrossShardRelay.Host {
     }
 
     @Override
+    public void onPeerDisconnected(int member) {
+        runOnSession(current -> current.getReplica().onPeerDisconnected(member));
+    }
+
+    @Override
     public void onDuplicateNode(int member, long liveBootId, long rejectedBootId) {
         context.warnings().report("duplicate_node", member, "a second process runs as this member's node");
     }

@@ -56,6 +56,7 @@ public final class Pacemaker {
     // On the health clock.
     private long enteredMillis;
     private long progressMillis;
+    private long leaderHeardMillis;
 
     private long sentMillis = Context.NEVER;
 
@@ -126,7 +127,18 @@ public final class Pacemaker {
         terms.onSuspicion(context.self, suspicion);
     }
 
+    /** Silence is only counted while this node could have heard the leader. */
+    private boolean hasFallenSilent(int leader) {
+        long timeoutMillis = timeouts.getSilenceMillis();
+        return progress.getSilenceMillis(leader) >= timeoutMillis
+                && health.getMillis() - Math.max(leaderHeardMillis, getResumedMillis())
+                        >= timeoutMillis - Context.TICK_MILLIS;
+    }
+
     private void updateState() {
+        if (votes.getLeader() < 0 || progress.getSilenceMillis(votes.getLeader()) <= Context.TICK_MILLIS) {
+            leaderHeardMillis = health.getMillis();
+        }
         if (state == State.ELECTING && votes.getElection() != null) {
             state = State.STARTING;
         }
@@ -170,6 +182,8 @@ public final class Pacemaker {
             }
         } else if (peers.hasRestartedSince(candidate, election.candidacy().bootId())) {
             return TermEndCause.LEADER_RESTARTED;
+        } else if (isPeer && health.isRunning() && (progress.isDisconnected(candidate) || hasFallenSilent(candidate))) {
+            return TermEndCause.NO_PROGRESS;
         } else if (isSilent
                 && 2 * terms.countSuspicions(createComplaint())
                         > context.getCommittee().getMemberCount()) {

@@ -3,6 +3,7 @@ package org.balvane.auditlog.consensus.pacemaker;
 import org.balvane.auditlog.consensus.congestion.DeliveryWindow;
 import org.balvane.auditlog.consensus.congestion.Uplink;
 import org.balvane.auditlog.consensus.progress.NetworkEstimator;
+import org.balvane.auditlog.consensus.progress.ProgressTracker;
 import org.balvane.auditlog.consensus.runtime.Context;
 import org.balvane.auditlog.format.BlockHeader;
 
@@ -14,6 +15,9 @@ public final class Timeouts {
     /** A term that lasts this long ends a {@link FailedRun}. No timeout is longer, so that the shard resumes within P8's 10 s. */
     public static final long STABLE_MILLIS = 5000;
 
+    /** A leader keeps its term through a pause of this length. */
+    private static final long MAX_PAUSE_MILLIS = 500;
+
     /** The bytes that a node sends per payload byte, which is about 2, times a margin of 2. */
     private static final int TRANSFER_FACTOR = 4;
 
@@ -22,6 +26,7 @@ public final class Timeouts {
     private final Uplink uplink;
     private FailedRun run = FailedRun.NONE;
     private long treeSize;
+    private long checkpointGapMillis;
     private long treeGrownMillis = Context.NEVER;
 
     public Timeouts(Context context, NetworkEstimator estimator, Uplink uplink) {
@@ -33,6 +38,7 @@ public final class Timeouts {
     public void onCheckpoint(BlockHeader header) {
         if (header.treeSize() > treeSize) {
             treeSize = header.treeSize();
+            checkpointGapMillis = context.getTimeMillis() - treeGrownMillis;
             treeGrownMillis = context.getTimeMillis();
         }
     }
@@ -77,6 +83,13 @@ public final class Timeouts {
         return TimeoutFunction.computeTimeoutMillis(
                         Deadline.INCLUSION, 0, 0, run, context.getCommittee().getFaultLimit())
                 == TimeoutFunction.MIN_SLACK_MILLIS;
+    }
+
+    /** Returns how long a leader may send nothing: the gap between its blocks, a pause of its process, and one hop. */
+    long getSilenceMillis() {
+        boolean isBusy = context.getTimeMillis() - treeGrownMillis < ProgressTracker.SILENCE_MILLIS
+                && checkpointGapMillis <= 2 * Context.TICK_MILLIS;
+        return (isBusy ? Context.TICK_MILLIS : 2 * IDLE_INTERVAL_MILLIS) + MAX_PAUSE_MILLIS + estimator.getHopMillis();
     }
 
     private long computeMillis(Deadline deadline, long payloadBytes, FailedRun failedRun) {

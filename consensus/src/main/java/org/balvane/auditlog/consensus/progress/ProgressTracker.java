@@ -23,6 +23,7 @@ public final class ProgressTracker {
     private static final int REPAIR_HOP_COUNT = 4;
 
     private final long[] heardMillis;
+    private final boolean[] isDisconnected;
     private final long[] reachedHeights;
     private final long[] votedHeights;
     private final MemberSet others;
@@ -40,6 +41,7 @@ public final class ProgressTracker {
         this.heardMillis = new long[memberCount];
         this.reachedHeights = new long[memberCount];
         this.votedHeights = new long[memberCount];
+        this.isDisconnected = new boolean[memberCount];
         this.others = MemberSet.ofAll(memberCount).without(self);
         this.clock = clock;
         Arrays.fill(heardMillis, Context.NEVER);
@@ -47,6 +49,16 @@ public final class ProgressTracker {
 
     public void recordMessage(int member) {
         heardMillis[member] = clock.getAsLong();
+        isDisconnected[member] = false;
+    }
+
+    /** Notes that the connection of {@code member} has closed. One that was silent before says nothing new. */
+    public void recordDisconnection(int member) {
+        isDisconnected[member] |= isReachable(member);
+    }
+
+    public boolean isDisconnected(int member) {
+        return isDisconnected[member];
     }
 
     /** Like {@link #recordHeight}. Only votes count toward a score. */
@@ -109,12 +121,13 @@ public final class ProgressTracker {
     }
 
     public boolean isReachable(int member) {
-        return heardMillis[member] >= clock.getAsLong() - SILENCE_MILLIS;
+        return !isDisconnected[member] && heardMillis[member] >= clock.getAsLong() - SILENCE_MILLIS;
     }
 
     public MemberSet getReachable() {
         long sinceMillis = clock.getAsLong() - SILENCE_MILLIS;
-        return MemberSet.select(heardMillis.length, member -> heardMillis[member] >= sinceMillis);
+        return MemberSet.select(
+                heardMillis.length, member -> !isDisconnected[member] && heardMillis[member] >= sinceMillis);
     }
 
     public long getSilenceMillis(int member) {

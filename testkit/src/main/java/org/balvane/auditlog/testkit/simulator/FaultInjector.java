@@ -195,7 +195,11 @@ final class FaultInjector {
     }
 
     private void restart(int member) {
-        shard.crash(member);
+        if (random.nextBoolean()) {
+            shard.kill(member);
+        } else {
+            shard.crash(member);
+        }
         undoLater(() -> shard.start(member));
     }
 

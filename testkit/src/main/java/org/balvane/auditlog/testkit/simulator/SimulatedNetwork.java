@@ -150,6 +150,17 @@ public final class SimulatedNetwork {
         }
     }
 
+    void closeConnections(SimulatedNode node) {
+        for (int endpoint = 0; endpoint < endpointCount; endpoint++) {
+            SimulatedNode peer = shard.findNode(endpoint);
+            if (peer != null && peer.getMember() != node.getMember() && !cutLinks[node.getEndpoint()][endpoint]) {
+                loop.schedule(
+                        (long) profile.getDelayMillis(node.getMember(), peer.getMember()) + profile.jitterMillis() + 1,
+                        () -> peer.execute(() -> peer.getReplica().onPeerDisconnected(node.getMember())));
+            }
+        }
+    }
+
     private boolean canSend(int from, int to, Message message) {
         return !cutLinks[from][to]
                 && connectMillis[from][to] <= loop.getTimeMillis()

@@ -166,6 +166,15 @@ public final class SimulatedShard {
         }
     }
 
+    /** Like {@link #crash}, and the peers that it could reach see its connections close. */
+    public void kill(int endpoint) {
+        SimulatedNode node = nodes[endpoint];
+        if (node != null) {
+            crash(endpoint);
+            network.closeConnections(node);
+        }
+    }
+
     /** Crashes the endpoint's process and gives it {@code disk} for its next start. */
     public void replaceDisk(int endpoint, DiskImage disk) {
         crash(endpoint);

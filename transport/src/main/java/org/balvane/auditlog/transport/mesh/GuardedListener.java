@@ -58,6 +58,11 @@ record GuardedListener(MeshListener delegate, Counters counters) implements Mesh
     }
 
     @Override
+    public void onPeerDisconnected(int member) {
+        delegate.onPeerDisconnected(member);
+    }
+
+    @Override
     public void onSiblingConnected(int shard) {
         delegate.onSiblingConnected(shard);
     }

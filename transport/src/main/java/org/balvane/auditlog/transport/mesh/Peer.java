@@ -141,6 +141,11 @@ final class Peer implements ConnectionHandler, SessionListener {
     @Override
     public void onClosed(Connection connection, String reason) {
         Mesh.logClosure(connection, reason);
+        endpoint.getEventLoop().execute(() -> {
+            if (control.getConnection() == null) {
+                listener.onPeerDisconnected(member);
+            }
+        });
         if (datagrams != null && control.getConnection() == null) {
             datagrams.closeSession();
         }
