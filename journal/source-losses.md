@@ -52,6 +52,10 @@ gateway could rescue by withholding acknowledgements and reading on. With an idl
 batch that rsyslog was retrying, so that code was removed. `queue.dequeueBatchSize="1"` cut the loss to 2 in both of two runs, and still delivered
 50,000 messages in 6.3 s. I found no setting that makes it 0. Such a loss coincides with a `not_watching` gap entry.
 
+`HospitalIT` once timed out with the former recipe (`omfwd` with `ossl`). Of 40 such senders, after three kills of the gateway, 10 never reconnected
+to 0.1.0 and 1 never to this version. Each was blocked in a read of a datagram socket and had no connection to the gateway. The test now uses RELP,
+and requires every message, not only those after the kill.
+
 ## Gap entries
 
 They are not sealed, because `audit` has no keys. The alert uses the time of the newest gap, not the increase of a counter: most gaps are

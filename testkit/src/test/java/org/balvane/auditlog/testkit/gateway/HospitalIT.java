@@ -8,10 +8,8 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -21,7 +19,6 @@ import java.util.stream.Stream;
 import org.balvane.auditlog.cli.cluster.LaunchHooks;
 import org.balvane.auditlog.cli.cluster.LocalCluster;
 import org.balvane.auditlog.cli.cluster.NodeId;
-import org.balvane.auditlog.format.ExternalPrograms;
 import org.balvane.auditlog.testkit.Auditlog;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -29,7 +26,6 @@ import tools.jackson.databind.JsonNode;
 
 /** Real PostgreSQL and real rsyslog feed a real cluster, while the gateway and a leader are killed. */
 class HospitalIT {
-    private static final Path RSYSLOGD = Path.of("/usr/sbin/rsyslogd");
     private static final String SENDER = "CN=client-0,O=gateway";
     private static final String IDENTIFIER = "MRN-74210";
     private static final int PHASE_COUNT = 3;
@@ -40,8 +36,6 @@ class HospitalIT {
 
     @Test
     void savesEveryDatabaseRecordOnceAndRevealsNoPatient() throws Exception {
-        ExternalPrograms.requireCondition(
-                Files.isExecutable(RSYSLOGD), "rsyslogd is missing (Debian: apt install rsyslog rsyslog-openssl)");
         try (Postgres postgres = new Postgres();
                 LocalCluster cluster = LocalCluster.startNew(root.resolve("cluster"), 4, 1, LaunchHooks.NONE);
                 GatewayProcess gateway = new GatewayProcess(
@@ -55,13 +49,12 @@ class HospitalIT {
                                         + "]")
                         .start();
                 ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
-            Process rsyslog = startRsyslog(gateway);
-            try {
+            try (Rsyslog rsyslog = new Rsyslog(root, gateway, gateway.getFile("sender.pem"))) {
                 postgres.execute("create table patient(mrn text, note text);");
                 for (int phase = 0; phase < PHASE_COUNT; phase++) {
                     int first = phase * PHASE_LENGTH;
                     double receiptCount = gateway.readMetric("receipts_total");
-                    Future<?> load = executor.submit(() -> generateEvents(postgres, first));
+                    Future<?> load = executor.submit(() -> generateEvents(postgres, rsyslog, first));
                     waitUntil("receipts flow", () -> gateway.readMetric("receipts_total") > receiptCount + 100);
                     if (phase == 0) {
                         gateway.kill();
@@ -81,24 +74,22 @@ class HospitalIT {
                 assertDatabaseRecords(gateway, postgres.getLogDirectory(), "*.json", "jsonlog");
                 assertDatabaseRecords(gateway, postgres.getLogDirectory(), "*.csv", "csvlog");
                 assertSyslogMessages(gateway);
-            } finally {
-                rsyslog.destroyForcibly().waitFor();
             }
             assertPrivacy(cluster, gateway);
         }
     }
 
-    private Void generateEvents(Postgres postgres, int first) throws IOException, InterruptedException {
+    private static Void generateEvents(Postgres postgres, Rsyslog rsyslog, int first)
+            throws IOException, InterruptedException {
         for (int start = first; start < first + PHASE_LENGTH; start += 20) {
             StringBuilder sql = new StringBuilder();
-            StringBuilder messages = new StringBuilder();
+            List<String> messages = new ArrayList<>();
             for (int number = start; number < start + 20; number++) {
                 sql.append("insert into patient\n  values ('%s%04d', 'says \"Grüße\", and\r\n\nmore');\n"
                         .formatted(IDENTIFIER, number));
-                messages.append(formatMessage(number)).append('\n');
+                messages.add(formatMessage(number));
             }
-            Files.writeString(
-                    root.resolve("application.log"), messages, StandardOpenOption.CREATE, StandardOpenOption.APPEND);
+            rsyslog.sendMessages(messages);
             postgres.execute(sql + "select count(*) from patient;".repeat(2));
             Thread.sleep(100);
         }
@@ -108,29 +99,6 @@ class HospitalIT {
     private static String formatMessage(int number) {
         return "<AuditMessage><ParticipantObjectID>%s%04d</ParticipantObjectID></AuditMessage>"
                 .formatted(IDENTIFIER, number);
-    }
-
-    private Process startRsyslog(GatewayProcess gateway) throws IOException {
-        Path settings = Files.writeString(root.resolve("rsyslog.conf"), """
-                global(workDirectory="%1$s" maxMessageSize="64k" DefaultNetstreamDriverCAFile="%2$s"
-                       DefaultNetstreamDriverCertFile="%3$s" DefaultNetstreamDriverKeyFile="%3$s")
-                module(load="imfile")
-                input(type="imfile" File="%1$s/application.log" Tag="ehr" ruleset="audit")
-                ruleset(name="audit") {
-                  action(type="omfwd" target="127.0.0.1" port="%4$d" protocol="tcp" TCP_Framing="octet-counted"
-                         template="RSYSLOG_SyslogProtocol23Format" StreamDriver="ossl" StreamDriverMode="1"
-                         StreamDriverAuthMode="x509/name" StreamDriverPermittedPeers="localhost"
-                         queue.type="LinkedList" action.resumeRetryCount="-1" action.resumeInterval="1")
-                }
-                """.formatted(
-                        root,
-                        gateway.getFile("authority.crt"),
-                        gateway.getFile("sender.pem"),
-                        gateway.readSettings().syslog().port()));
-        return new ProcessBuilder(RSYSLOGD.toString(), "-n", "-iNONE", "-f", settings.toString())
-                .redirectErrorStream(true)
-                .redirectOutput(root.resolve("rsyslog.log").toFile())
-                .start();
     }
 
     /** The entries, each followed by a newline, must be the log files: nothing is missing, repeated, reordered or changed. */
@@ -158,9 +126,8 @@ class HospitalIT {
         System.out.println(key + ": " + entries.size() + " records in " + files.size() + " files");
     }
 
-    /** Syslog has no acknowledgements, so only the messages after the gateway's kill must all arrive, once and in order. */
     private static void assertSyslogMessages(GatewayProcess gateway) throws Exception {
-        List<String> expected = IntStream.range(PHASE_LENGTH, PHASE_COUNT * PHASE_LENGTH)
+        List<String> expected = IntStream.range(0, PHASE_COUNT * PHASE_LENGTH)
                 .mapToObj(HospitalIT::formatMessage)
                 .toList();
         waitUntil(
@@ -170,12 +137,7 @@ class HospitalIT {
         List<String> messages = gateway.readOwnEntries(SENDER).stream()
                 .map(entry -> entry.substring(entry.indexOf("<AuditMessage>")).strip())
                 .toList();
-        assertThat(messages)
-                .endsWith(
-                        expected.getFirst(),
-                        expected.subList(1, expected.size()).toArray(String[]::new));
-        System.out.println("syslog: " + messages.size() + " messages, " + new HashSet<>(messages).size()
-                + " distinct, of " + PHASE_COUNT * PHASE_LENGTH);
+        assertThat(messages).isEqualTo(expected);
     }
 
     private void assertPrivacy(LocalCluster cluster, GatewayProcess gateway) throws Exception {
