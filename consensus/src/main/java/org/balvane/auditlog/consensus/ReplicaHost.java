@@ -24,6 +24,11 @@ public interface ReplicaHost {
         return PacketCounts.NONE;
     }
 
+    /** Returns whether a leader that finds itself slow may hand over. The host of a test's faulty node refuses. */
+    default boolean permitsResignation() {
+        return true;
+    }
+
     void schedule(long delayMillis, Runnable callback);
 
     /** Runs {@code task}, which touches no mutable state, on any thread; results may arrive in any order. */

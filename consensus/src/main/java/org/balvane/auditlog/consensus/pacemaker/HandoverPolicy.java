@@ -106,7 +106,7 @@ public final class HandoverPolicy {
             return;
         }
         degraded.update(isSlow() || uplink.isNarrow() || isPartlyCutOff());
-        if (degraded.isSet() && now - tenureStartMillis >= spacingMillis) {
+        if (degraded.isSet() && now - tenureStartMillis >= spacingMillis && context.permitsResignation()) {
             proposer.requestHandover(Handover.DEGRADED);
         }
         if (!rolledBack.isEmpty() && tree.getRoot().canRenewTerm()) {

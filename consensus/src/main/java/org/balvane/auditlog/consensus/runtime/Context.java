@@ -79,6 +79,10 @@ public final class Context {
         return host.getWallClockMillis();
     }
 
+    public boolean permitsResignation() {
+        return host.permitsResignation();
+    }
+
     public Committee getCommittee() {
         return committee;
     }

@@ -62,6 +62,12 @@ public final class LyingHost extends ForwardingHost {
         behaviors.values().forEach(behavior -> behavior.onSiblingMessage(message));
     }
 
+    /** A faulty leader leaves only when the others make it. */
+    @Override
+    public boolean permitsResignation() {
+        return behaviors.isEmpty();
+    }
+
     @Override
     public void send(MemberSet recipients, Message message) {
         liar.observeOutgoing(message);
