@@ -222,22 +222,7 @@ public final class Replica {
                 terms,
                 convictions,
                 recovery::isInRecoveredTerm);
-        pacemaker = new Pacemaker(
-                context,
-                peers,
-                progress,
-                tree,
-                votes,
-                head,
-                health,
-                timeouts,
-                terms,
-                elector,
-                recovery,
-                convictions,
-                validator,
-                inclusion,
-                status);
+
         pool = new BundlePool(context, tree, votes);
         forwarder = new Forwarder(context, uplink, window, tree, votes, timeouts, pool);
         proposer = new Proposer(
@@ -254,6 +239,23 @@ public final class Replica {
         censorship =
                 new CensorshipDetector(context, peers, tree, head, health, timeouts, progress, forwarder, inclusion);
         reporter = new Reporter(context, progress, tree, votes, head, health, timeouts, records, censorship, recovery);
+        pacemaker = new Pacemaker(
+                context,
+                reporter,
+                peers,
+                progress,
+                tree,
+                votes,
+                head,
+                health,
+                timeouts,
+                terms,
+                elector,
+                recovery,
+                convictions,
+                validator,
+                inclusion,
+                status);
         handoverPolicy = new HandoverPolicy(context, uplink, committer, progress, tree, votes, estimator, proposer);
         retransmitter = new Retransmitter(
                 context,
@@ -503,6 +505,7 @@ public final class Replica {
         recovery.advance();
         elector.advance();
         pacemaker.advance();
+        inclusion.advance();
         forwarder.advance();
         proposer.advance();
         stateSync.advance();

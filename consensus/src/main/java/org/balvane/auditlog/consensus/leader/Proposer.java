@@ -39,6 +39,7 @@ public final class Proposer {
     private @Nullable LedgerState tip;
 
     private boolean assembling;
+    private long termStartMillis;
     private long cutMillis = Context.NEVER;
     private Handover requestedHandover = Handover.NONE;
 
@@ -110,11 +111,19 @@ public final class Proposer {
         }
     }
 
+    private long getIdleIntervalMillis() {
+        return Math.clamp(
+                Timeouts.getMaxBlockIntervalMillis(cutMillis - termStartMillis),
+                Context.TICK_MILLIS,
+                timeouts.getIdleIntervalMillis());
+    }
+
     private boolean isResigning() {
         return requestedHandover != Handover.NONE && requestedHandover != Handover.ROLLBACK;
     }
 
     private void startTerm(Election election) {
+        termStartMillis = context.getTimeMillis();
         LedgerState parent = election.highestLock() == null
                 ? tree.getRoot()
                 : tree.findState(BlockKey.of(election.highestLock().block()));
@@ -134,7 +143,7 @@ public final class Proposer {
         boolean isRequired =
                 requestedHandover != Handover.NONE || parent.getHeader().isTermStart();
         boolean isUrgent = pool.hasWork() || isRequired;
-        long dueMillis = cutMillis + (isUrgent ? schedule.getIntervalMillis() : timeouts.getIdleIntervalMillis());
+        long dueMillis = cutMillis + (isUrgent ? schedule.getIntervalMillis() : getIdleIntervalMillis());
         if (!isRequired) {
             dueMillis = Math.max(dueMillis, context.getTimeMillis() + schedule.getUplinkWaitMillis());
         }
@@ -150,7 +159,7 @@ public final class Proposer {
         // Entries take the log time of their block, and there is none until the first scoring window closes.
         boolean hasLogTime = parent.getHeader().summary().window() > 0;
         List<BundlePool.Run> runs = hasLogTime ? pool.select(parent, byteLimit) : List.of();
-        if (!runs.isEmpty() || isRequired || context.getTimeMillis() - cutMillis >= timeouts.getIdleIntervalMillis()) {
+        if (!runs.isEmpty() || isRequired || context.getTimeMillis() - cutMillis >= getIdleIntervalMillis()) {
             assemble(parent, leadership, records.select(parent), runs, requestedHandover);
         }
     }

@@ -46,7 +46,10 @@ public final class Forwarder {
         final SequencedSet<QueuedBundle> unsent = new LinkedHashSet<>();
         final DeliveryWindow limit = new DeliveryWindow();
         long outstandingBytes;
-        double pacedUntilMillis;
+        /** The bytes sent beyond the pacing rate, as of {@link #pacedMillis}. */
+        double excessBytes;
+
+        long pacedMillis;
     }
 
     private final Context context;
@@ -135,9 +138,12 @@ public final class Forwarder {
             while (election != null
                     && !window.unsent.isEmpty()
                     && window.outstandingBytes < window.limit.getBytes(getInitialWindowBytes())) {
-                if (window.pacedUntilMillis > context.getTimeMillis() + Uplink.BURST_MILLIS
-                        && votes.getLeader() != context.self) {
-                    alarm.setNoLaterThan((long) window.pacedUntilMillis);
+                double rate = getPacingRate(window);
+                window.excessBytes = Math.max(
+                        0, window.excessBytes - rate * (double) (context.getTimeMillis() - window.pacedMillis));
+                window.pacedMillis = context.getTimeMillis();
+                if (window.excessBytes > rate * Uplink.BURST_MILLIS && votes.getLeader() != context.self) {
+                    alarm.setNoLaterThan(window.pacedMillis + (long) (window.excessBytes / rate));
                     break;
                 }
                 send(window.unsent.getFirst());
@@ -256,7 +262,8 @@ public final class Forwarder {
 
     /** All home nodes share the leader's link, each in proportion to its window. */
     private double getPacingRate(Window window) {
-        double share = (double) window.limit.getBytes(0) / (double) (2 * blockWindow.getBytes());
+        double share = (double) window.limit.getBytes(0)
+                / (double) (1 + 2 * (blockWindow.getBytes() - DeliveryWindow.MIN_BYTES));
         return (double) uplink.getQuorumRate() * (Math.min(share, 1) * 3 / 4 + 0.5 / weightByMember.length);
     }
 
@@ -347,8 +354,7 @@ public final class Forwarder {
             window.outstandingBytes += queued.bundle.getEncodedLength();
         }
         queued.sentMillis = context.getTimeMillis();
-        window.pacedUntilMillis = Math.max(window.pacedUntilMillis, (double) queued.sentMillis)
-                + queued.bundle.getEncodedLength() / getPacingRate(window);
+        window.excessBytes = Math.min(window.excessBytes + queued.bundle.getEncodedLength(), DeliveryWindow.MIN_BYTES);
         queued.firstSentMillis = Math.min(queued.firstSentMillis, queued.sentMillis);
         sendToLeader(
                 Objects.requireNonNull(Objects.requireNonNull(queues.get(queued.bundle.getProducer())).certificate),

@@ -17,8 +17,8 @@ import org.balvane.auditlog.ledger.LedgerState;
  */
 public final class InclusionTimers {
 
-    /** In turnaround times: one for the leader alone, one in which the peers offer the item, and one for the last offer. */
-    private static final int TURNAROUND_COUNT = 3;
+    /** In turnaround times: one in which the peers offer the item to the leader, and one for the last offer. */
+    private static final int TURNAROUND_COUNT = 2;
 
     /** Something that the log should take. */
     interface Claim {
@@ -63,6 +63,7 @@ public final class InclusionTimers {
     private final List<Timer> timers = new ArrayList<>();
     private long spreadStartMillis;
     private boolean expired;
+    private long ledTerm;
     private long overdueMillis;
 
     public InclusionTimers(Context context, BlockTree tree, VoteJournal votes, HealthClock health, Timeouts timeouts) {
@@ -89,6 +90,14 @@ public final class InclusionTimers {
             timer.firstOfferMillis = Long.MAX_VALUE;
             timer.lastOfferMillis = Context.NEVER;
         });
+    }
+
+    /** A new leader queues the open items at once, so that its second block can carry them. */
+    public void advance() {
+        if (votes.getLeader() == context.self && ledTerm != votes.getTerm()) {
+            ledTerm = votes.getTerm();
+            tick();
+        }
     }
 
     public void onCheckpoint() {
@@ -144,7 +153,7 @@ public final class InclusionTimers {
     private long getOfferMillis(Timer timer, long turnaroundMillis) {
         double rank = StrictMath.cbrt(timer.offerRank);
         return Math.max(
-                timer.startedMillis + (long) ((0.5 + rank) * turnaroundMillis),
+                timer.startedMillis + (long) ((1 + rank) * turnaroundMillis / 2),
                 spreadStartMillis + (long) (rank * timeouts.getMillis(Deadline.ELECTION, 0) / 2));
     }
 }

@@ -37,6 +37,7 @@ public final class Pacemaker {
     }
 
     private final Context context;
+    private final Reporter reporter;
     private final Peers peers;
     private final ProgressTracker progress;
     private final BlockTree tree;
@@ -55,6 +56,7 @@ public final class Pacemaker {
 
     // On the health clock.
     private long enteredMillis;
+    private long startedMillis;
     private long progressMillis;
     private long leaderHeardMillis;
 
@@ -62,6 +64,7 @@ public final class Pacemaker {
 
     public Pacemaker(
             Context context,
+            Reporter reporter,
             Peers peers,
             ProgressTracker progress,
             BlockTree tree,
@@ -77,6 +80,7 @@ public final class Pacemaker {
             InclusionTimers inclusion,
             StatusExchange status) {
         this.context = context;
+        this.reporter = reporter;
         this.peers = peers;
         this.progress = progress;
         this.tree = tree;
@@ -148,6 +152,7 @@ public final class Pacemaker {
                     : tree.getPreparedState(votes.getTerm()).getHeader();
             if (votes.isCurrent(held.epoch(), held.term()) && !held.isTermStart()) {
                 state = State.RUNNING;
+                startedMillis = health.getMillis();
                 progressMillis = health.getMillis();
             }
         }
@@ -193,7 +198,9 @@ public final class Pacemaker {
         // A backlog explains late checkpoints, but not a leader that sends no message at all.
         if (!hasExpired(getTimeoutMillis(0))
                 || (!isSilent && !hasExpired(getTimeoutMillis(tree.sumPayloadBytes(PendingBlock::isProposed))))) {
-            return state == State.RUNNING && inclusion.hasExpiredTimer() ? TermEndCause.CENSORSHIP : null;
+            return state == State.RUNNING && (inclusion.hasExpiredTimer() || reporter.isLeaderPersistentlySlow())
+                    ? TermEndCause.CENSORSHIP
+                    : null;
         }
         return switch (state) {
             case ELECTING -> TermEndCause.NO_ELECTION;
@@ -209,7 +216,8 @@ public final class Pacemaker {
                     case ELECTING -> timeouts.getMillis(Deadline.ELECTION, payloadBytes);
                     case STARTING -> timeouts.getMillis(Deadline.TERM_START, payloadBytes);
                     case RUNNING ->
-                        timeouts.getIdleIntervalMillis() + timeouts.getMillis(Deadline.CHECKPOINT, payloadBytes);
+                        Timeouts.getMaxBlockIntervalMillis(progressMillis - startedMillis)
+                                + timeouts.getMillis(Deadline.CHECKPOINT, payloadBytes);
                 });
     }
 

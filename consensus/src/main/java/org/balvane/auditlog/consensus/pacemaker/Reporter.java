@@ -47,6 +47,14 @@ public final class Reporter {
     private long pendingSinceMillis;
     private boolean slowTurnaround;
 
+    /** What this node's last report of this term said. */
+    private boolean wasLeaderSlow;
+
+    /** Whether the leader has been slow again since. */
+    private boolean isStillSlow;
+
+    private long reportedMillis;
+
     public Reporter(
             Context context,
             ProgressTracker progress,
@@ -75,6 +83,8 @@ public final class Reporter {
     public void onTermChange() {
         pendingReport = null;
         slowTurnaround = false;
+        wasLeaderSlow = false;
+        isStillSlow = false;
     }
 
     public void onCheckpoint(boolean isNewEpoch) {
@@ -103,10 +113,22 @@ public final class Reporter {
         }
     }
 
+    /** Returns whether the leader was slow in the last scoring window and is in this one. A verdict may be minutes away. */
+    boolean isLeaderPersistentlySlow() {
+        return isStillSlow;
+    }
+
+    private boolean isLeaderSlow() {
+        return head.isTermEstablished() && (slowTurnaround || censorship.isMemberStarved());
+    }
+
     private void recordSample() {
         slowTurnaround |= pendingReport != null
                 && health.getMillis() - pendingSinceMillis
                         > timeouts.getTurnaroundMillis(tree.sumPayloadBytes(PendingBlock::isProposed));
+        isStillSlow = wasLeaderSlow
+                && health.getMillis() - reportedMillis >= timeouts.getTurnaroundMillis(0)
+                && isLeaderSlow();
         // A node that has just started has not seen any peer lag yet.
         if (health.getMillis() < ProgressTracker.MAX_LAG_MILLIS) {
             return;
@@ -120,6 +142,7 @@ public final class Reporter {
     }
 
     private void report(long window) {
+        wasLeaderSlow = isLeaderSlow();
         Observation observation = new Observation(
                 context.getEpoch(),
                 window,
@@ -127,10 +150,12 @@ public final class Reporter {
                 selectMajority(freshCounts),
                 selectMajority(laggingCounts),
                 votes.getTerm(),
-                head.isTermEstablished() && (slowTurnaround || censorship.isMemberStarved()),
+                wasLeaderSlow,
                 recovery.isRolledBack());
         Report report = Report.sign(context.getOrigin(), context.self, observation, context.getSigner());
         records.publish(report);
+        reportedMillis = health.getMillis();
+        isStillSlow = false;
         if (pendingReport == null && head.isTermEstablished()) {
             pendingReport = report;
             pendingSinceMillis = health.getMillis();

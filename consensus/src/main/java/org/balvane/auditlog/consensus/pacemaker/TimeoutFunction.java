@@ -19,9 +19,8 @@ final class TimeoutFunction {
      */
     static long computeTimeoutMillis(
             Deadline deadline, long hopMillis, long transferMillis, FailedRun run, int faultLimit) {
-        // After f failures the leader is honest or the timeouts were too short, and longer ones cost nothing in either
-        // case.
-        int doublingCount = Math.min((run.termCount() + 1) / (faultLimit + 1), MAX_DOUBLING_COUNT);
+        // Among f + 1 failed terms one had an honest leader, so the timeouts were too short.
+        int doublingCount = Math.min(run.termCount() / (faultLimit + 1), MAX_DOUBLING_COUNT);
         // Until then the slack falls, but not for the first timeout: one failure says nothing about the next leader.
         long slackMillis = doublingCount > 0
                 ? FULL_SLACK_MILLIS << doublingCount

@@ -5,6 +5,7 @@ import org.balvane.auditlog.consensus.congestion.Uplink;
 import org.balvane.auditlog.consensus.progress.NetworkEstimator;
 import org.balvane.auditlog.consensus.progress.ProgressTracker;
 import org.balvane.auditlog.consensus.runtime.Context;
+import org.balvane.auditlog.consensus.runtime.PeakAverage;
 import org.balvane.auditlog.format.BlockHeader;
 
 /** Evaluates the {@link TimeoutFunction} on present measurements, none of which the leader controls. */
@@ -14,6 +15,8 @@ public final class Timeouts {
 
     /** A term that lasts this long ends a {@link FailedRun}. No timeout is longer, so that the shard resumes within P8's 10 s. */
     public static final long STABLE_MILLIS = 5000;
+
+    private static final int YOUNG_TERM_DIVISOR = 4;
 
     /** A leader keeps its term through a pause of this length. */
     private static final long MAX_PAUSE_MILLIS = 500;
@@ -26,7 +29,7 @@ public final class Timeouts {
     private final Uplink uplink;
     private FailedRun run = FailedRun.NONE;
     private long treeSize;
-    private long checkpointGapMillis;
+    private final PeakAverage checkpointGapMillis = new PeakAverage();
     private long treeGrownMillis = Context.NEVER;
 
     public Timeouts(Context context, NetworkEstimator estimator, Uplink uplink) {
@@ -38,7 +41,7 @@ public final class Timeouts {
     public void onCheckpoint(BlockHeader header) {
         if (header.treeSize() > treeSize) {
             treeSize = header.treeSize();
-            checkpointGapMillis = context.getTimeMillis() - treeGrownMillis;
+            checkpointGapMillis.add(Math.min(context.getTimeMillis() - treeGrownMillis, STABLE_MILLIS));
             treeGrownMillis = context.getTimeMillis();
         }
     }
@@ -56,7 +59,9 @@ public final class Timeouts {
 
     /** Returns how long an item behind {@code payloadBytes} may wait for the log in all, under any number of leaders. */
     public long getTurnaroundMillis(long payloadBytes) {
-        return IDLE_INTERVAL_MILLIS + computeMillis(Deadline.INCLUSION, payloadBytes, FailedRun.NONE);
+        return getIdleIntervalMillis()
+                - IDLE_INTERVAL_MILLIS
+                + computeMillis(Deadline.INCLUSION, payloadBytes, FailedRun.NONE);
     }
 
     /** Returns the time after which a message is taken for lost if its answer has not come. */
@@ -85,11 +90,16 @@ public final class Timeouts {
                 == TimeoutFunction.MIN_SLACK_MILLIS;
     }
 
-    /** Returns how long a leader may send nothing: the gap between its blocks, a pause of its process, and one hop. */
+    /** Returns how long the leader may send nothing: in a busy shard a tick, a pause of its process and one hop. */
     long getSilenceMillis() {
         boolean isBusy = context.getTimeMillis() - treeGrownMillis < ProgressTracker.SILENCE_MILLIS
-                && checkpointGapMillis <= 2 * Context.TICK_MILLIS;
-        return (isBusy ? Context.TICK_MILLIS : 2 * IDLE_INTERVAL_MILLIS) + MAX_PAUSE_MILLIS + estimator.getHopMillis();
+                && checkpointGapMillis.get() <= 2 * Context.TICK_MILLIS;
+        return isBusy ? Context.TICK_MILLIS + MAX_PAUSE_MILLIS + estimator.getHopMillis() : STABLE_MILLIS;
+    }
+
+    /** A young term cuts idle blocks more often, so that a leader that stalls right after its start is soon found out. */
+    public static long getMaxBlockIntervalMillis(long termAgeMillis) {
+        return Math.min(termAgeMillis / YOUNG_TERM_DIVISOR, 2 * IDLE_INTERVAL_MILLIS);
     }
 
     private long computeMillis(Deadline deadline, long payloadBytes, FailedRun failedRun) {

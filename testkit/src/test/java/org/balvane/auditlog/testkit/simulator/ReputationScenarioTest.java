@@ -119,7 +119,7 @@ class ReputationScenarioTest {
     @Test
     void fourteenCensorsInARowAreAllDeposed() {
         assertThat(measureCensorship(Scenario.startWithLiars(45, 1), "14 censors in a row"))
-                .isLessThan(13_000);
+                .isLessThan(10_000);
     }
 
     private static long measureCensorship(Scenario scenario, String name) {

@@ -91,7 +91,7 @@ class SplitScenarioTest {
 
     @Test
     void fourteenLiarsThatProposeOnlyBlocksWithoutEntriesAreAllDeposed() {
-        assertThat(measureStall(Lie.STALL_AFTER_SECOND_BLOCK)).isLessThan(13_000);
+        assertThat(measureStall(Lie.STALL_AFTER_SECOND_BLOCK)).isLessThan(10_000);
     }
 
     /** Every member has a producer, so that some escalations arrive in time for a liar's second block. */
@@ -105,19 +105,21 @@ class SplitScenarioTest {
                 .filter(producer -> !settings.liars.contains(producer.getId().member()))
                 .toList();
         List<Long> latenciesMillis = Scenario.recordLatencies(honestProducers);
-        scenario.shard.setLies(Set.of(Lie.STALL_AFTER_ESCALATED_BUNDLES));
+        // The honest leader cuts its last block first, so that the block cannot hold an entry from after the fault.
         scenario.handOver();
+        scenario.runFor(30);
+        scenario.shard.setLies(Set.of(Lie.STALL_AFTER_ESCALATED_BUNDLES));
 
         long outageMillis = scenario.waitForReceipt();
         assertThat(outageMillis).isLessThan(10_000);
         assertThat(settings.liars.contains(scenario.shard.getLeader())).isTrue();
-        assertThat(outageMillis + waitForHonestLeader(scenario)).isLessThan(13_000);
+        assertThat(outageMillis + waitForHonestLeader(scenario)).isLessThan(10_000);
         scenario.waitUntil(() -> honestProducers.stream()
                 .allMatch(producer -> producer.hasReceiptSince(scenario.shard.getLastChangeMillis())));
 
         long longestWaitMillis = Collections.max(latenciesMillis);
         Scenario.printMeasurement("14 liars in a row save escalated bundles, longest wait, ms", longestWaitMillis);
-        assertThat(longestWaitMillis).isLessThan(13_000);
+        assertThat(longestWaitMillis).isLessThan(10_000);
     }
 
     /** Deposing a liar takes every honest member, so one follower with long timeouts would hold up each term. */

@@ -11,12 +11,10 @@ import org.balvane.auditlog.testkit.simulator.SimulatedShard;
 
 /**
  * P8: while a quorum of honest nodes is connected by a timely network, receipts for new entries arrive within 10 s,
- * and no producer of an honest member goes that long without any receipt. Each member that is lying at the time may add
- * one term's timeouts.
+ * and no producer of an honest member goes that long without any receipt.
  */
 final class ResumptionChecker extends Checker {
     private static final int LIMIT_MILLIS = 10_000;
-    private static final int MILLIS_PER_LIAR = 2000;
 
     private final Map<ProducerId, Long> receiptMillisByProducer = new HashMap<>();
     private long lastReceiptMillis;
@@ -46,7 +44,7 @@ final class ResumptionChecker extends Checker {
 
     private void checkStall(long receiptMillis, Object recipient) {
         long stallMillis = shard.getTimeMillis() - Math.max(receiptMillis, shard.getLastChangeMillis());
-        if (stallMillis > LIMIT_MILLIS + (shard.getLies().isEmpty() ? 0 : MILLIS_PER_LIAR * settings.liars.size())) {
+        if (stallMillis > LIMIT_MILLIS) {
             MemberSet core = shard.getConnectivity().core();
             require(
                     core.size() < settings.getQuorum() || !shard.getNetwork().isTimely(),
