@@ -27,10 +27,29 @@ gateway was killed four times, had each record saved once in three runs (44,200,
 Wrong guess: reading deleted files first, as 0.1.0 did. Once a poll no longer blocked on a full spool, a deleted file overtook an older backlog.
 Files are now ordered by their last known modification time.
 
+## Copies that are not whole
+
+The first design compared a file with the others once, from offset 0. A second reader tried other kinds of copy on a real gateway:
+
+| Case | Saved twice at first | Now |
+|---|---|---|
+| `tail` and `mv` keep the last 20 of 50 records | 20, with no gap entry | 0 |
+| A copy pauses for 5 s; a mirror grows in three steps | 30; 20 | 0 |
+| A copy ends inside a record | The fragment | 0 |
+| `sed -i` changes the first record or deletes the second | 49, with no gap entry | 49, with `possible_duplicate` |
+| A copy of one short line | 1, with no gap entry | 1, with `possible_duplicate` |
+
+A file is now compared until it has a record of its own. A fingerprint is a hash plus the offset, so a moved record shows as a small difference
+of two fingerprints, and no index is needed. Only the previous file of the same name is searched that way: searching all would read a week of
+fingerprints at each rotation. Dropping the minimum length of a copy was rejected, because it would lose a genuine record that equals an old one.
+
 ## A record without its newline
 
 Nothing tells a paused writer from a finished one. Waiting for ever would never save such a last record, and any timeout can split one. So the
 cursor stays before the record: if it grows after the timeout, the whole record is saved too, with a gap entry.
+
+In JSON and inside CSV quotes, the bytes do show that a record is incomplete. Such a record has no timeout until its file has a successor. The
+same test decides when a deleted file is closed. "Any other file has grown" lost, with no gap entry, the record of a second writer that paused for 34 s.
 
 ## RELP and repeated messages
 
@@ -54,7 +73,10 @@ batch that rsyslog was retrying, so that code was removed. `queue.dequeueBatchSi
 
 `HospitalIT` once timed out with the former recipe (`omfwd` with `ossl`). Of 40 such senders, after three kills of the gateway, 10 never reconnected
 to 0.1.0 and 1 never to this version. Each was blocked in a read of a datagram socket and had no connection to the gateway. The test now uses RELP,
-and requires every message, not only those after the kill.
+and requires every message, not only those after the kill. A second rsyslog sends RFC 5425 from the kill on, through the loss of a leader.
+
+Wrong guess: `maxMessageSize="256k"`, to match the entry limit. rsyslog cut messages of 300,000 and 1,500,000 bytes to just below that limit, and
+they were saved with no gap entry. With `1m`, whatever rsyslog cuts is over the limit.
 
 ## Gap entries
 

@@ -30,6 +30,7 @@ public record GapNotice(
         RECORD_CONTINUED("a record was saved without its newline, and again after it grew"),
         RECORD_TOO_LARGE("only the hash of a record over the entry limit was saved"),
         ASSUMED_DUPLICATE("records that equal saved ones were not saved again"),
+        POSSIBLE_DUPLICATE("records that may be copies of saved ones were saved again"),
         CONNECTION_BROKEN("a connection without acknowledgements or message ids broke"),
         SENDER_REFUSED("a sender's certificate was outside its validity period"),
         STORE_LOST("the gateway's data directory does not continue its entries in the log");

@@ -3,101 +3,246 @@ package org.balvane.auditlog.gateway.source;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.WeakHashMap;
 import org.balvane.auditlog.client.input.InputRecord;
 import org.balvane.auditlog.client.input.RecordReader;
 import org.balvane.auditlog.format.json.GapNotice.Cause;
+import org.balvane.auditlog.gateway.GatewaySettings.LogFormat;
+import org.jspecify.annotations.Nullable;
 
 /** Finds out whether the records of a new file were already saved from another file. See journal/source-losses.md. */
 final class CopyDetector {
-    // Files that share less than this, such as one header line, are taken to be equal by coincidence.
+    /** Whether another file has saved the bytes of a record without a newline. */
+    enum TailState {
+        NEW,
+        POSSIBLY_SAVED,
+        SAVED
+    }
+
+    // Files that share less than this, such as one header line, may be equal by coincidence.
     private static final int MIN_RECORD_COUNT = 2;
     private static final int MIN_LENGTH = 64;
     /** How long a file that has only saved records must not grow, because it may still be being copied, or may yet differ. */
     private static final Duration QUIET_TIME = Duration.ofSeconds(3);
-    /** An undecided comparison is repeated after this multiple of its duration. */
+    /** A comparison is repeated no sooner than after this multiple of its duration. */
     private static final int BACKOFF_FACTOR = 10;
 
-    private record Candidate(FollowedFile original, Fingerprints.Match match) {}
+    /** {@code shift} is the number of bytes that {@code original} has before the first shared record. */
+    private record Candidate(FollowedFile original, long shift, Fingerprints.Match match) {}
 
+    private final int minRecordCount;
     private final Map<FollowedFile, Long> retryNanosByFile = new WeakHashMap<>();
+    /** The files that have a record to save, and therefore inherit no further one. */
+    private final Set<FollowedFile> divergedFiles = Collections.newSetFromMap(new WeakHashMap<>());
+
+    CopyDetector(LogFormat format) {
+        // A file of JSON records has no header line.
+        minRecordCount = format == LogFormat.JSONLOG ? 1 : MIN_RECORD_COUNT;
+    }
 
     /**
-     * Lets the unread {@code file} inherit the records that it shares with one of {@code others}. Returns false if that cannot
-     * be decided yet.
+     * Lets {@code file} inherit the records that it shares with one of {@code others}, also as it grows, up to its first own
+     * record. Returns false if that cannot be decided yet.
      */
     boolean tryInherit(FollowedFile file, List<FollowedFile> others) throws IOException, InterruptedException {
+        FileCursor cursor = file.getCursor();
+        if (hasDiverged(file) || cursor.size <= cursor.inheritedEnd) {
+            return true;
+        }
         long startNanos = System.nanoTime();
         if (startNanos - retryNanosByFile.getOrDefault(file, startNanos) < 0) {
             return false;
         }
-        List<Candidate> candidates = findCandidates(file, others);
-        Candidate best = candidates.stream()
-                .max(Comparator.comparingLong(candidate -> candidate.match().end()))
-                .orElse(null);
-        if (best == null) {
+        FileContent content = file.openContent();
+        List<Long> head = readHeadFingerprints(content, cursor.size);
+        if (head.isEmpty()) {
             return true;
         }
+        List<Candidate> candidates = findCandidates(file, head, others);
+        FollowedFile possibleOriginal = compareWithPredecessor(file, head, others, candidates);
+        retryNanosByFile.put(file, startNanos + BACKOFF_FACTOR * (System.nanoTime() - startNanos));
         if (candidates.stream().anyMatch(candidate -> isUndecided(file, candidate))) {
-            retryNanosByFile.put(file, startNanos + BACKOFF_FACTOR * (System.nanoTime() - startNanos));
             return false;
         }
-        Fingerprints.Outcome outcome = best.match().outcome();
-        file.getCursor().inheritedEnd = best.match().end();
-        if (outcome == Fingerprints.Outcome.EQUAL) {
-            file.getCursor().unterminatedFingerprint = best.original().getCursor().unterminatedFingerprint;
+        candidates.removeIf(candidate -> candidate.match().end() <= cursor.inheritedEnd);
+        Candidate best = candidates.stream()
+                .filter(candidate -> isConclusive(candidate, cursor))
+                .max(Comparator.comparingLong(candidate -> candidate.match().end()))
+                .orElse(null);
+        if (!candidates.isEmpty()) {
+            possibleOriginal = candidates.getFirst().original();
         }
-        SourceBatch batch = file.createBatch();
-        file.addGap(
-                batch,
-                outcome == Fingerprints.Outcome.DIFFERENT ? Cause.FILE_REWRITTEN : Cause.ASSUMED_DUPLICATE,
-                "its first " + best.match().recordCount() + " records were saved from "
-                        + best.original().getPath());
-        file.storeCursor(batch).submit();
+        if (best != null) {
+            inheritRecords(file, best);
+        } else if (possibleOriginal != null && cursor.inheritedEnd == 0) {
+            SourceBatch batch = file.createBatch();
+            file.addGap(batch, Cause.POSSIBLE_DUPLICATE, "it starts with records of " + possibleOriginal.getPath());
+            batch.submit();
+        }
+        if (content.openRecords(cursor.inheritedEnd, 1, cursor.size).readTerminated() != null) {
+            divergedFiles.add(file);
+        }
         return true;
     }
 
-    private static List<Candidate> findCandidates(FollowedFile file, List<FollowedFile> others) throws IOException {
+    /** A copy that was made while its original grew, or was interrupted, ends inside one of the original's records. */
+    static TailState classifyTail(FollowedFile file, InputRecord tail, List<FollowedFile> others) throws IOException {
         FileCursor cursor = file.getCursor();
-        FileContent content = file.openContent();
-        List<Long> head = readHeadFingerprints(content, cursor.size);
+        long fingerprint = file.openContent().computeFingerprint(tail);
+        TailState state = TailState.NEW;
+        for (FollowedFile other : others) {
+            FileCursor original = other.getCursor();
+            if (original.id == cursor.id
+                    || countShared(cursor.headFingerprints, original) < cursor.headFingerprints.size()) {
+                continue;
+            }
+            boolean isOvertaken = !cursor.hasOwnRecords() && original.offset > tail.offset();
+            boolean isEqual = original.unterminatedFingerprint == fingerprint
+                    || (isOvertaken
+                            && other.isOpen()
+                            && tail.data() != null
+                            && other.openContent()
+                                    .readRange(tail.offset(), cursor.size)
+                                    .equals(tail.data()));
+            if (isEqual && Math.max(cursor.inheritedEnd, original.inheritedEnd) >= Math.max(1, tail.offset())) {
+                return TailState.SAVED;
+            }
+            if (isEqual || (isOvertaken && cursor.inheritedEnd > 0)) {
+                state = TailState.POSSIBLY_SAVED;
+            }
+        }
+        return state;
+    }
+
+    private static void inheritRecords(FollowedFile file, Candidate candidate) throws InterruptedException {
+        Fingerprints.Match match = candidate.match();
+        long unterminatedFingerprint = candidate.original().getCursor().unterminatedFingerprint;
+        file.getCursor().inheritedEnd = match.end();
+        file.getCursor().unterminatedFingerprint = match.outcome() == Fingerprints.Outcome.EQUAL
+                        && unterminatedFingerprint != 0
+                ? unterminatedFingerprint - candidate.shift()
+                : 0;
+        SourceBatch batch = file.createBatch();
+        file.addGap(
+                batch,
+                match.outcome() == Fingerprints.Outcome.DIFFERENT ? Cause.FILE_REWRITTEN : Cause.ASSUMED_DUPLICATE,
+                "its first " + match.recordCount() + " records were saved from "
+                        + candidate.original().getPath());
+        file.storeCursor(batch).submit();
+    }
+
+    private static List<Candidate> findCandidates(FollowedFile file, List<Long> head, List<FollowedFile> others)
+            throws IOException {
+        FileCursor cursor = file.getCursor();
         List<Candidate> candidates = new ArrayList<>();
         for (FollowedFile other : others) {
             FileCursor original = other.getCursor();
-            boolean isReplaced = !other.isListed()
-                    && original.name.equals(cursor.name)
-                    && original.state != FileCursor.State.REWRITTEN;
-            int count = Math.min(
-                    isReplaced ? 1 : Integer.MAX_VALUE, Math.min(head.size(), original.headFingerprints.size()));
-            if (count == 0 || !head.subList(0, count).equals(original.headFingerprints.subList(0, count))) {
+            boolean isReplaced = hadSameName(other, file) && original.state != FileCursor.State.REWRITTEN;
+            int sharedCount = countShared(head, original);
+            if (original.id == cursor.id
+                    || sharedCount == 0
+                    || (!isReplaced && sharedCount < Math.min(head.size(), original.headFingerprints.size()))) {
                 continue;
             }
-            Fingerprints.Match match = other.getFingerprints().compareAll(content, cursor.size);
-            boolean isLongEnough = match.recordCount() >= MIN_RECORD_COUNT && match.end() >= MIN_LENGTH;
-            if ((isReplaced || match.outcome() != Fingerprints.Outcome.DIFFERENT)
-                    && (isLongEnough || isCopyTruncate(original, cursor))) {
-                candidates.add(new Candidate(other, match));
+            Fingerprints.Match match = other.getFingerprints().compareAll(file.openContent(), cursor.size);
+            boolean isCandidate = match.outcome() == Fingerprints.Outcome.DIFFERENT
+                    ? isReplaced && match.recordCount() >= MIN_RECORD_COUNT
+                    : match.recordCount() >= MIN_RECORD_COUNT || !startsWithHeaderLine(head, others);
+            if (isCandidate) {
+                candidates.add(new Candidate(other, 0, match));
             }
         }
         return candidates;
     }
 
-    /** Returns whether {@code copy} appeared when another file, {@code original}, was truncated. */
-    private static boolean isCopyTruncate(FileCursor original, FileCursor copy) {
-        return original.state == FileCursor.State.REWRITTEN
-                && original.inode != copy.inode
-                && Math.abs(original.timeMillis - copy.timeMillis) < QUIET_TIME.toMillis();
+    /**
+     * Looks for {@code head} at any offset of the file that last had the name of {@code file}. Adds a candidate if only a
+     * prefix was removed. Returns that file if it has most of {@code head} at other positions, as after an edit, or else null.
+     */
+    private static @Nullable FollowedFile compareWithPredecessor(
+            FollowedFile file, List<Long> head, List<FollowedFile> others, List<Candidate> candidates)
+            throws IOException {
+        FollowedFile predecessor = others.stream()
+                .filter(other -> hadSameName(other, file)
+                        && !other.getCursor().headFingerprints.isEmpty())
+                .max(Comparator.comparing(FollowedFile::getModifiedTime)
+                        .thenComparingLong(other -> other.getCursor().timeMillis))
+                .orElse(null);
+        if (predecessor == null) {
+            return null;
+        }
+        FileCursor original = predecessor.getCursor();
+        long size = file.getCursor().size;
+        List<Long> unshared = head.subList(countShared(head, original), head.size());
+        Map<Long, Long> shifts = predecessor.getFingerprints().findShifts(unshared, Math.max(original.size, size));
+        Long shift = shifts.get(head.getFirst());
+        if (shift != null) {
+            Fingerprints.Match match =
+                    predecessor.getFingerprints().compareSuffix(file.openContent(), size, head.getFirst(), shift);
+            if (match.outcome() != Fingerprints.Outcome.DIFFERENT) {
+                candidates.add(new Candidate(predecessor, shift, match));
+            }
+        }
+        // A rewrite has its gap entry already.
+        return 2 * shifts.size() > unshared.size() && original.state != FileCursor.State.REWRITTEN ? predecessor : null;
     }
 
-    private static boolean isUndecided(FollowedFile file, Candidate candidate) {
+    private static boolean hadSameName(FollowedFile other, FollowedFile file) {
+        return !other.equals(file)
+                && !other.isListed()
+                && other.getCursor().name.equals(file.getCursor().name);
+    }
+
+    /** A first record is a header line if two files continue it differently. */
+    private static boolean startsWithHeaderLine(List<Long> head, List<FollowedFile> others) {
+        return others.stream()
+                        .map(other -> other.getCursor().headFingerprints)
+                        .filter(other -> other.size() > 1 && other.getFirst().equals(head.getFirst()))
+                        .map(other -> other.get(1))
+                        .distinct()
+                        .limit(2)
+                        .count()
+                == 2;
+    }
+
+    private static int countShared(List<Long> head, FileCursor other) {
+        int count = 0;
+        while (count < Math.min(head.size(), other.headFingerprints.size())
+                && head.get(count).equals(other.headFingerprints.get(count))) {
+            count++;
+        }
+        return count;
+    }
+
+    /** A short match counts only if {@code copy} appeared when the original was truncated. */
+    private boolean isConclusive(Candidate candidate, FileCursor copy) {
+        FileCursor original = candidate.original().getCursor();
+        return (candidate.match().recordCount() >= minRecordCount
+                        && candidate.match().end() >= MIN_LENGTH)
+                || (original.state == FileCursor.State.REWRITTEN
+                        && original.inode != copy.inode
+                        && Math.abs(original.timeMillis - copy.timeMillis) < QUIET_TIME.toMillis());
+    }
+
+    private boolean hasDiverged(FollowedFile file) {
+        return file.getCursor().hasOwnRecords() || divergedFiles.contains(file);
+    }
+
+    /** A diverged file waits for no other, so two files never wait for each other. */
+    private boolean isUndecided(FollowedFile file, Candidate candidate) {
+        FollowedFile original = candidate.original();
         return switch (candidate.match().outcome()) {
             case EQUAL ->
-                candidate.original().getCursor().state == FileCursor.State.PRESENT
-                        && candidate.original().getSpooler().hasBacklog();
-            case SHORTER -> file.getQuietTime().compareTo(QUIET_TIME) < 0;
+                original.getCursor().state == FileCursor.State.PRESENT
+                        && original.getSpooler().hasBacklog()
+                        && hasDiverged(original);
+            case SHORTER ->
+                file.getCursor().inheritedEnd == 0 && file.getQuietTime().compareTo(QUIET_TIME) < 0;
             case DIFFERENT -> false;
         };
     }

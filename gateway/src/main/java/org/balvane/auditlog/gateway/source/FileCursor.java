@@ -78,6 +78,11 @@ final class FileCursor implements Encodable {
         return headFingerprints.isEmpty() && inheritedEnd == 0 && unterminatedFingerprint == 0;
     }
 
+    /** Returns whether a record was saved under this cursor, and not only inherited. */
+    boolean hasOwnRecords() {
+        return inheritedEnd == 0 ? !isUnread() : offset > inheritedEnd;
+    }
+
     @Override
     public void writeTo(Encoder encoder) {
         encoder.writeI64(inode)

@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.balvane.auditlog.format.json.GapNotice.Cause;
 import org.balvane.auditlog.gateway.GatewaySettings.FileSource;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +31,8 @@ final class FileFollower {
     private static final int MAX_OPEN_FILE_COUNT = 256;
     /** How long a file that has left the directory must not grow before it is closed. */
     private static final Duration CLOSE_DELAY = Duration.ofSeconds(30);
+    /** The same for a file that none supersedes. An open file keeps its disk space, so it cannot wait for ever. */
+    private static final Duration MAX_CLOSE_DELAY = Duration.ofHours(1);
 
     private static final Duration RETIRED_CURSOR_LIFETIME = Duration.ofDays(7);
     private static final Map<FileCursor.State, Integer> MAX_RETIRED_CURSOR_COUNTS =
@@ -44,7 +47,7 @@ final class FileFollower {
     private final SourceContext context;
     private final SourceWatch watch;
     private final LegacyCursors legacyCursors;
-    private final CopyDetector copyDetector = new CopyDetector();
+    private final CopyDetector copyDetector;
     /** One for each stored cursor. */
     private final List<FollowedFile> files = new ArrayList<>();
 
@@ -62,12 +65,18 @@ final class FileFollower {
         this.source = source;
         this.directory = new SourceDirectory(settingsFile, source);
         this.context = context;
+        copyDetector = new CopyDetector(source.format());
         context.metrics().addSource(source.name());
         watch = new SourceWatch(context, source.name(), TYPE);
         legacyCursors = new LegacyCursors(context.spool(), source.name());
         CursorKind.FILE.scanRows(
                 context.spool(), source.name(), (name, value) -> addFile(new FileCursor(name.readI64(), value)));
         if (watch.getFirstMillis() == 0) {
+            if (!legacyCursors.getInodes().isEmpty()) {
+                new SourceBatch(context, source.name())
+                        .addGap(Cause.NOT_WATCHING, 0, "an upgrade from a version that did not store when it stopped")
+                        .submit();
+            }
             watch.recordWatching();
         }
     }
@@ -183,7 +192,12 @@ final class FileFollower {
             if (!file.isListed()
                     && !scan.problemsByName().containsKey(file.getCursor().name)
                     && !mayHaveRecords(file, listed)) {
-                runStep(file.getPath(), file::markMissing);
+                boolean isSuperseded = listed.stream().anyMatch(file::isSupersededBy);
+                if (!file.isOpen()
+                        || isSuperseded
+                        || System.nanoTime() - file.getActiveNanos() > MAX_CLOSE_DELAY.toNanos()) {
+                    runStep(file.getPath(), () -> file.markMissing(file.isOpen() && !isSuperseded));
+                }
             }
         }
         // An empty directory may be a file system that is not mounted yet.
@@ -226,12 +240,15 @@ final class FileFollower {
         RecordSpooler spooler = file.getSpooler();
         if (spooler.hasBacklog() && file.getCursor().headFingerprints.isEmpty()) {
             file.openContent().requireUncompressed();
-            if (file.getCursor().isUnread() && !copyDetector.tryInherit(file, files)) {
-                return;
-            }
+        }
+        if (spooler.hasBacklog() && !copyDetector.tryInherit(file, files)) {
+            return;
         }
         while (hasRoom() && spooler.spoolNextBatch()) {
             batchCount++;
+        }
+        if (hasRoom()) {
+            spooler.spoolTail(files);
         }
         String problem = spooler.findLastingProblem();
         if (problem != null) {

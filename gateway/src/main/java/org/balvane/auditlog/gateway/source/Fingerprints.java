@@ -1,8 +1,11 @@
 package org.balvane.auditlog.gateway.source;
 
 import java.io.IOException;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.BiPredicate;
+import java.util.function.LongPredicate;
 import org.balvane.auditlog.client.input.InputRecord;
 import org.balvane.auditlog.client.input.RecordReader;
 import org.balvane.auditlog.format.Bytes;
@@ -49,6 +52,38 @@ final class Fingerprints {
 
     /** Compares whole rows from {@code start}, which is 0 or the end of an EQUAL match, until they cover {@code length} bytes. */
     Match compareRange(FileContent content, long size, long start, long length) throws IOException {
+        return compareRecords(content, size, start, length, 0, _ -> true);
+    }
+
+    /** Compares {@code content}, which starts with {@code firstFingerprint}, with the records from offset {@code shift} on. */
+    Match compareSuffix(FileContent content, long size, long firstFingerprint, long shift) throws IOException {
+        return compareRecords(content, size, 0, Long.MAX_VALUE, shift, stored -> stored == firstFingerprint + shift);
+    }
+
+    /**
+     * Maps those of {@code fingerprints} whose record is stored within {@code maxShift} bytes of their own offset to the
+     * difference of the offsets. A fingerprint is a hash plus the offset, so that is the difference of the fingerprints.
+     */
+    Map<Long, Long> findShifts(List<Long> fingerprints, long maxShift) {
+        Map<Long, Long> shifts = new HashMap<>();
+        CursorKind.scanPrefix(spool, prefix, (_, row) -> {
+            while (row.getRemainingLength() > 0) {
+                long stored = row.readI64();
+                for (long fingerprint : fingerprints) {
+                    long shift = stored - fingerprint;
+                    if (-maxShift <= shift && shift <= maxShift) {
+                        shifts.putIfAbsent(fingerprint, shift);
+                    }
+                }
+            }
+        });
+        return shifts;
+    }
+
+    /** Skips the stored fingerprints before the one that passes {@code isFirst}. */
+    private Match compareRecords(
+            FileContent content, long size, long start, long length, long shift, LongPredicate isFirst)
+            throws IOException {
         RecordReader reader = content.openRecords(start, 1, size);
         var comparison = new BiPredicate<Bytes, Bytes>() {
             Outcome outcome = Outcome.EQUAL;
@@ -70,8 +105,12 @@ final class Fingerprints {
 
             private boolean compareRow(Decoder row) throws IOException {
                 while (row.getRemainingLength() > 0) {
+                    long stored = row.readI64();
+                    if (recordCount == 0 && !isFirst.test(stored)) {
+                        continue;
+                    }
                     InputRecord record = reader.readTerminated();
-                    if (record == null || content.computeFingerprint(record) != row.readI64()) {
+                    if (record == null || content.computeFingerprint(record) + shift != stored) {
                         outcome = record == null ? Outcome.SHORTER : Outcome.DIFFERENT;
                         return false;
                     }

@@ -5,6 +5,7 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.time.Duration;
+import java.util.concurrent.TimeUnit;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.Hash;
 import org.balvane.auditlog.format.json.GapNotice.Cause;
@@ -31,6 +32,8 @@ final class FollowedFile {
     private boolean wasObserved;
     private long observedChangeNanos;
     private long growthNanos = System.nanoTime();
+    /** When the file last grew outside the directory, where its modification time is unknown. */
+    private long unlistedGrowthMillis;
     // The comparison wraps around the file until it has covered all of it since the last change.
     private long verifiedOffset;
     private long unverifiedLength;
@@ -90,6 +93,22 @@ final class FollowedFile {
 
     boolean hasGrownAfter(long nanos) {
         return cursor.size > 0 && growthNanos - nanos > 0;
+    }
+
+    /**
+     * Returns whether the writer of this file appears to have moved on to {@code other}: that has this file's name before its
+     * rotation, or was created after this file's last write.
+     */
+    boolean isSupersededBy(FollowedFile other) {
+        FileListing successor = other.listing;
+        if (successor == null || other.equals(this) || other.cursor.size == 0) {
+            return false;
+        }
+        long createdMillis = successor.birthNanos() == 0
+                ? successor.modifiedTime().toMillis()
+                : TimeUnit.NANOSECONDS.toMillis(successor.birthNanos());
+        return cursor.name.startsWith(successor.getName())
+                || createdMillis >= Math.max(modifiedTime.toMillis(), unlistedGrowthMillis);
     }
 
     /** Returns whether {@code candidate}, which has this file's inode number, is this file and still belongs to the source. */
@@ -159,6 +178,9 @@ final class FollowedFile {
                     return false;
                 }
                 growthNanos = System.nanoTime();
+                if (listing == null) {
+                    unlistedGrowthMillis = System.currentTimeMillis();
+                }
                 storeCursor(createBatch()).submit();
                 isChanged = true;
             } else if (size < cursor.size || !hasSameSamples(current)) {
@@ -214,9 +236,9 @@ final class FollowedFile {
     }
 
     /** Retires the cursor of a file that has left the directory. */
-    void markMissing() throws IOException, InterruptedException {
+    void markMissing(boolean mayHaveWriter) throws IOException, InterruptedException {
         SourceBatch batch = createBatch();
-        if (!isComplete()) {
+        if (mayHaveWriter || !isComplete()) {
             addGap(batch, Cause.FILE_MISSING, describeProgress());
         }
         retireCursor(batch, FileCursor.State.MISSING);

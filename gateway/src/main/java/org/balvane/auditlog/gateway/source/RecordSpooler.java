@@ -32,6 +32,8 @@ final class RecordSpooler {
     private long scannedSize;
     /** The unterminated record that ends at {@code scannedSize}, until it is in the spool. */
     private @Nullable InputRecord tail;
+    /** Whether {@code tail} waits beyond its timeout. */
+    private boolean isTailDeferred;
 
     RecordSpooler(FileSource source, SourceContext context, FollowedFile file, FileCursor cursor) {
         this.source = source;
@@ -50,23 +52,54 @@ final class RecordSpooler {
         return !hasBacklog() && tail == null;
     }
 
-    /** Returns why a file that keeps growing yields no record, or null. */
+    /** Returns why the last bytes of the file yield no record, or null. */
     @Nullable
     String findLastingProblem() {
-        return tail == null || tail.data() != null
-                ? null
-                : describeLocation(tail) + ": no record ends within " + Limits.MAX_ENTRY_BYTES
-                        + " bytes; expected LF or CRLF outside CSV quotes";
+        if (tail != null && tail.data() == null) {
+            return describeLocation(tail) + ": no record ends within " + Limits.MAX_ENTRY_BYTES
+                    + " bytes; expected LF or CRLF outside CSV quotes";
+        }
+        return tail != null && isTailDeferred
+                ? describeLocation(tail)
+                        + ": the last record is incomplete; it is saved when it ends or a newer file has records"
+                : null;
     }
 
-    /** Spools the next batch, and returns whether there was one. */
+    /** Spools the next batch of terminated records, and returns whether there was one. */
     boolean spoolNextBatch() throws IOException, InterruptedException {
-        if (hasBacklog()) {
-            return spoolTerminated(file.openContent());
+        return hasBacklog() && spoolTerminated(file.openContent());
+    }
+
+    /**
+     * Spools a last record that has waited long enough for its newline. If its format shows that it is incomplete, it also
+     * waits until one of {@code others} supersedes the file. The cursor stays before the record, so that it is saved whole if
+     * its writer does continue.
+     */
+    void spoolTail(List<FollowedFile> others) throws IOException, InterruptedException {
+        InputRecord record = tail;
+        if (record == null || hasBacklog() || file.getQuietTime().compareTo(getTimeout(record)) < 0) {
+            return;
         }
-        return tail != null
-                && file.getQuietTime().compareTo(getTimeout(tail)) >= 0
-                && spoolTail(file.openContent(), tail);
+        FileContent content = file.openContent();
+        SourceBatch batch = file.createBatch();
+        CopyDetector.TailState state = CopyDetector.classifyTail(file, record, others);
+        if (state != CopyDetector.TailState.SAVED) {
+            boolean isIncomplete = record.data() != null && findProblem(record) != null;
+            isTailDeferred = isIncomplete && file.isListed() && others.stream().noneMatch(file::isSupersededBy);
+            if (isTailDeferred) {
+                return;
+            }
+            if (state == CopyDetector.TailState.POSSIBLY_SAVED) {
+                file.addGap(batch, Cause.POSSIBLE_DUPLICATE, "line " + record.line());
+            }
+            addRecord(batch, content, record, cursor.unterminatedFingerprint != 0, isIncomplete);
+        }
+        long fingerprint = content.computeFingerprint(record);
+        if (file.tryAdvance(cursor.offset, cursor.size)) {
+            cursor.unterminatedFingerprint = fingerprint;
+            tail = null;
+            file.storeCursor(batch).submit();
+        }
     }
 
     private boolean spoolTerminated(FileContent content) throws IOException, InterruptedException {
@@ -82,7 +115,7 @@ final class RecordSpooler {
             int entryCount = 1;
             if (!isInherited(record)) {
                 if (fingerprints.getLast() != unterminatedFingerprint) {
-                    entryCount = addRecord(batch, content, record, unterminatedFingerprint != 0);
+                    entryCount = addRecord(batch, content, record, unterminatedFingerprint != 0, false);
                 }
                 unterminatedFingerprint = 0;
             }
@@ -101,6 +134,7 @@ final class RecordSpooler {
         cursor.unterminatedFingerprint = unterminatedFingerprint;
         scannedSize = isAtEnd ? cursor.size : offset;
         tail = isLastSaved ? null : last;
+        isTailDeferred = false;
         if (!fingerprints.isEmpty()) {
             int headCount =
                     Math.min(fingerprints.size(), FileCursor.MAX_HEAD_RECORD_COUNT - cursor.headFingerprints.size());
@@ -111,22 +145,9 @@ final class RecordSpooler {
         return true;
     }
 
-    /** The cursor stays before {@code record}, so that it is saved whole if its writer does continue. */
-    private boolean spoolTail(FileContent content, InputRecord record) throws IOException, InterruptedException {
-        SourceBatch batch = file.createBatch();
-        long fingerprint = content.computeFingerprint(record);
-        addRecord(batch, content, record, cursor.unterminatedFingerprint != 0);
-        if (!file.tryAdvance(cursor.offset, cursor.size)) {
-            return false;
-        }
-        cursor.unterminatedFingerprint = fingerprint;
-        tail = null;
-        file.storeCursor(batch).submit();
-        return true;
-    }
-
     /** Returns the number of entries. A malformed record is still evidence, so it is reported and kept. */
-    private int addRecord(SourceBatch batch, FileContent content, InputRecord record, boolean isStartSaved)
+    private int addRecord(
+            SourceBatch batch, FileContent content, InputRecord record, boolean isStartSaved, boolean isIncomplete)
             throws IOException, InterruptedException {
         if (isStartSaved || record.offset() < cursor.inheritedEnd) {
             file.addGap(batch, Cause.RECORD_CONTINUED, "line " + record.line());
@@ -141,7 +162,7 @@ final class RecordSpooler {
         if (parts == null) {
             parts = List.of(
                     context.replaceOversize(source.name(), describeLocation(record), content.openRecord(record)));
-        } else if (parts.size() != 1 || parts.getFirst().length() != record.length()) {
+        } else if (isIncomplete || parts.size() != 1 || parts.getFirst().length() != record.length()) {
             file.addGap(batch, Cause.RECORD_TORN, "line " + record.line());
         }
         Bytes key = Bytes.fromUtf8(source.name());
@@ -155,12 +176,7 @@ final class RecordSpooler {
             context.reportProblem(
                     source.name(), describeLocation(record) + ": " + problem + "; all its bytes are appended");
         }
-        // A CSV record that was torn outside quotes is still well-formed together with its successor.
-        boolean mayBeTorn = problem != null
-                || (source.format() == LogFormat.CSVLOG
-                        && record.offset() == cursor.inheritedEnd
-                        && record.offset() > 0);
-        return mayBeTorn ? TornRecords.splitAtRecordStart(data, source.format()) : List.of(data);
+        return TornRecords.splitAtRecordStarts(data, source.format(), problem != null);
     }
 
     private boolean isInherited(InputRecord record) {

@@ -51,6 +51,10 @@ final class SyslogConnection {
         return key;
     }
 
+    boolean hasMessages() {
+        return messageNumber > 1;
+    }
+
     /** Returns whether unread bytes have arrived, decrypted or not. */
     boolean hasInput() throws IOException {
         return input.available() > 0 || transport.getInputStream().available() > 0;

@@ -1,6 +1,7 @@
 package org.balvane.auditlog.gateway.source;
 
 import io.netty.handler.ssl.JdkSslContext;
+import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.InetSocketAddress;
@@ -117,10 +118,11 @@ final class SyslogListener {
 
     private void serveSender(Socket socket) {
         try (socket;
-                SSLSocket sender = startTls(socket)) {
+                TransportInput transportInput = new TransportInput(socket.getInputStream());
+                SSLSocket sender = startTls(socket, transportInput)) {
             senders.add(sender);
             try {
-                receiveMessages(socket, sender);
+                receiveMessages(socket, transportInput, sender);
             } finally {
                 senders.remove(sender);
             }
@@ -131,11 +133,13 @@ final class SyslogListener {
         }
     }
 
-    private SSLSocket startTls(Socket socket) throws IOException {
+    private SSLSocket startTls(Socket socket, TransportInput transportInput) throws IOException {
         socket.setKeepAlive(true);
         socket.setSoTimeout(HANDSHAKE_TIMEOUT_MILLIS);
-        SSLSocket sender = (SSLSocket)
-                ((JdkSslContext) tls.getContext()).context().getSocketFactory().createSocket(socket, null, true);
+        SSLSocket sender = (SSLSocket) ((JdkSslContext) tls.getContext())
+                .context()
+                .getSocketFactory()
+                .createSocket(socket, transportInput, true);
         sender.setNeedClientAuth(true);
         try {
             sender.startHandshake();
@@ -147,7 +151,8 @@ final class SyslogListener {
         return sender;
     }
 
-    private void receiveMessages(Socket socket, SSLSocket sender) throws IOException, InterruptedException {
+    private void receiveMessages(Socket socket, TransportInput transportInput, SSLSocket sender)
+            throws IOException, InterruptedException {
         SyslogConnection connection = new SyslogConnection(socket, sender, context);
         X509Certificate certificate = (X509Certificate) sender.getSession().getPeerCertificates()[0];
         expirySecondsBySubject.merge(
@@ -162,6 +167,9 @@ final class SyslogListener {
             SyslogFrames frames = new SyslogFrames(connection.getInput());
             for (InputStream frame = frames.openNext(); frame != null; frame = frames.openNext()) {
                 connection.submitMessage(connection.readMessage(frame));
+            }
+            if (transportInput.hasEnded() && connection.hasMessages()) {
+                throw new EOFException("the connection ended without a TLS close_notify alert");
             }
         } catch (IOException e) {
             connection.submitGap(connection.reportError(e));

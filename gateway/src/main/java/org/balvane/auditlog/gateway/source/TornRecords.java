@@ -21,7 +21,7 @@ final class TornRecords {
     /** A shorter run of zero bytes is data. */
     private static final int MIN_HOLE_LENGTH = 64;
     /** How PostgreSQL starts a record. A JSON string cannot hold this, because its quotes are escaped. */
-    private static final Pattern JSONLOG_START = Pattern.compile("\\{\"timestamp\":\"");
+    private static final String JSONLOG_START = "{\"timestamp\":\"";
     /** The time, user, database, process, host and session. Inside a CSV field, the quotes would be doubled. */
     private static final Pattern CSVLOG_START = Pattern.compile(
             "\\d{4}-\\d\\d-\\d\\d \\d\\d:\\d\\d:\\d\\d\\.\\d{3} [^ ,]{1,16},Q,Q,\\d{1,10},Q,[0-9a-f]{1,16}\\.[0-9a-f]{1,8},"
@@ -68,15 +68,33 @@ final class TornRecords {
         return parts;
     }
 
-    /** Splits {@code record} before the first start of a PostgreSQL record inside it. No byte is dropped. */
-    static List<Bytes> splitAtRecordStart(Bytes record, LogFormat format) {
-        if (format == LogFormat.LINES) {
+    /**
+     * Splits {@code record} before each start of a PostgreSQL record inside it. No byte is dropped. A CSV record that was torn
+     * outside quotes is still well-formed together with its successor. Text inside the quotes of such a record is data.
+     */
+    static List<Bytes> splitAtRecordStarts(Bytes record, LogFormat format, boolean isMalformed) {
+        if (format == LogFormat.LINES || (format == LogFormat.JSONLOG && !isMalformed)) {
             return List.of(record);
         }
-        Matcher start = (format == LogFormat.JSONLOG ? JSONLOG_START : CSVLOG_START)
-                .matcher(new String(record.array(), record.offset(), record.length(), StandardCharsets.ISO_8859_1));
-        return start.find(1)
-                ? List.of(record.slice(0, start.start()), record.slice(start.start(), record.length() - start.start()))
-                : List.of(record);
+        String text = new String(record.array(), record.offset(), record.length(), StandardCharsets.ISO_8859_1);
+        Matcher csvStart = CSVLOG_START.matcher(text);
+        List<Bytes> parts = new ArrayList<>();
+        int partStart = 0;
+        boolean isInsideQuotes = text.startsWith("\"");
+        for (int i = 1; i < text.length(); i++) {
+            boolean isStart = format == LogFormat.JSONLOG
+                    ? text.startsWith(JSONLOG_START, i)
+                    : (!isInsideQuotes || (isMalformed && parts.isEmpty()))
+                            && text.startsWith("-", i + "YYYY".length())
+                            && csvStart.region(i, text.length()).lookingAt();
+            if (isStart) {
+                parts.add(record.slice(partStart, i - partStart));
+                partStart = i;
+                isInsideQuotes = false;
+            }
+            isInsideQuotes ^= text.charAt(i) == '"';
+        }
+        parts.add(record.slice(partStart, record.length() - partStart));
+        return parts;
     }
 }

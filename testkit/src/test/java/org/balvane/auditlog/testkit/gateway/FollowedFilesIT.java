@@ -17,9 +17,7 @@ import java.nio.file.attribute.FileTime;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -41,25 +39,18 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** Each record of a followed file is saved once, or a gap entry says that it may not be. All tests share one gateway. */
 class FollowedFilesIT {
-    private static final Map<String, Deque<FollowedSource>> UNUSED_SOURCES = new HashMap<>();
-
     @TempDir
     static Path root;
 
     private static LocalCluster cluster;
     private static GatewayProcess gateway;
+    private static SourcePool pool;
 
     @BeforeAll
     static void startGateway() throws Exception {
         cluster = LocalCluster.startNew(root.resolve("cluster"), 4, 1, LaunchHooks.NONE);
-        List<FollowedSource> sources = new ArrayList<>();
-        for (String format : List.of("lines", "csvlog", "jsonlog")) {
-            for (int number = 0; number < (format.equals("lines") ? 16 : 2); number++) {
-                sources.add(createSource(format + "-" + number, format));
-                UNUSED_SOURCES.computeIfAbsent(format, _ -> new ArrayDeque<>()).add(sources.getLast());
-            }
-        }
-        gateway = new GatewayProcess(cluster, 0, FollowedSource.formatSettings(sources))
+        pool = new SourcePool(root);
+        gateway = new GatewayProcess(cluster, 0, pool.getSettings())
                 .enforcePermissions()
                 .start();
     }
@@ -121,7 +112,7 @@ class FollowedFilesIT {
 
     @Test
     void savesAFileThatIsRewrittenWithTheSameStart() throws Exception {
-        FollowedSource source = takeSource("lines");
+        FollowedSource source = pool.takeSource("lines");
         List<String> header = createRecords("header", 50);
         List<String> first = concatenateLists(header, createRecords("old", 20));
         Path file = source.appendLines("a.log", first);
@@ -129,12 +120,12 @@ class FollowedFilesIT {
 
         overwriteFile(file, concatenateLists(header, createRecords("new", 30)));
 
-        expectSource(source, concatenateLists(first, createRecords("new", 30)), "file_rewritten");
+        gateway.expectSource(source, concatenateLists(first, createRecords("new", 30)), "file_rewritten");
     }
 
     @Test
     void findsAChangeThatLeavesTheSizeAndBothEndsAsTheyWere() throws Exception {
-        FollowedSource source = takeSource("lines");
+        FollowedSource source = pool.takeSource("lines");
         List<String> original = createRecords("old", 3000);
         Path file = source.appendLines("a.log", original);
         gateway.expectEntries(source.name(), original);
@@ -143,12 +134,12 @@ class FollowedFilesIT {
         edited.set(2900, original.get(2900).replace("old", "new"));
         overwriteFile(file, edited);
 
-        expectSource(source, concatenateLists(original, edited.subList(2900, 3000)), "file_rewritten");
+        gateway.expectSource(source, concatenateLists(original, edited.subList(2900, 3000)), "file_rewritten");
     }
 
     @Test
     void followsAClosedFileThatIsWrittenAndRenamed() throws Exception {
-        FollowedSource source = takeSource("lines");
+        FollowedSource source = pool.takeSource("lines");
         Files.setLastModifiedTime(source.appendText("a.log", "first\n"), FileTime.fromMillis(0));
         for (int number = 0; number < 300; number++) {
             source.appendText("newer-" + number + ".log", "");
@@ -159,13 +150,13 @@ class FollowedFilesIT {
         Files.move(source.appendText("a.log", "before the rename\n"), source.getFile("archived"));
         source.appendText("archived", "after the rename\n");
 
-        expectSource(source, List.of("first", "second", "before the rename", "after the rename"));
+        gateway.expectSource(source, List.of("first", "second", "before the rename", "after the rename"));
     }
 
     @Test
     void followsTwoRotationsDuringADowntimeAndReportsADeletedFile() throws Exception {
-        FollowedSource rotated = takeSource("lines");
-        FollowedSource deleted = takeSource("lines");
+        FollowedSource rotated = pool.takeSource("lines");
+        FollowedSource deleted = pool.takeSource("lines");
         Files.move(
                 Files.setLastModifiedTime(
                         Files.writeString(root.resolve("old"), "older than the source\n"), FileTime.fromMillis(0)),
@@ -188,8 +179,8 @@ class FollowedFilesIT {
         deleted.appendText("a.log", "two\n");
         gateway.start();
 
-        expectSource(rotated, List.of("one", "two", "three", "four"));
-        expectSource(deleted, List.of("one", "two"), "file_missing");
+        gateway.expectSource(rotated, List.of("one", "two", "three", "four"));
+        gateway.expectSource(deleted, List.of("one", "two"), "file_missing");
         assertThat(gateway.readGapCauses(rotated.name())).contains("not_watching");
         assertThat(Auditlog.runSuccessfully(
                         "audit",
@@ -207,7 +198,7 @@ class FollowedFilesIT {
 
     @Test
     void reportsATruncatedBacklogAndReadsADeletedOne() throws Exception {
-        FollowedSource source = createSource("backlog", "lines");
+        FollowedSource source = SourcePool.createSource(root, "backlog", "lines");
         Random random = new Random(1);
         List<String> backlog = Stream.generate(() -> new BigInteger(400_000, random).toString(16))
                 .limit(150)
@@ -240,7 +231,7 @@ class FollowedFilesIT {
 
     @Test
     void goesOnBesideBadDirectoryEntriesAndReportsThemWhileTheyLast() throws Exception {
-        FollowedSource source = takeSource("lines");
+        FollowedSource source = pool.takeSource("lines");
         String gauge = "source_lasting_problems{source=\"" + source.name() + "\"}";
         List<Path> badEntries = List.of(
                 Files.createSymbolicLink(source.getFile("loop.log"), Path.of("loop.log")),
@@ -249,7 +240,7 @@ class FollowedFilesIT {
         try {
             source.appendText("good.log", "good\n");
 
-            expectSource(source, List.of("good"));
+            gateway.expectSource(source, List.of("good"));
             assertThat(gateway.readMetric(gauge)).isEqualTo(badEntries.size());
         } finally {
             for (Path entry : badEntries) {
@@ -261,7 +252,7 @@ class FollowedFilesIT {
 
     @Test
     void failsTheCheckUntilAnUnreadableFileIsReadable() throws Exception {
-        FollowedSource source = takeSource("lines");
+        FollowedSource source = pool.takeSource("lines");
         Path file = Files.move(
                 Files.setPosixFilePermissions(source.appendText("new", "private\n"), Set.of()),
                 source.getFile("private.log"));
@@ -275,18 +266,18 @@ class FollowedFilesIT {
         } finally {
             Files.setPosixFilePermissions(file, PosixFilePermissions.fromString("rw-r-----"));
         }
-        expectSource(source, List.of("private"));
+        gateway.expectSource(source, List.of("private"));
         gateway.runCheck().expectExitCode(0);
     }
 
     @Test
     void savesOneEntryIfAWriterPausesInsideARecord() throws Exception {
         Map<FollowedSource, String> records = Map.of(
-                takeSource("lines"),
+                pool.takeSource("lines"),
                 "one record",
-                takeSource("csvlog"),
+                pool.takeSource("csvlog"),
                 "1,2,3,\"four\"",
-                takeSource("jsonlog"),
+                pool.takeSource("jsonlog"),
                 "{\"a\":\"b\"}");
         for (FollowedSource source : records.keySet()) {
             Files.setLastModifiedTime(
@@ -297,13 +288,13 @@ class FollowedFilesIT {
         for (FollowedSource source : records.keySet()) {
             source.appendText("a.log", records.get(source).substring(4) + "\n");
 
-            expectSource(source, List.of(records.get(source)));
+            gateway.expectSource(source, List.of(records.get(source)));
         }
     }
 
     @Test
     void savesTheWholeRecordIfItGrowsAfterTheNewlineTimeout() throws Exception {
-        FollowedSource source = createSource("timeout", "lines");
+        FollowedSource source = SourcePool.createSource(root, "timeout", "lines");
         try (GatewayProcess own = new GatewayProcess(
                         cluster, 3, FollowedSource.formatSettings(List.of(source)), "newline_timeout_seconds = 1")
                 .start()) {
@@ -335,7 +326,7 @@ class FollowedFilesIT {
 
     @Test
     void savesEachRecordOnceThroughCopyAndTruncate() throws Exception {
-        FollowedSource source = takeSource("lines");
+        FollowedSource source = pool.takeSource("lines");
         Path file = source.appendText("a.log", "one\n");
         gateway.expectEntries(source.name(), List.of("one"));
 
@@ -344,37 +335,37 @@ class FollowedFilesIT {
         gateway.expectEntries(source.name(), List.of("one", "two"));
         source.appendText("a.log", "three\n");
 
-        expectSource(source, List.of("one", "two", "three"), "file_rewritten", "assumed_duplicate");
+        gateway.expectSource(source, List.of("one", "two", "three"), "file_rewritten", "assumed_duplicate");
     }
 
     @Test
     void savesACopyOnceAndAFileWithTheSameHeaderWhole() throws Exception {
-        FollowedSource source = takeSource("lines");
+        FollowedSource source = pool.takeSource("lines");
         List<String> first = createRecords("first", 20);
         Path file = source.appendLines("a.log", first);
         gateway.expectEntries(source.name(), first);
 
         List<String> extended = concatenateLists(first, List.of("appended to the copy"));
         Files.move(source.appendLines("temporary", extended), file, StandardCopyOption.ATOMIC_MOVE);
-        expectSource(source, extended, "assumed_duplicate");
+        gateway.expectSource(source, extended, "assumed_duplicate");
 
         List<String> other = concatenateLists(first.subList(0, 10), createRecords("other", 20));
         source.appendLines("b.log", other);
-        expectSource(source, concatenateLists(extended, other), "assumed_duplicate");
+        gateway.expectSource(source, concatenateLists(extended, other), "assumed_duplicate");
     }
 
     /** A writer without O_APPEND continues at its old offset after a truncation. */
     @Test
     void savesTheRecordAfterAHole() throws Exception {
-        FollowedSource source = takeSource("lines");
+        FollowedSource source = pool.takeSource("lines");
         source.appendText("a.log", "\0".repeat(1 << 20) + "after the hole\nzero \0 byte\n");
 
-        expectSource(source, List.of("after the hole", "zero \0 byte"), "record_torn");
+        gateway.expectSource(source, List.of("after the hole", "zero \0 byte"), "record_torn");
     }
 
     @Test
     void continuesFromTheCursorsOfThePreviousRelease() throws Exception {
-        FollowedSource source = takeSource("lines");
+        FollowedSource source = pool.takeSource("lines");
         gateway.kill();
         String saved = String.join("\n", createRecords("saved", 100)) + "\n";
         Map<Path, String> savedTexts = Map.of(
@@ -383,35 +374,12 @@ class FollowedFilesIT {
                 source.appendText("with-reused-inode.log", "three\n"), "other\n");
         PreviousStore.writeCursors(gateway.getFile("gateway-data/database"), source.name(), savedTexts);
         gateway.start();
-        expectSource(source, List.of("one", "two", "three"));
+        gateway.expectSource(source, List.of("one", "two", "three"));
 
         gateway.kill();
         source.appendText("renamed", "four\n");
         gateway.start();
-        expectSource(source, List.of("one", "two", "three", "four"));
-    }
-
-    private static FollowedSource createSource(String name, String format) throws IOException {
-        return new FollowedSource(name, Files.createDirectory(root.resolve(name)), "*.log", format);
-    }
-
-    private static FollowedSource takeSource(String format) {
-        return UNUSED_SOURCES.get(format).remove();
-    }
-
-    /** Ignores the gaps of restarts, which other tests cause too. */
-    private static void expectSource(FollowedSource source, List<String> records, String... gapCauses)
-            throws Exception {
-        gateway.expectEntries(source.name(), records);
-        waitUntil("the gap entries", () -> readFileGapCauses(source).size() >= gapCauses.length);
-        assertThat(readFileGapCauses(source)).containsExactly(gapCauses);
-        assertThat(gateway.readOwnEntries(source.name())).isEqualTo(records);
-    }
-
-    private static List<String> readFileGapCauses(FollowedSource source) throws Exception {
-        return gateway.readGapCauses(source.name()).stream()
-                .filter(cause -> !cause.equals("not_watching"))
-                .toList();
+        gateway.expectSource(source, List.of("one", "two", "three", "four"));
     }
 
     /** Replaces the content in one write, so that no poll sees a shorter file. */

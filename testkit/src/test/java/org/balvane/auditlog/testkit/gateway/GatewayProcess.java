@@ -195,6 +195,17 @@ final class GatewayProcess implements AutoCloseable {
         assertThat(readOwnEntries(key)).isEqualTo(expected);
     }
 
+    /** Ignores the gaps of restarts, which other tests cause too. */
+    void expectSource(FollowedSource source, List<String> records, String... gapCauses) throws Exception {
+        Callable<List<String>> savedCauses = () -> readGapCauses(source.name()).stream()
+                .filter(cause -> !cause.equals("not_watching"))
+                .toList();
+        expectEntries(source.name(), records);
+        waitUntil("the gap entries", () -> savedCauses.call().size() >= gapCauses.length);
+        assertThat(savedCauses.call()).containsExactly(gapCauses);
+        assertThat(readOwnEntries(source.name())).isEqualTo(records);
+    }
+
     double readMetric(String name) throws Exception {
         String prefix = "auditlog_gateway_" + name + " ";
         return get("monitor", "/metrics")

@@ -17,6 +17,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.FileTime;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.Callable;
@@ -182,7 +183,7 @@ class GatewaySourcesIT {
         List<String> messages = IntStream.range(0, 5000)
                 .mapToObj(number -> "<13>" + number + "x".repeat(1000))
                 .toList();
-        try (GatewayProcess gateway = new GatewayProcess(cluster, 2, "files = []").start()) {
+        try (GatewayProcess gateway = new GatewayProcess(cluster, 3, "files = []").start()) {
             Path credentials = issueSender(gateway, clientNumber);
             // Unlike SSLSocket.close and like OpenSSL's clients, this sender closes without reading first.
             try (Socket socket = new Socket(
@@ -203,7 +204,7 @@ class GatewaySourcesIT {
     void savesEachMessageOfRsyslogOnceThroughRestartsAndKills() throws Exception {
         List<String> messages = FollowedSource.createRecords("relp", 15_000);
         try (GatewayProcess gateway = new GatewayProcess(cluster, 0, "files = []").start();
-                Rsyslog rsyslog = new Rsyslog(logs, gateway, issueSender(gateway, 4))) {
+                Rsyslog rsyslog = Rsyslog.startRelp(logs, gateway, issueSender(gateway, 4))) {
             for (int phase = 0; phase < 3; phase++) {
                 rsyslog.sendMessages(messages.subList(phase * 5000, phase * 5000 + 3000));
                 GatewayProcess.waitUntil(
@@ -260,6 +261,7 @@ class GatewaySourcesIT {
     @Test
     void keepsEveryLineOfPlainSyslogAndReportsACutMessage() throws Exception {
         try (GatewayProcess gateway = new GatewayProcess(cluster, 1, "files = []").start()) {
+            int gapCount = countBrokenConnections(gateway);
             try (SSLSocket socket = connectSyslog(gateway, issueSender(gateway, 6))) {
                 socket.getOutputStream()
                         .write("<13>first line\n2 more lines\nfollow\n5 <13>a<13>cut".getBytes(StandardCharsets.UTF_8));
@@ -267,8 +269,42 @@ class GatewaySourcesIT {
 
             gateway.expectEntries(
                     "CN=client-6,O=gateway", List.of("<13>first line", "2 more lines", "follow", "<13>a", "<13>cut"));
+            GatewayProcess.waitUntil("the gap entry", () -> countBrokenConnections(gateway) == gapCount + 1);
+        }
+    }
+
+    @Test
+    void reportsAPlainConnectionThatEndsWithoutCloseNotify() throws Exception {
+        try (GatewayProcess gateway = new GatewayProcess(cluster, 1, "files = []").start()) {
+            Path credentials = issueSender(gateway, 8);
+            try (SSLSocket socket = connectSyslog(gateway, credentials)) {
+                socket.getOutputStream().write(frame("<13>closed by the sender"));
+            }
+            gateway.expectEntries("CN=client-8,O=gateway", List.of("<13>closed by the sender"));
+            assertThat(gateway.readMetric("source_problems_total{source=\"syslog\"}"))
+                    .isZero();
+            int gapCount = countBrokenConnections(gateway);
+
+            try (Socket transport = new Socket(
+                    InetAddress.getLoopbackAddress(),
+                    gateway.readSettings().syslog().port())) {
+                startTls(gateway, credentials, transport, "TLSv1.3")
+                        .getOutputStream()
+                        .write(frame("<13>closed by a proxy"));
+            }
+
+            GatewayProcess.waitUntil("the gap entry", () -> countBrokenConnections(gateway) == gapCount + 1);
+        }
+    }
+
+    @Test
+    void reportsAMessageThatRsyslogTruncates() throws Exception {
+        try (GatewayProcess gateway = new GatewayProcess(cluster, 3, "files = []").start();
+                Rsyslog rsyslog = Rsyslog.startRelp(logs, gateway, issueSender(gateway, 9))) {
+            rsyslog.sendMessages(List.of("x".repeat(2 << 20)));
+
             GatewayProcess.waitUntil(
-                    "the gap entry", () -> gateway.readGapCauses("syslog").contains("connection_broken"));
+                    "the gap entry", () -> gateway.readGapCauses("syslog").contains("record_too_large"));
         }
     }
 
@@ -322,6 +358,10 @@ class GatewaySourcesIT {
                 });
             }
         }
+    }
+
+    private static int countBrokenConnections(GatewayProcess gateway) throws Exception {
+        return Collections.frequency(gateway.readGapCauses("syslog"), "connection_broken");
     }
 
     private Path issueSender(GatewayProcess gateway, int clientNumber) throws IOException {

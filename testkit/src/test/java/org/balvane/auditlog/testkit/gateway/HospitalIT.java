@@ -20,6 +20,7 @@ import org.balvane.auditlog.cli.cluster.LaunchHooks;
 import org.balvane.auditlog.cli.cluster.LocalCluster;
 import org.balvane.auditlog.cli.cluster.NodeId;
 import org.balvane.auditlog.testkit.Auditlog;
+import org.balvane.auditlog.transport.tls.CertificateAuthority;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
@@ -49,12 +50,19 @@ class HospitalIT {
                                         + "]")
                         .start();
                 ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
-            try (Rsyslog rsyslog = new Rsyslog(root, gateway, gateway.getFile("sender.pem"))) {
+            Path plainCredentials = root.resolve("plain.pem");
+            CertificateAuthority.read(gateway.getFile("authority.pem"))
+                    .issueClient(1)
+                    .write(plainCredentials);
+            try (Rsyslog relp = Rsyslog.startRelp(root, gateway, gateway.getFile("sender.pem"));
+                    Rsyslog plain = Rsyslog.startPlain(root.resolve("plain"), gateway, plainCredentials)) {
                 postgres.execute("create table patient(mrn text, note text);");
                 for (int phase = 0; phase < PHASE_COUNT; phase++) {
                     int first = phase * PHASE_LENGTH;
                     double receiptCount = gateway.readMetric("receipts_total");
-                    Future<?> load = executor.submit(() -> generateEvents(postgres, rsyslog, first));
+                    // Plain syslog has no acknowledgements, so its messages start after the gateway's kill.
+                    List<Rsyslog> senders = phase == 0 ? List.of(relp) : List.of(relp, plain);
+                    Future<?> load = executor.submit(() -> generateEvents(postgres, senders, first));
                     waitUntil("receipts flow", () -> gateway.readMetric("receipts_total") > receiptCount + 100);
                     if (phase == 0) {
                         gateway.kill();
@@ -73,13 +81,14 @@ class HospitalIT {
                 postgres.stop();
                 assertDatabaseRecords(gateway, postgres.getLogDirectory(), "*.json", "jsonlog");
                 assertDatabaseRecords(gateway, postgres.getLogDirectory(), "*.csv", "csvlog");
-                assertSyslogMessages(gateway);
+                assertSyslogMessages(gateway, SENDER, 0);
+                assertSyslogMessages(gateway, "CN=client-1,O=gateway", PHASE_LENGTH);
             }
             assertPrivacy(cluster, gateway);
         }
     }
 
-    private static Void generateEvents(Postgres postgres, Rsyslog rsyslog, int first)
+    private static Void generateEvents(Postgres postgres, List<Rsyslog> senders, int first)
             throws IOException, InterruptedException {
         for (int start = first; start < first + PHASE_LENGTH; start += 20) {
             StringBuilder sql = new StringBuilder();
@@ -89,7 +98,9 @@ class HospitalIT {
                         .formatted(IDENTIFIER, number));
                 messages.add(formatMessage(number));
             }
-            rsyslog.sendMessages(messages);
+            for (Rsyslog sender : senders) {
+                sender.sendMessages(messages);
+            }
             postgres.execute(sql + "select count(*) from patient;".repeat(2));
             Thread.sleep(100);
         }
@@ -126,15 +137,15 @@ class HospitalIT {
         System.out.println(key + ": " + entries.size() + " records in " + files.size() + " files");
     }
 
-    private static void assertSyslogMessages(GatewayProcess gateway) throws Exception {
-        List<String> expected = IntStream.range(0, PHASE_COUNT * PHASE_LENGTH)
+    private static void assertSyslogMessages(GatewayProcess gateway, String sender, int first) throws Exception {
+        List<String> expected = IntStream.range(first, PHASE_COUNT * PHASE_LENGTH)
                 .mapToObj(HospitalIT::formatMessage)
                 .toList();
         waitUntil(
                 "the last syslog message",
-                () -> gateway.readOwnEntries(SENDER).stream().anyMatch(entry -> entry.contains(expected.getLast())));
+                () -> gateway.readOwnEntries(sender).stream().anyMatch(entry -> entry.contains(expected.getLast())));
 
-        List<String> messages = gateway.readOwnEntries(SENDER).stream()
+        List<String> messages = gateway.readOwnEntries(sender).stream()
                 .map(entry -> entry.substring(entry.indexOf("<AuditMessage>")).strip())
                 .toList();
         assertThat(messages).isEqualTo(expected);

@@ -8,25 +8,44 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.balvane.auditlog.format.ExternalPrograms;
 
-/** A real rsyslogd that forwards the lines of a file to a gateway, with the settings of docs/sources.md. */
+/** A real rsyslogd that forwards the lines of a file to a gateway. */
 final class Rsyslog implements AutoCloseable {
     private static final Path PROGRAM = Path.of("/usr/sbin/rsyslogd");
 
     private final Path directory;
     private final Process process;
 
-    Rsyslog(Path directory, GatewayProcess gateway, Path credentials) throws IOException {
-        this.directory = directory;
+    /** Uses the settings of docs/sources.md. */
+    static Rsyslog startRelp(Path directory, GatewayProcess gateway, Path credentials) throws IOException {
+        return new Rsyslog(
+                directory, gateway, credentials, "omrelp.so", Documentation.readCodeBlock("sources.md", "omrelp"));
+    }
+
+    /** Sends RFC 5425, without acknowledgements. */
+    static Rsyslog startPlain(Path directory, GatewayProcess gateway, Path credentials) throws IOException {
+        return new Rsyslog(directory, gateway, credentials, "lmnsd_ossl.so", """
+                global(workDirectory="/var/spool/rsyslog" DefaultNetstreamDriverCAFile="/etc/rsyslog.d/authority.crt"
+                       DefaultNetstreamDriverCertFile="/etc/rsyslog.d/sender.pem"
+                       DefaultNetstreamDriverKeyFile="/etc/rsyslog.d/sender.pem")
+                action(type="omfwd" target="gateway.example.org" port="6514" protocol="tcp" TCP_Framing="octet-counted"
+                       template="RSYSLOG_SyslogProtocol23Format" StreamDriver="ossl" StreamDriverMode="1"
+                       StreamDriverAuthMode="x509/name" StreamDriverPermittedPeers="gateway.example.org"
+                       queue.type="LinkedList" action.resumeRetryCount="-1" action.resumeInterval="1")
+                """);
+    }
+
+    private Rsyslog(Path directory, GatewayProcess gateway, Path credentials, String module, String settings)
+            throws IOException {
+        this.directory = Files.createDirectories(directory);
         try (Stream<Path> libraries = Files.list(Path.of("/usr/lib"))) {
             ExternalPrograms.requireCondition(
                     Files.isExecutable(PROGRAM)
-                            && libraries.anyMatch(library -> Files.exists(library.resolve("rsyslog/omrelp.so"))),
-                    "rsyslogd with RELP is missing (Debian: apt install rsyslog rsyslog-relp)");
+                            && libraries.anyMatch(library -> Files.exists(library.resolve("rsyslog/" + module))),
+                    "rsyslogd with " + module + " is missing (Debian: apt install rsyslog-relp rsyslog-openssl)");
         }
         Files.writeString(
                 directory.resolve("rsyslog.conf"),
-                Documentation.readCodeBlock("sources.md", "omrelp")
-                                .replace("/var/spool/rsyslog", directory.toString())
+                settings.replace("/var/spool/rsyslog", directory.toString())
                                 .replace(
                                         "/etc/rsyslog.d/authority.crt",
                                         gateway.getFile("authority.crt").toString())

@@ -140,6 +140,8 @@ final class UpgradeIT {
             gateway.expectEntries("http", List.of("saved", "spooled"));
             Files.writeString(getSourceFile(), "file 16\n", StandardOpenOption.APPEND);
             gateway.expectEntries("file", createLines("file", 16));
+            GatewayProcess.waitUntil(
+                    "the gap entry", () -> gateway.readGapCauses("file").equals(List.of("not_watching")));
 
             JsonNode stored = GatewayProcess.JSON.readTree(directory.resolve("receipts/http.jsonl"));
             assertThat(gateway.get("reader", "/v1/shards/" + stored.get("shard") + "/receipts/" + stored.get("index"))

@@ -1,0 +1,193 @@
+package org.balvane.auditlog.testkit.gateway;
+
+import static org.balvane.auditlog.testkit.gateway.FollowedSource.concatenateLists;
+import static org.balvane.auditlog.testkit.gateway.FollowedSource.createRecords;
+import static org.balvane.auditlog.testkit.gateway.GatewayProcess.waitUntil;
+
+import java.io.IOException;
+import java.io.Writer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.time.Duration;
+import java.util.List;
+import org.balvane.auditlog.cli.cluster.LaunchHooks;
+import org.balvane.auditlog.cli.cluster.LocalCluster;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Followed files that may be copies of others, or whose writer may not have finished. All tests share one gateway. */
+class AmbiguousFilesIT {
+    /** Longer than the gateway's newline timeout. */
+    private static final Duration WRITER_PAUSE = Duration.ofSeconds(2);
+
+    @TempDir
+    static Path root;
+
+    private static LocalCluster cluster;
+    private static GatewayProcess gateway;
+    private static SourcePool pool;
+
+    @BeforeAll
+    static void startGateway() throws Exception {
+        pool = new SourcePool(root);
+        cluster = LocalCluster.startNew(root.resolve("cluster"), 4, 1, LaunchHooks.NONE);
+        gateway = new GatewayProcess(cluster, 0, pool.getSettings(), "newline_timeout_seconds = 1").start();
+    }
+
+    @AfterAll
+    static void stopGateway() throws Exception {
+        gateway.close();
+        cluster.close();
+    }
+
+    @Test
+    void savesRecordsOnceIfTheStartOfTheirFileIsRemoved() throws Exception {
+        List<String> records = createRecords("trimmed", 70);
+        FollowedSource source = saveFile("lines", records.subList(0, 50));
+
+        replaceFile(source, records.subList(30, 60));
+        gateway.expectSource(source, records.subList(0, 60), "assumed_duplicate");
+
+        Files.write(source.getFile("a.log"), records.subList(55, 70));
+        gateway.expectSource(source, records, "assumed_duplicate", "file_rewritten", "assumed_duplicate");
+    }
+
+    @Test
+    void reportsAReplacementThatLacksTheSecondRecord() throws Exception {
+        List<String> records = createRecords("edited", 20);
+        FollowedSource source = saveFile("lines", records);
+        List<String> edited = concatenateLists(records.subList(0, 1), records.subList(2, 20));
+
+        replaceFile(source, edited);
+
+        gateway.expectSource(source, concatenateLists(records, edited), "possible_duplicate");
+    }
+
+    @Test
+    void savesNothingFromACopyThatPausesInsideARecord() throws Exception {
+        List<String> records = createRecords("copied", 50);
+        FollowedSource source = saveFile("lines", records);
+        String text = Files.readString(source.getFile("a.log"));
+
+        source.appendText("b.log", text.substring(0, 1000));
+        gateway.expectSource(source, records, "assumed_duplicate");
+        Thread.sleep(WRITER_PAUSE);
+        source.appendText("b.log", text.substring(1000) + "new\n");
+
+        gateway.expectSource(
+                source, concatenateLists(records, List.of("new")), "assumed_duplicate", "assumed_duplicate");
+    }
+
+    @Test
+    void savesTheUnterminatedRecordOfAFileAndItsCopyOnce() throws Exception {
+        List<String> records = createRecords("copied", 5);
+        FollowedSource source = saveFile("lines", records);
+
+        Files.copy(source.appendText("a.log", "last"), source.getFile("b.log"));
+        Thread.sleep(WRITER_PAUSE);
+
+        gateway.expectSource(source, concatenateLists(records, List.of("last")), "assumed_duplicate");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true", "false"})
+    void reportsACopyThatIsTooShortToBeCertain(boolean hasNewline) throws Exception {
+        FollowedSource source = pool.takeSource("lines");
+
+        Files.copy(source.appendText("a.log", hasNewline ? "one\n" : "one"), source.getFile("b.log"));
+
+        gateway.expectSource(source, List.of("one", "one"), "possible_duplicate");
+    }
+
+    @Test
+    void savesTheCopyOfOneJsonRecordOnce() throws Exception {
+        List<String> records = List.of("{\"message\":\"" + "x".repeat(100) + "\"}");
+        FollowedSource source = saveFile("jsonlog", records);
+
+        source.appendLines("b.log", records);
+
+        gateway.expectSource(source, records, "assumed_duplicate");
+    }
+
+    @Test
+    void savesAKnownHeaderLineWithoutAGapEntry() throws Exception {
+        FollowedSource source = saveFile("lines", List.of("header", "one"));
+        replaceFile(source, List.of("header", "two"));
+        gateway.expectSource(source, List.of("header", "one", "header", "two"));
+
+        source.appendText("b.log", "header\n");
+
+        gateway.expectSource(source, List.of("header", "one", "header", "two", "header"));
+    }
+
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            value = {"jsonlog|{\"a\":|1}", "csvlog|1,\"a|b\""})
+    void waitsBeyondTheTimeoutForAVisiblyIncompleteRecord(String format, String prefix, String suffix)
+            throws Exception {
+        FollowedSource source = pool.takeSource(format);
+        String gauge = "source_lasting_problems{source=\"" + source.name() + "\"}";
+        source.appendText("a.log", prefix);
+        waitUntil("the problem", () -> gateway.readMetric(gauge) == 1);
+
+        source.appendText("a.log", suffix + "\n" + prefix);
+        gateway.expectSource(source, List.of(prefix + suffix));
+
+        waitUntil("the second problem", () -> gateway.readLog().contains(source.getFile("a.log") + ", line 2"));
+        source.appendText("b.log", "{}\n");
+        gateway.expectSource(source, List.of(prefix + suffix, prefix, "{}"), "record_torn");
+        waitUntil("no problem", () -> gateway.readMetric(gauge) == 0);
+    }
+
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            value = {
+                "jsonlog|{\"timestamp\":\"2027-01-08 10:00:00.123 UTC\",\"pid\":77}",
+                "csvlog|2027-01-08 10:00:00.123 UTC,,,77,,65a.4d,1,\"quoted 2027-01-08 10:00:00.123 UTC,,,77,,65a.4d,1\""
+            })
+    void separatesTwoTornRecordsFromTheNextOne(String format, String record) throws Exception {
+        FollowedSource source = pool.takeSource(format);
+        List<String> parts = List.of(record.substring(0, 43), record.substring(0, 42), record);
+
+        source.appendLines("a.log", List.of(String.join("", parts), record));
+
+        gateway.expectSource(source, concatenateLists(parts, List.of(record)), "record_torn");
+    }
+
+    @Test
+    void keepsADeletedFileOpenWhileOnlyAnotherWritersFileGrows() throws Exception {
+        FollowedSource source = saveFile("lines", List.of("one"));
+        Path deleted = source.appendText("b.log", "two\n");
+        gateway.expectSource(source, List.of("one", "two"));
+
+        try (Writer writer = Files.newBufferedWriter(deleted, StandardOpenOption.APPEND)) {
+            Files.delete(deleted);
+            Thread.sleep(WRITER_PAUSE);
+            source.appendText("a.log", "three\n");
+            Thread.sleep(Duration.ofSeconds(30));
+            writer.write("four\n");
+        }
+
+        gateway.expectSource(source, List.of("one", "two", "three", "four"));
+    }
+
+    /** Returns a source whose file a.log has {@code records}, once they are saved. */
+    private static FollowedSource saveFile(String format, List<String> records) throws Exception {
+        FollowedSource source = pool.takeSource(format);
+        source.appendLines("a.log", records);
+        gateway.expectSource(source, records);
+        return source;
+    }
+
+    private static void replaceFile(FollowedSource source, List<String> records) throws IOException {
+        Files.move(source.appendLines("temporary", records), source.getFile("a.log"), StandardCopyOption.ATOMIC_MOVE);
+    }
+}
