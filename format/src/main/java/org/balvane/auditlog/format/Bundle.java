@@ -18,7 +18,7 @@ public final class Bundle implements Encodable {
     private static final int BUNDLE_HEAP_BYTES = 1024;
 
     /** An {@link Entry}, its two slices, its leaf hash and its share of the tree extension. */
-    private static final int ENTRY_HEAP_BYTES = 128;
+    public static final int ENTRY_HEAP_BYTES = 128;
 
     private final ProducerId producer;
     private final ProducerState start;

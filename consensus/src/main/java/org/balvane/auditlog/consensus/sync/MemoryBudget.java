@@ -6,6 +6,7 @@ import org.balvane.auditlog.consensus.runtime.Context;
 import org.balvane.auditlog.consensus.safety.BlockTree;
 import org.balvane.auditlog.consensus.safety.PendingBlock;
 import org.balvane.auditlog.format.BlockHeader;
+import org.balvane.auditlog.format.Bundle;
 
 /** Bounds the blocks that a node fetches above its root, which it holds in memory until they are checkpointed. */
 final class MemoryBudget {
@@ -19,9 +20,6 @@ final class MemoryBudget {
 
     /** The block count grows with the shard, because each peer that does not answer holds up the root for a while. */
     static final int RANGE_BLOCKS_PER_PEER = 16;
-
-    /** The objects and the leaf hash of a parsed entry, which for tiny entries far exceed the payload. */
-    private static final long ENTRY_OVERHEAD_BYTES = 128;
 
     private MemoryBudget() {}
 
@@ -39,7 +37,7 @@ final class MemoryBudget {
         // The header may be unvalidated, with any tree size.
         long entryCount = Math.clamp(
                 block.getHeader().treeSize() - tree.getRoot().getHeader().treeSize(), 0, MAX_BYTES);
-        return payloadBytes + entryCount * ENTRY_OVERHEAD_BYTES <= MAX_BYTES
+        return payloadBytes + entryCount * Bundle.ENTRY_HEAP_BYTES <= MAX_BYTES
                 && block.getHeight() - tree.getRootHeight() < getMaxBlockCount(context);
     }
 

@@ -2,6 +2,7 @@ package org.balvane.auditlog.consensus.sync;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.SplittableRandom;
 import org.balvane.auditlog.consensus.sync.DownloadModel.SentRequest;
 import org.balvane.auditlog.format.MemberSet;
 import org.junit.jupiter.api.Test;
@@ -284,6 +285,69 @@ class RequestSchedulerTest {
 
         model.scheduler.onReply(0, asked, BLOCK_BYTES);
         assertThat(model.scheduler.isReplyExpected(_ -> true, asked)).isFalse();
+    }
+
+    @Test
+    void emptyBlocksDoNotEraseTheMeasuredRate() {
+        DownloadModel model = new DownloadModel(44, 5, 10);
+        model.fetchItems(20, BLOCK_BYTES);
+        for (int i = 0; i < 20; i++) {
+            model.fetchItems(1, SMALL_BYTES);
+        }
+        model.requests.clear();
+
+        model.fetchItems(1, BLOCK_BYTES);
+
+        assertThat(model.requests).hasSize(1);
+    }
+
+    @Test
+    void openRequestsAreSpreadEvenly() {
+        DownloadModel model = new DownloadModel(20, 1000, 10);
+
+        model.fetchItems(20, SMALL_BYTES);
+
+        assertThat(model.requests).extracting(SentRequest::peer).doesNotHaveDuplicates();
+    }
+
+    @Test
+    void onePromptReplyDoesNotRestoreAPeerThatWasSilent() {
+        SourceSelector sources = new SourceSelector(2, new SplittableRandom(1), peer -> 50L * peer);
+        sources.recordFailure(0, 1000, 0);
+
+        sources.recordReply(0, 0, 1000, 0);
+
+        assertThat(sources.chooseSource(MemberSet.ofAll(2), 0)).isEqualTo(1);
+    }
+
+    @Test
+    void timeoutAdaptsEvenIfEveryLargeRequestWasRepeated() {
+        DownloadModel model = new DownloadModel(1, 1000, 10);
+        model.serviceMillis = _ -> 1000;
+        model.fetchItems(1, BLOCK_BYTES);
+        model.requests.clear();
+
+        model.fetchItems(1, BLOCK_BYTES);
+
+        assertThat(model.requests).hasSize(1);
+    }
+
+    @Test
+    void hedgeDoesNotGoToThePeerThatIsLate() {
+        assertThat(measureRetryMillis(new DownloadModel(1, 1000, 100)))
+                .isEqualTo(2 * measureRetryMillis(new DownloadModel(2, 1000, 100)));
+    }
+
+    @Test
+    void backoffForAnUnknownSizeStaysWithinTheLimitForResuming() {
+        DownloadModel model = new DownloadModel(1, 1000, 10);
+        model.isSizeKnown = false;
+        model.silentPeers = model.holders;
+        model.addItems(1, SMALL_BYTES);
+        model.runFor(100_000);
+        model.silentPeers = MemberSet.EMPTY;
+
+        assertThat(model.fetchItems(0, SMALL_BYTES)).isLessThan(6000);
     }
 
     /** Returns a model of three silent peers, one of which has been asked for item 0. */

@@ -2,19 +2,35 @@ package org.balvane.auditlog.testkit.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import org.balvane.auditlog.consensus.Tuning;
 import org.balvane.auditlog.consensus.message.CheckpointVote;
 import org.balvane.auditlog.consensus.message.ChunkReply;
+import org.balvane.auditlog.consensus.message.HeaderRequest;
+import org.balvane.auditlog.consensus.message.Message;
 import org.balvane.auditlog.consensus.message.PayloadReply;
+import org.balvane.auditlog.consensus.message.PayloadRequest;
+import org.balvane.auditlog.consensus.message.Prepare;
 import org.balvane.auditlog.consensus.message.Proposal;
 import org.balvane.auditlog.consensus.message.RangeReply;
+import org.balvane.auditlog.consensus.message.RangeRequest;
 import org.balvane.auditlog.consensus.message.SnapshotReply;
+import org.balvane.auditlog.consensus.message.SnapshotRequest;
 import org.balvane.auditlog.consensus.message.TentativeCheckpointVote;
+import org.balvane.auditlog.format.BlockHeader;
+import org.balvane.auditlog.format.BlockId;
+import org.balvane.auditlog.format.CertifiedRange;
+import org.balvane.auditlog.format.Hash;
 import org.balvane.auditlog.format.Limits;
 import org.balvane.auditlog.format.MemberSet;
+import org.balvane.auditlog.format.Signer;
 import org.balvane.auditlog.testkit.liar.Lie;
 import org.balvane.auditlog.testkit.simulator.checkers.ObjectGraph;
 import org.junit.jupiter.api.Test;
@@ -103,8 +119,12 @@ class PullScenarioTest {
         long height = scenario.shard.getNewestHeader().height();
 
         scenario.shard.heal();
+        List<Integer> askedPeers = new ArrayList<>();
+        scenario.network.setFilter(
+                (_, recipient, message) -> !(message instanceof SnapshotRequest) || askedPeers.add(recipient));
         scenario.runFor(1000);
 
+        assertThat(askedPeers).isNotEmpty().doesNotContainAnyElementsOf(stuck);
         assertThat(scenario.shard.getNodes())
                 .allMatch(node ->
                         node.getReplica().getCheckpointedState().getHeader().height() >= height);
@@ -167,16 +187,16 @@ class PullScenarioTest {
         Scenario scenario = new Scenario(settings);
         int leader = scenario.shard.getLeader();
         AtomicLong lostHeight = new AtomicLong(Long.MAX_VALUE);
-        AtomicInteger leaderReplyCount = new AtomicInteger();
-        scenario.network.setFilter((sender, _, message) -> {
+        Set<Integer> requesters = new HashSet<>();
+        scenario.network.setFilter((sender, recipient, message) -> {
             if (message instanceof Proposal proposal && proposal.payload().length() > 100_000) {
                 long height = proposal.header().header().height();
                 return height != lostHeight.accumulateAndGet(height, Math::min);
             }
-            if (sender == leader
-                    && message instanceof PayloadReply reply
-                    && reply.header().header().height() == lostHeight.get()) {
-                leaderReplyCount.incrementAndGet();
+            if (recipient == leader
+                    && message instanceof PayloadRequest request
+                    && request.height() == lostHeight.get()) {
+                requesters.add(sender);
             }
             return true;
         });
@@ -184,7 +204,109 @@ class PullScenarioTest {
         scenario.assertStableFor(3000);
 
         assertThat(scenario.shard.getNewestHeader().height()).isGreaterThan(lostHeight.get());
-        assertThat(leaderReplyCount).hasValueBetween(1, 12);
+        assertThat(requesters).hasSizeBetween(1, 12);
+    }
+
+    @Test
+    void headerThatAFormerLeaderInventedIsNotRequestedForEver() {
+        Scenario scenario = Scenario.startWithLiars(4, 1);
+        int liar = scenario.shard.getLeader();
+        BlockHeader newest = scenario.shard.getNewestHeader();
+        BlockId invented = new BlockId(0, newest.term(), newest.height() + 100, Hash.ZERO);
+        Signer key = scenario.simulation.getConsortium().getSigningKeys(liar).getFirst();
+        AtomicInteger requestCount = new AtomicInteger();
+        scenario.network.setFilter((_, _, message) -> {
+            requestCount.addAndGet(
+                    message instanceof HeaderRequest request && request.hash().equals(Hash.ZERO) ? 1 : 0);
+            return true;
+        });
+        scenario.shard
+                .getNode(scenario.getFollower())
+                .receive(liar, new Prepare(invented, key.sign(invented.getPrepareMessage(newest.origin()))));
+        scenario.handOver();
+        scenario.runFor(2000);
+        assertThat(requestCount.getAndSet(0)).isPositive();
+
+        scenario.runFor(2000);
+
+        assertThat(requestCount).hasValue(0);
+    }
+
+    @Test
+    void peerThatAnswersAtOnceWithOneBlockRangesIsNotPreferred() {
+        Settings settings = Scenario.createSettings(4);
+        settings.bundleIntervalMillis = 20;
+        Scenario scenario = new Scenario(settings);
+        int[] followers = scenario.getFollowers(2).toArray();
+        scenario.shard.crash(followers[0]);
+        scenario.runFor(8000);
+        MemberSet.ofAll(4)
+                .subtract(MemberSet.of(followers))
+                .forEach(member -> scenario.network.setExtraDelayMillis(member, 100));
+        AtomicInteger shortRangeCount = new AtomicInteger();
+        scenario.network.setFilter((sender, recipient, message) -> {
+            if (recipient != followers[1] || !(message instanceof RangeRequest request)) {
+                return true;
+            }
+            CertifiedRange range = scenario.shard.getDisk(recipient).readHeaders(request.firstHeight(), 1);
+            if (range != null
+                    && request.firstHeight() < scenario.shard.getNewestHeader().height() - 100) {
+                shortRangeCount.incrementAndGet();
+                scenario.simulation
+                        .getLoop()
+                        .schedule(20, () -> scenario.shard.getNode(sender).receive(recipient, new RangeReply(range)));
+            }
+            return false;
+        });
+
+        scenario.shard.start(followers[0]);
+        scenario.runFor(5000);
+
+        assertThat(shortRangeCount).hasValueBetween(1, 5);
+    }
+
+    @Test
+    void secondRequestForAnUncommittedBlockGoesToItsLeader() {
+        Scenario scenario = Scenario.start(16);
+        int leader = scenario.shard.getLeader();
+        MemberSet claimants = scenario.getFollowers(5);
+        long lostHeight = scenario.shard.getNewestHeader().height() + 3;
+        Map<Integer, List<Integer>> sourcesByRequester = new HashMap<>();
+        scenario.network.setFilter((sender, recipient, message) -> switch (message) {
+            case Proposal proposal ->
+                claimants.contains(recipient) || proposal.header().header().height() != lostHeight;
+            case PayloadRequest request
+            when request.height() == lostHeight ->
+                !sourcesByRequester
+                        .computeIfAbsent(sender, _ -> new ArrayList<>())
+                        .add(recipient);
+            default -> true;
+        });
+
+        scenario.waitUntil(() -> sourcesByRequester.values().stream()
+                        .filter(sources -> sources.size() >= 2)
+                        .count()
+                == 10);
+
+        assertThat(sourcesByRequester.values())
+                .allMatch(sources -> sources.subList(0, 2).contains(leader));
+    }
+
+    @Test
+    void healthyShardRequestsNothing() {
+        Settings settings = Scenario.createSettings(7);
+        settings.network = new NetworkProfile(false, 8, 0, true, 0, 0, 0);
+        settings.bundleIntervalMillis = 10;
+        Scenario scenario = new Scenario(settings);
+        List<Message> requests = new ArrayList<>();
+        scenario.network.setFilter((_, _, message) -> switch (message) {
+            case HeaderRequest _, RangeRequest _, SnapshotRequest _ -> requests.add(message);
+            default -> true;
+        });
+
+        scenario.runFor(5000);
+
+        assertThat(requests).isEmpty();
     }
 
     @Test
