@@ -1,5 +1,7 @@
 # Pacing of catch-up requests
 
+The mechanisms below have been replaced; see [state-sync.md](state-sync.md).
+
 **Problem.** One of four members, 2.15 GB behind, was not ready after 45 s in three of three starts. The last had fetched 27% of the entries:
 13 MB/s, although three peers serve 32 MiB/s each. The machine had 32 idle cores.
 

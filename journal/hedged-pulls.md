@@ -1,5 +1,7 @@
 # Pulls that a quorum waits for
 
+The mechanisms below have been replaced; see [state-sync.md](state-sync.md).
+
 ## Problem
 
 A campaign of 1,078,302 seeds on `a322b08` had three needless elections and one node with too many objects. In all three elections the quorum needed a node that was pulling a block.

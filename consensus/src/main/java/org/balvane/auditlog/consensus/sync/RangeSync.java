@@ -32,6 +32,9 @@ final class RangeSync {
     /** When no peer last claimed to be ahead. */
     private long currentMillis = Context.NEVER;
 
+    /** Up to f peers whose ranges were short. Prompt payloads would make the scheduler forget that. */
+    private MemberSet shortRangePeers = MemberSet.EMPTY;
+
     private @Nullable ItemKey missingRange;
 
     RangeSync(
@@ -71,12 +74,13 @@ final class RangeSync {
         if (ahead.isEmpty()) {
             return null;
         }
+        MemberSet preferred = ahead.subtract(shortRangePeers);
         missingRange = ItemKey.ofRange(linkedHeight + 1);
         return new RequestScheduler.Demand<>(
                 missingRange,
                 ReplySizes.countHeaderBytes(MemoryBudget.getRangeBlockCount(context)),
                 true,
-                _ -> ahead,
+                requestCount -> requestCount > 0 || preferred.isEmpty() ? ahead : preferred,
                 peer -> context.send(peer, new RangeRequest(linkedHeight + 1)));
     }
 
@@ -118,6 +122,10 @@ final class RangeSync {
                 && peers.includesHonestMember(
                         peers.selectAhead(last.height() + MemoryBudget.getRangeBlockCount(context)));
         if (isShort || last.epoch() != context.getEpoch() || payloadBytes > MemoryBudget.MAX_RANGE_BYTES) {
+            shortRangePeers = (peers.includesHonestMember(shortRangePeers.with(sender))
+                            ? MemberSet.EMPTY
+                            : shortRangePeers)
+                    .with(sender);
             scheduler.onRefusal(key::equals, sender);
         } else {
             scheduler.onReply(key, sender, ReplySizes.countHeaderBytes(headers.size()));

@@ -8,6 +8,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import org.balvane.auditlog.consensus.Tuning;
@@ -290,6 +291,41 @@ class PullScenarioTest {
 
         assertThat(sourcesByRequester.values())
                 .allMatch(sources -> sources.subList(0, 2).contains(leader));
+    }
+
+    /** Headers that were fetched backwards have no checkpoint between them, so all their payloads would stay in memory. */
+    @Test
+    void payloadsBeyondTheMemoryBudgetWaitForARange() {
+        Settings settings = Scenario.createSettings(4);
+        settings.network = NetworkProfile.LAN;
+        settings.bundleIntervalMillis = 5;
+        settings.maxEntryBytes = Limits.MAX_ENTRY_BYTES - 1024;
+        Scenario scenario = new Scenario(settings);
+        SimulatedNode node = scenario.shard.getNode(scenario.getFollowers(3).toArray()[2]);
+        scenario.network.setFilter((_, recipient, _) -> recipient != node.getMember());
+        scenario.runFor(900);
+        TreeMap<Long, Integer> lengthByHeight = new TreeMap<>();
+        AtomicLong maxHeldBytes = new AtomicLong();
+        scenario.network.setFilter((_, recipient, message) -> {
+            if (recipient == node.getMember() && message instanceof PayloadReply reply) {
+                lengthByHeight.put(
+                        reply.header().header().height(), reply.payload().length());
+                lengthByHeight
+                        .headMap(node.getCheckpointedHeader().height(), true)
+                        .clear();
+                maxHeldBytes.accumulateAndGet(
+                        lengthByHeight.values().stream()
+                                .mapToLong(Integer::longValue)
+                                .sum(),
+                        Math::max);
+            }
+            return true;
+        });
+        node.setExtraSyncMillis(500);
+
+        scenario.runFor(400);
+
+        assertThat(maxHeldBytes).hasValueBetween(16L << 20, 32L << 20);
     }
 
     @Test
