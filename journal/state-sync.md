@@ -40,9 +40,9 @@ So the queue is short but not zero, and the window opens slowly at 300 ms. Later
 | Every hedge follows the fastest recent reply | 14% more requests than blocks at 25 Mbit/s and 1 ms | Large replies follow the median: 1% |
 | One set of reply times | Empty blocks erased the measured rate: 10 to 20% duplicates at 25 Mbit/s in the simulator | Large replies have their own: 6 to 8% |
 | Any named header is requested until the root passes it | 14 faulty leaders in a row each named some: 25,125 requests in the last term, against the release's 6,362 | Given up after its term and `f + 1` requests: 9,798 |
-| A needlessly short range counts as a failure of its peer | Its prompt payloads erased that, and it supplied 31 ranges of one block | Such peers are remembered for ranges: at most 5 |
-| A required header is requested at once | A healthy shard requested headers that were only reordered | After 20 ms: none |
-| A starting node uses its round trip estimate of 0 | It hedged after 20 ms | 250 ms until a heartbeat returns. **Little gain**: 10% duplicates instead of 13% at 300 ms |
+| A needlessly short range counts as a failure of its peer | Its prompt payloads erased that, and it supplied 31 ranges of one block | Such peers are asked last for ranges: 8 |
+| A required header is requested at once | A healthy shard requested headers that were only reordered | Waiting 20 ms removed them, but 14 faulty leaders in a row then lasted 13.1 s instead of 12.6 (mean of six seeds). **Reverted** |
+| A starting node uses its round trip estimate of 0 | It hedged after 20 ms | 250 ms until a heartbeat returns. **Little gain**: 10% duplicates instead of 13% at 300 ms. Reverted |
 
 Still weak in the model: 14 silent peers with blocks of 8 MB at 25 Mbit/s leave 26% of the link in use over the first 25 s, because each costs one timeout of seconds.
 At 300 ms and 1 Gbit/s, 14 peers that answer in three round trips leave 46 MB/s of the 105 that the memory budget allows.
@@ -66,5 +66,6 @@ On real processes: 7 members at 6,000 entries/s, one down for 75 s across two ke
 
 ## Which rules the tests hold
 
-52 rules were removed one at a time. Thirteen removals at first failed no test, and each of those now has one. Not covered this way: the order of unproven blocks, the limit on
+52 rules were removed one at a time. Thirteen removals at first failed no test, and twelve of those now have one. The other is the preference for snapshot holders
+that are far ahead: an assertion that no stuck peer is ever asked failed in some seeds, since those remain the fallback, and was withdrawn. Not covered: the delay before a header is requested, the order of unproven blocks, the limit on
 requests to lock holders, and the order in which a server serves snapshots.

@@ -103,8 +103,7 @@ final class BlockSync {
     private boolean isNeeded(PendingBlock block) {
         if (block.findHeader() == null) {
             // Votes can overtake the proposal.
-            long delayMillis = isRequired(block) ? RequestWindow.JITTER_MILLIS : peers.getLateMillis();
-            return context.getTimeMillis() - block.getFirstSeenMillis() >= delayMillis;
+            return isRequired(block) || context.getTimeMillis() - block.getFirstSeenMillis() >= peers.getLateMillis();
         }
         return (isRequired(block) || block.isInTerm(context.getEpoch(), votes.getTerm())) && !isReceiving.test(block);
     }

@@ -2,7 +2,6 @@ package org.balvane.auditlog.consensus.sync;
 
 import org.balvane.auditlog.consensus.progress.NetworkEstimator;
 import org.balvane.auditlog.consensus.progress.Peers;
-import org.balvane.auditlog.consensus.progress.ProgressTracker;
 import org.balvane.auditlog.consensus.runtime.Context;
 import org.balvane.auditlog.format.MemberSet;
 
@@ -42,15 +41,7 @@ final class PeerView implements RequestScheduler.Network {
 
     @Override
     public long getRoundTripMillis(int peer) {
-        long estimateMillis = Math.min(estimator.getRoundTripMillis(peer), 2 * estimator.getHopMillis());
-        // A node that has just started has no estimate yet, and would take every reply for late.
-        if (estimateMillis == 0
-                && estimator.countPeers(heartbeat ->
-                                heartbeat.echo() != null && heartbeat.echo().bootId() == context.config.bootId())
-                        == 0) {
-            return ProgressTracker.SILENCE_MILLIS / 4;
-        }
-        return estimateMillis;
+        return Math.min(estimator.getRoundTripMillis(peer), 2 * estimator.getHopMillis());
     }
 
     /** Returns the time after which a message that a peer sent unasked is late. */

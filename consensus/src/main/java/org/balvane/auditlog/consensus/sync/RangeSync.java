@@ -80,7 +80,7 @@ final class RangeSync {
                 missingRange,
                 ReplySizes.countHeaderBytes(MemoryBudget.getRangeBlockCount(context)),
                 true,
-                requestCount -> requestCount > 0 || preferred.isEmpty() ? ahead : preferred,
+                requestCount -> requestCount < preferred.size() ? preferred : ahead,
                 peer -> context.send(peer, new RangeRequest(linkedHeight + 1)));
     }
 
@@ -115,6 +115,9 @@ final class RangeSync {
     /** A peer that answers promptly with an unusable or needlessly short range must not become the preferred source. */
     private void recordReply(int sender, List<BlockHeader> headers) {
         ItemKey key = ItemKey.ofRange(headers.getFirst().height());
+        if (!scheduler.isReplyExpected(key::equals, sender)) {
+            return;
+        }
         BlockHeader last = headers.getLast();
         long payloadBytes = MemoryBudget.sumPayloadBytes(headers);
         boolean isShort = headers.size() < MemoryBudget.RANGE_BLOCKS_PER_PEER

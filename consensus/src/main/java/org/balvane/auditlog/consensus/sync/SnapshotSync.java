@@ -64,7 +64,7 @@ final class SnapshotSync {
                 ItemKey.SNAPSHOT,
                 ReplySizes.MAX_HEADER_LIST_BYTES,
                 false,
-                _ -> selectHolders(),
+                this::selectHolders,
                 peer -> context.send(peer, new SnapshotRequest(tree.getRootHeight())));
     }
 
@@ -167,9 +167,11 @@ final class SnapshotSync {
     }
 
     /** A peer that is stuck at the same root may have committed a few more blocks, so being slightly ahead shows little. */
-    private MemberSet selectHolders() {
+    private MemberSet selectHolders(int requestCount) {
         MemberSet farAhead = peers.selectAhead(getMidpointHeight()).intersect(peers.getUsablePeers());
-        return peers.includesHonestMember(farAhead) ? farAhead : peers.selectAhead(tree.getRootHeight());
+        return requestCount < farAhead.size() || peers.includesHonestMember(farAhead)
+                ? farAhead
+                : peers.selectAhead(tree.getRootHeight());
     }
 
     private long getMidpointHeight() {
