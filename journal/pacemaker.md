@@ -26,7 +26,9 @@ not from the throughput, which the leader chooses.
 | The same; idle blocks at a quarter of the term's age; inclusion in two turnarounds instead of three | 6.3 s | Over 10 s | The 14th faulty leader got the doubled slack |
 | The same; doubling after `f + 1` failures instead of `f` (kept) | 5.0 s | 9.1 s | |
 
-Doubling after `f` failures was meant to protect the first honest leader. Any other failed term moves that gift to a faulty one.
+Doubling after `f` failures was meant to protect the first honest leader. Any other failed term moves that gift to a faulty one. That was
+still so at `f + 1`: with two of five other seeds, two failed terms at start-up gave the last faulty leader 1,440 ms, and P8 failed. The slack now rises in steps from 360 ms,
+and five seeds, those two included, take 9.1 to 9.3 s, and 8.7 to 9.8 s with censors.
 
 The delay that the faulty leaders add to their election and blocks was searched: 40, 70, 100, 120 and 150 ms gave 8.1, 8.5, 8.8, 9.1 and 9.1 s. Fourteen censors in a row cost
 9.2 s. The simulator's P8 check therefore lost its allowance of 2 s per faulty member. The margin is under a second, and depends on the sites of the candidates.

@@ -8,7 +8,7 @@ final class TimeoutFunction {
     /** Covers one retransmission. */
     static final long MIN_SLACK_MILLIS = 120;
 
-    private static final int MAX_DOUBLING_COUNT = 2;
+    private static final int MAX_DOUBLING_COUNT = 4;
 
     private TimeoutFunction() {}
 
@@ -19,12 +19,16 @@ final class TimeoutFunction {
      */
     static long computeTimeoutMillis(
             Deadline deadline, long hopMillis, long transferMillis, FailedRun run, int faultLimit) {
-        // Among f + 1 failed terms one had an honest leader, so the timeouts were too short.
-        int doublingCount = Math.min(run.termCount() / (faultLimit + 1), MAX_DOUBLING_COUNT);
-        // Until then the slack falls, but not for the first timeout: one failure says nothing about the next leader.
-        long slackMillis = doublingCount > 0
-                ? FULL_SLACK_MILLIS << doublingCount
-                : Math.clamp((3 * FULL_SLACK_MILLIS - run.stalledMillis()) / 2, MIN_SLACK_MILLIS, FULL_SLACK_MILLIS);
+        // The slack falls with the wasted time, but not for the first timeout: one failure says nothing about the next
+        // leader.
+        long slackMillis =
+                Math.clamp((3 * FULL_SLACK_MILLIS - run.stalledMillis()) / 2, MIN_SLACK_MILLIS, FULL_SLACK_MILLIS);
+        // Among f + 1 failed terms one had an honest leader. The slack then doubles with each further one, from a low
+        // start, because the next leader may still be faulty.
+        if (run.termCount() > faultLimit) {
+            slackMillis = Math.max(
+                    slackMillis, (FULL_SLACK_MILLIS / 4) << Math.min(run.termCount() - faultLimit, MAX_DOUBLING_COUNT));
+        }
         return slackMillis + deadline.getHopCount() * hopMillis + transferMillis;
     }
 }

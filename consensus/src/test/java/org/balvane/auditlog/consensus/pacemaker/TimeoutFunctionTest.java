@@ -22,11 +22,11 @@ class TimeoutFunctionTest {
         "CHECKPOINT, 400, 2000, 13, 9000, 14, 4120",
         // Candidates that are skipped at once waste nothing.
         "ELECTION, 30, 0, 13, 300, 14, 810",
-        // After f + 1 failures the slack doubles, twice at most.
-        "ELECTION, 30, 0, 15, 9000, 14, 1530",
-        "ELECTION, 30, 0, 30, 9000, 14, 2970",
+        // After f + 1 failures the slack doubles with each further one, up to a limit.
+        "ELECTION, 30, 0, 15, 9000, 14, 450",
+        "ELECTION, 30, 0, 17, 9000, 14, 1530",
         "ELECTION, 30, 0, 1000, 9000, 14, 2970",
-        "ELECTION, 30, 0, 2, 9000, 1, 1530",
+        "ELECTION, 30, 0, 3, 9000, 1, 810",
     })
     void timeoutFollowsTheMeasurementsAndTheFailedRun(
             Deadline deadline,
