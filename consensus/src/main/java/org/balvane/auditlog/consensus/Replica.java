@@ -174,7 +174,7 @@ public final class Replica {
         health = new HealthClock(context, progress);
         votes = new VoteJournal(context, stored);
         head = new CertifiedHead(context, tree, votes, health::getMillis);
-        window = new BlockWindow(context, tree);
+        window = new BlockWindow(context, tree, estimator);
         peers = new Peers(context, progress, head, window);
         uplink = new Uplink(context, host, tree, peers, estimator);
         context.setOutlet(uplink::send);
@@ -192,7 +192,7 @@ public final class Replica {
         receiver = new BlockReceiver(
                 context, progress, uplink, peers, chunkStates, tree, votes, head, headers, validator, status);
         tree.addObserver(receiver);
-        redundancy = new RedundancyPolicy(context, progress, uplink::isSaturated);
+        redundancy = new RedundancyPolicy(context, progress, estimator, uplink::isSaturated);
         dissemination = new LeaderCodedDissemination(
                 context,
                 uplink,
@@ -517,6 +517,7 @@ public final class Replica {
         context.schedule(Context.TICK_MILLIS, this::tick);
         context.selectSigner();
         equivocations.tick();
+        estimator.recordTick(context.getTimeMillis());
         health.tick();
         progress.update(head.getHeight(), health.getUnpausedMillis(), estimator.getPeerHopMillis());
         progress.getPeers(PeerState.UNREACHABLE).forEach(estimator::discardSample);

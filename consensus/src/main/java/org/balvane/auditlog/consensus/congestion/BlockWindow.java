@@ -1,6 +1,7 @@
 package org.balvane.auditlog.consensus.congestion;
 
 import java.util.List;
+import org.balvane.auditlog.consensus.progress.NetworkEstimator;
 import org.balvane.auditlog.consensus.progress.ProgressTracker;
 import org.balvane.auditlog.consensus.runtime.Context;
 import org.balvane.auditlog.consensus.runtime.PeakAverage;
@@ -9,7 +10,14 @@ import org.balvane.auditlog.consensus.safety.PendingBlock;
 
 /** The shard's window of blocks in flight. Every node keeps it, so that a new leader goes on at the same pace. */
 public final class BlockWindow {
+    /** An entry waits for a processor about this often, and for half of a block interval. */
+    private static final int LOOP_DELAYS_PER_BLOCK = 12;
+
+    /** With 45 members this is 125 ms, in which a saturated shard nearly fills a block. */
+    private static final double MAX_BATCHING_MILLIS_PER_MEMBER = 125.0 / 45;
+
     private final Context context;
+    private final NetworkEstimator estimator;
     private final BlockTree tree;
     private final DeliveryWindow window = new DeliveryWindow();
     private final PeakAverage blockMillis = new PeakAverage();
@@ -17,9 +25,10 @@ public final class BlockWindow {
     /** The time that a block takes when nothing queues. */
     private long baseMillis;
 
-    public BlockWindow(Context context, BlockTree tree) {
+    public BlockWindow(Context context, BlockTree tree, NetworkEstimator estimator) {
         this.context = context;
         this.tree = tree;
+        this.estimator = estimator;
     }
 
     /** Takes the blocks that one checkpoint commits, before they leave the tree. */
@@ -46,7 +55,18 @@ public final class BlockWindow {
 
     /** Returns how long a block takes when the window is full. */
     public long getPeriodMillis() {
-        return 3 * (baseMillis + Context.TICK_MILLIS);
+        return Math.max(3 * (baseMillis + Context.TICK_MILLIS), 4 * getBatchingMillis());
+    }
+
+    /**
+     * Returns the block interval that the processors call for. Most of their work is per block, so while events wait for
+     * them, a longer interval saves more latency than it adds (journal/processor-time.md).
+     */
+    public long getBatchingMillis() {
+        return Math.min(
+                Math.round(
+                        MAX_BATCHING_MILLIS_PER_MEMBER * context.getCommittee().getMemberCount()),
+                Math.round(LOOP_DELAYS_PER_BLOCK * estimator.getLoopDelayMillis()));
     }
 
     /** Returns the time from first seeing a block to its commit. */

@@ -1,6 +1,7 @@
 package org.balvane.auditlog.consensus.dissemination;
 
 import java.util.function.BooleanSupplier;
+import org.balvane.auditlog.consensus.progress.NetworkEstimator;
 import org.balvane.auditlog.consensus.progress.PeerState;
 import org.balvane.auditlog.consensus.progress.ProgressTracker;
 import org.balvane.auditlog.consensus.runtime.Context;
@@ -19,6 +20,9 @@ public final class RedundancyPolicy {
     /** Under saturation bandwidth matters more than the wait for slower relays. */
     private static final int SATURATED_DATA_CHUNK_PERCENT = 75;
 
+    /** Each spare chunk is encrypted, sent, received and decrypted, and most cause decoding. */
+    private static final int PROCESSOR_BOUND_DATA_CHUNK_PERCENT = 85;
+
     /** A missed certificate outweighs this many complete ones. A minimal quorum of 31 at 2% loss misses 45% of them. */
     private static final int MISS_WEIGHT = 4;
 
@@ -27,14 +31,17 @@ public final class RedundancyPolicy {
 
     private final Context context;
     private final ProgressTracker progress;
+    private final NetworkEstimator estimator;
     private final BooleanSupplier isSaturated;
     private int missScore;
     private long voteShortageMillis = Context.NEVER;
     private long chunkShortageMillis = Context.NEVER;
 
-    public RedundancyPolicy(Context context, ProgressTracker progress, BooleanSupplier isSaturated) {
+    public RedundancyPolicy(
+            Context context, ProgressTracker progress, NetworkEstimator estimator, BooleanSupplier isSaturated) {
         this.context = context;
         this.progress = progress;
+        this.estimator = estimator;
         this.isSaturated = isSaturated;
     }
 
@@ -62,17 +69,19 @@ public final class RedundancyPolicy {
     int getDataChunkCount(boolean hasDeadline) {
         int honestCount = context.getQuorum() - 1;
         MemberSet relays = progress.getPeers(PeerState.CURRENT);
-        int count = isSaturated.getAsBoolean() && !hasDeadline
-                ? Math.max(relays.size(), honestCount)
-                        * Math.max(
-                                SATURATED_DATA_CHUNK_PERCENT,
-                                context.config.tuning().dataChunkPercent())
-                        / 100
-                : Math.max(relays.size(), honestCount) * context.config.tuning().dataChunkPercent() / 100;
+        int percent = Math.max(context.config.tuning().dataChunkPercent(), hasDeadline ? 0 : getMinDataChunkPercent());
+        int count = Math.max(relays.size(), honestCount) * percent / 100;
         if (hasDeadline || isHolding(chunkShortageMillis)) {
             count = Math.min(count, honestCount * CAUTIOUS_DATA_CHUNK_PERCENT / 100);
         }
         return Math.max(context.getCommittee().getFaultLimit() + 1, count);
+    }
+
+    private int getMinDataChunkPercent() {
+        if (isSaturated.getAsBoolean()) {
+            return SATURATED_DATA_CHUNK_PERCENT;
+        }
+        return estimator.areProcessorsSaturated() ? PROCESSOR_BOUND_DATA_CHUNK_PERCENT : 0;
     }
 
     private boolean isHolding(long shortageMillis) {

@@ -44,10 +44,10 @@ public final class BlockSchedule {
 
     /**
      * Signature checks and votes cost each node time in proportion to the member count, per block. Blocks are therefore
-     * rarer while they queue, and while several peers lag, who would never catch up at the full block rate. That bounds
-     * what faulty peers gain by pretending to lag.
+     * rarer while they or other events queue, and while several peers lag, who would never catch up at the full block rate.
+     * That bounds what faulty peers gain by pretending to lag.
      */
-    long getIntervalMillis() {
+    long getIntervalMillis(BlockHeader tip, long queuedBytes) {
         int configuredMillis = context.config.tuning().blockIntervalMillis();
         long minMillis =
                 configuredMillis > 0 ? configuredMillis : context.getCommittee().getMemberCount() * 5 / 9;
@@ -55,9 +55,14 @@ public final class BlockSchedule {
                         .union(progress.getPeers(PeerState.CATCHING_UP))
                         .size()
                 > context.getStragglerLimit();
+        // A longer wait cannot enlarge a full block. The queue alone does not show one: it includes bundles behind
+        // gaps.
+        boolean areBlocksFull =
+                queuedBytes >= getMaxBlockBytes() && tip.payload().length() >= getMaxBlockBytes() * 3 / 4;
+        long batchingMillis = areBlocksFull ? 0 : window.getBatchingMillis();
         long efficientMillis = Math.max(
                 hasStragglers ? MIN_WINDOW_BLOCK_COUNT * minMillis : 0,
-                window.getQueueMillis() / MIN_WINDOW_BLOCK_COUNT);
+                Math.max(batchingMillis, window.getQueueMillis() / MIN_WINDOW_BLOCK_COUNT));
         long evenMillis = window.getBlockMillis() / MAX_WINDOW_BLOCK_COUNT;
         return Math.max(
                 minMillis,
@@ -79,13 +84,15 @@ public final class BlockSchedule {
                                 .mapToLong(PendingBlock::getRetainedBytes)
                                 .sum()
                         >= DeliveryWindow.MAX_BYTES;
-        return isFull
-                ? 0
-                : Math.min(
-                        Math.min(
-                                window.getBytes() / (MIN_WINDOW_BLOCK_COUNT - 1),
-                                DeliveryWindow.MAX_BYTES / MIN_WINDOW_BLOCK_COUNT),
-                        dissemination.getMaxPayloadBytes());
+        return isFull ? 0 : getMaxBlockBytes();
+    }
+
+    private long getMaxBlockBytes() {
+        return Math.min(
+                Math.min(
+                        window.getBytes() / (MIN_WINDOW_BLOCK_COUNT - 1),
+                        DeliveryWindow.MAX_BYTES / MIN_WINDOW_BLOCK_COUNT),
+                dissemination.getMaxPayloadBytes());
     }
 
     /** No later block can commit before it, so new ones would only delay its repair. */

@@ -143,7 +143,10 @@ public final class Proposer {
         boolean isRequired =
                 requestedHandover != Handover.NONE || parent.getHeader().isTermStart();
         boolean isUrgent = pool.hasWork() || isRequired;
-        long dueMillis = cutMillis + (isUrgent ? schedule.getIntervalMillis() : getIdleIntervalMillis());
+        long dueMillis = cutMillis
+                + (isUrgent
+                        ? schedule.getIntervalMillis(parent.getHeader(), pool.getQueuedBytes())
+                        : getIdleIntervalMillis());
         if (!isRequired) {
             dueMillis = Math.max(dueMillis, context.getTimeMillis() + schedule.getUplinkWaitMillis());
         }

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param echo the newest heartbeat from the recipient, if one has arrived
  * @param hopMillis the one-way delay and processing time of the sender's quorum
  * @param workMillis the time that the sender's own computations and writes take
+ * @param loopDelayMicros how long an event waits for the sender's processors
  * @param pacingRate the rate at which the sender's uplink is paced, in bytes per millisecond
  * @param isSaturated whether the sender needs all of that rate
  */
@@ -24,6 +25,7 @@ public record Heartbeat(
         long committedHeight,
         int hopMillis,
         int workMillis,
+        int loopDelayMicros,
         int pacingRate,
         boolean isSaturated)
         implements Message {
@@ -51,6 +53,7 @@ public record Heartbeat(
                 decoder.readU32(),
                 decoder.readU32(),
                 decoder.readU32(),
+                decoder.readU32(),
                 decoder.readBoolean());
     }
 
@@ -67,6 +70,7 @@ public record Heartbeat(
                 .writeI64(committedHeight)
                 .writeU32(hopMillis)
                 .writeU32(workMillis)
+                .writeU32(loopDelayMicros)
                 .writeU32(pacingRate)
                 .writeBoolean(isSaturated);
     }

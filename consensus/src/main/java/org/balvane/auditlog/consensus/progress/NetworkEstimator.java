@@ -8,6 +8,7 @@ import java.util.function.ToLongFunction;
 import org.balvane.auditlog.consensus.PacketCounts;
 import org.balvane.auditlog.consensus.message.Heartbeat;
 import org.balvane.auditlog.consensus.message.Message;
+import org.balvane.auditlog.consensus.runtime.Context;
 import org.balvane.auditlog.format.MemberSet;
 import org.jspecify.annotations.Nullable;
 
@@ -19,13 +20,24 @@ public final class NetworkEstimator {
     /** A longer delay is a pause or an outage, which says nothing about the next message. */
     static final long MAX_HOP_MILLIS = 2000;
 
+    /**
+     * A heartbeat waits for a processor at both ends, and twice as long as the average event, because it travels with a
+     * burst of votes. That wait is no queue in the network, and pacing would only add wake-ups to it.
+     */
+    private static final int LOOP_DELAYS_PER_MESSAGE = 4;
+
+    /** Four times the loop delay of a node at peak load that has a processor to itself. */
+    private static final int SATURATED_LOOP_DELAY_MICROS = 8000;
+
     private final long bootId;
     private final int quorum;
     private final PeerPath[] paths;
+    private final LoopDelayMeter ownLoopDelay = new LoopDelayMeter();
     private MemberSet peers = MemberSet.EMPTY;
     private long hopMillis;
     private long peerHopMillis;
     private long quorumWorkMillis;
+    private long quorumLoopDelayMicros;
     private long peerPacingRate = Integer.MAX_VALUE;
 
     public NetworkEstimator(int memberCount, int quorum, long bootId) {
@@ -34,6 +46,10 @@ public final class NetworkEstimator {
         this.paths = new PeerPath[memberCount];
 
         Arrays.setAll(paths, _ -> new PeerPath());
+    }
+
+    public void recordTick(long nowMillis) {
+        ownLoopDelay.recordTick(nowMillis);
     }
 
     public void recordReceived(int sender, Message message) {
@@ -67,6 +83,7 @@ public final class NetworkEstimator {
                 committedHeight,
                 (int) hopMillis,
                 (int) Math.min(workMillis, MAX_HOP_MILLIS),
+                ownLoopDelay.getDelayMicros(),
                 (int) pacingRate,
                 isSaturated);
     }
@@ -74,6 +91,8 @@ public final class NetworkEstimator {
     /** Takes the peers among which the quorum is chosen, and the time that this node's own work takes. */
     public void update(MemberSet candidates, long ownWorkMillis) {
         peers = candidates;
+        quorumLoopDelayMicros = Math.min(
+                1000 * Context.TICK_MILLIS, selectQuorumValue(path -> getClaim(path, Heartbeat::loopDelayMicros, 0)));
         quorumWorkMillis = Math.min(
                 MAX_HOP_MILLIS,
                 Math.max(ownWorkMillis, selectQuorumValue(path -> getClaim(path, Heartbeat::workMillis, 0))));
@@ -101,6 +120,16 @@ public final class NetworkEstimator {
     /** Returns the time that a computation and a write take in the quorum. */
     public long getWorkMillis() {
         return quorumWorkMillis;
+    }
+
+    /** Returns how long an event waits for a processor at this node or in the quorum, whichever is longer. */
+    public double getLoopDelayMillis() {
+        return (double) Math.max(ownLoopDelay.getDelayMicros(), quorumLoopDelayMicros) / 1000;
+    }
+
+    /** Returns whether the quorum's processors limit the shard. */
+    public boolean areProcessorsSaturated() {
+        return quorumLoopDelayMicros >= SATURATED_LOOP_DELAY_MICROS;
     }
 
     public long getRoundTripMillis(int member) {
@@ -142,7 +171,11 @@ public final class NetworkEstimator {
                 .limit(quorum - 1)
                 .toList();
         return new PathSample(
-                Math.min(MAX_HOP_MILLIS, selectQuorumValue(PeerPath::getQueueMillis)),
+                Math.clamp(
+                        selectQuorumValue(PeerPath::getQueueMillis)
+                                - Math.round(LOOP_DELAYS_PER_MESSAGE * getLoopDelayMillis()),
+                        0,
+                        MAX_HOP_MILLIS),
                 best.stream().mapToDouble(PeerPath::getLossRate).average().orElseThrow(),
                 selectQuorumValue(PeerPath::getPacketCount) * best.size(),
                 Arrays.stream(paths).mapToDouble(PeerPath::getDeliveryRate).sum(),

@@ -35,6 +35,7 @@ final class InflatedClaims implements Behavior {
                                 Integer.MAX_VALUE,
                                 Integer.MAX_VALUE,
                                 Integer.MAX_VALUE,
+                                Integer.MAX_VALUE,
                                 heartbeat.isSaturated())
                         : message);
     }
