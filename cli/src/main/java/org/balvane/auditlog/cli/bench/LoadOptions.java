@@ -33,6 +33,12 @@ final class LoadOptions {
     @Option(names = "--warmup", paramLabel = "SECONDS", defaultValue = "0", description = "Unmeasured load before it.")
     private double warmupSeconds;
 
+    @Option(
+            names = "--entry-bytes",
+            paramLabel = "B",
+            description = "The size of every entry of --rate. Default: skewed, with a mean of 1,024.")
+    private @Nullable Integer entryBytes;
+
     @Option(names = "--trace", paramLabel = "T", description = "Replay this CSV trace instead of generated load.")
     private @Nullable Path traceFile;
 
@@ -64,8 +70,12 @@ final class LoadOptions {
             duration = duration.compareTo(traceDuration) < 0 ? traceDuration : duration;
             workload = trace;
         } else if (traceFile == null && payloadFile == null && rate != null && durationSeconds != null) {
-            workload = new GeneratedWorkload(
+            GeneratedWorkload generated = new GeneratedWorkload(
                     checkRange("--rate", rate, 0.001, MAX_RATE), warmup.plus(duration), all, senders, null, false);
+            if (entryBytes != null) {
+                generated.setEntryBytes(entryBytes);
+            }
+            workload = generated;
         } else {
             throw new FormatException("expected --rate and --duration, or --trace and --payloads");
         }

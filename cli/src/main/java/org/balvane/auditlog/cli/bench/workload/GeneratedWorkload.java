@@ -7,9 +7,12 @@ import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.SplittableRandom;
+import java.util.function.IntSupplier;
 import java.util.stream.IntStream;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.Entry;
+import org.balvane.auditlog.format.FormatException;
+import org.balvane.auditlog.format.Limits;
 import org.balvane.auditlog.format.MemberSet;
 import org.jspecify.annotations.Nullable;
 
@@ -39,6 +42,7 @@ public final class GeneratedWorkload implements Workload {
     private final long entryCount;
     private final @Nullable Bytes fixedKey;
     private final boolean isFlood;
+    private IntSupplier lengths = this::drawLength;
     private long nextIndex;
 
     /**
@@ -65,12 +69,18 @@ public final class GeneratedWorkload implements Workload {
         this.isFlood = isFlood;
     }
 
+    /** Gives every later entry {@code entryBytes} bytes of data. */
+    public void setEntryBytes(int entryBytes) {
+        FormatException.checkRange("--entry-bytes", entryBytes, MIN_BYTES, Limits.MAX_ENTRY_BYTES);
+        lengths = () -> entryBytes;
+    }
+
     @Override
     public @Nullable PlannedEntry takeNext() {
         if (nextIndex == entryCount) {
             return null;
         }
-        Entry entry = new Entry(fixedKey == null ? drawKey() : fixedKey, drawData(drawLength()));
+        Entry entry = new Entry(fixedKey == null ? drawKey() : fixedKey, drawData(lengths.getAsInt()));
         return new PlannedEntry((long) (nextIndex++ * intervalNanos), drawMember(), entry, isFlood);
     }
 
