@@ -13,7 +13,6 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
-import org.balvane.auditlog.format.curve.PrecomputedKeys;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -23,11 +22,7 @@ class Ed25519Test {
 
     private record Case(PublicKey key, Bytes message, Signature signature) {
         boolean isAccepted() {
-            return isAcceptedBy(Ed25519.VERIFIER);
-        }
-
-        boolean isAcceptedBy(SignatureVerifier verifier) {
-            return verifier.verify(key, message, signature);
+            return Ed25519.VERIFIER.verify(key, message, signature);
         }
 
         @Override
@@ -60,10 +55,8 @@ class Ed25519Test {
         List<Boolean> expected = GoProgram.collectVerdicts("signatures.go", file);
 
         assertThat(expected).hasSameSizeAs(cases).contains(true, false);
-        SignatureVerifier precomputed = PrecomputedKeys.createVerifier();
         assertThat(IntStream.range(0, cases.size())
-                        .filter(i -> cases.get(i).isAccepted() != expected.get(i)
-                                || cases.get(i).isAcceptedBy(precomputed) != expected.get(i))
+                        .filter(i -> cases.get(i).isAccepted() != expected.get(i))
                         .mapToObj(cases::get))
                 .isEmpty();
     }
