@@ -1,6 +1,8 @@
 package org.balvane.auditlog.client.lookup;
 
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.balvane.auditlog.client.seal.EntryView;
 import org.balvane.auditlog.client.seal.KeyTagger;
@@ -22,6 +24,7 @@ public final class KeyMatcher {
     private final Bytes key;
     private final List<KeyTagger> taggers;
     private final List<Bytes> storedKeys;
+    private final Set<Bytes> storedKeySet;
     private final Opener opener;
 
     /** Takes one element of {@code taggers} for each tag secret that the reader holds. */
@@ -31,6 +34,7 @@ public final class KeyMatcher {
         this.storedKeys = Stream.concat(Stream.of(key), taggers.stream().map(tagger -> tagger.computeTag(key)))
                 .distinct()
                 .toList();
+        this.storedKeySet = new HashSet<>(storedKeys);
         this.opener = opener;
     }
 
@@ -49,7 +53,7 @@ public final class KeyMatcher {
     }
 
     public Result classifyEntry(Bytes storedKey, Bytes data) {
-        if (storedKeys.contains(storedKey)) {
+        if (storedKeySet.contains(storedKey)) {
             return Result.MATCH;
         }
         EntryView view = opener.open(storedKey, data);

@@ -1,12 +1,11 @@
 package org.balvane.auditlog.client.seal;
 
+import com.amazon.corretto.crypto.provider.AmazonCorrettoCryptoProvider;
 import java.security.GeneralSecurityException;
 import java.security.SecureRandom;
 import javax.crypto.Cipher;
-import javax.crypto.KDF;
 import javax.crypto.Mac;
 import javax.crypto.spec.GCMParameterSpec;
-import javax.crypto.spec.HKDFParameterSpec;
 import javax.crypto.spec.SecretKeySpec;
 import org.balvane.auditlog.client.ObjectPool;
 import org.balvane.auditlog.format.Bytes;
@@ -28,18 +27,21 @@ final class Primitives {
         byte[] run(Primitives instance) throws GeneralSecurityException;
     }
 
-    private final KDF hkdf;
     private final Mac hmac;
+
+    /** Every entry has its own key, and this provider sets one up several times faster than the JDK's. */
+    private final Cipher decryptor;
+
     private Cipher aes;
     private Bytes lastEncryptionKey = Bytes.EMPTY;
 
     private Primitives() {
         try {
-            hkdf = KDF.getInstance("HKDF-SHA256");
             hmac = Mac.getInstance("HmacSHA256");
             aes = Cipher.getInstance("AES/GCM/NoPadding");
+            decryptor = Cipher.getInstance(aes.getAlgorithm(), AmazonCorrettoCryptoProvider.INSTANCE);
         } catch (GeneralSecurityException e) {
-            throw new IllegalStateException("the JDK lacks HKDF, HMAC or AES-GCM", e);
+            throw new IllegalStateException("HMAC or AES-GCM is unavailable", e);
         }
     }
 
@@ -54,10 +56,25 @@ final class Primitives {
         return new HPKE(HPKE.mode_base, HPKE.kem_X25519_SHA256, HPKE.kdf_HKDF_SHA256, HPKE.aead_AES_GCM256);
     }
 
-    /** Returns RFC 5869's HKDF-Expand with SHA-256. */
+    /**
+     * Returns RFC 5869's HKDF-Expand with SHA-256; {@code length} is a multiple of {@link #KEY_LENGTH}. The JDK's own looks up
+     * a provider in every call (journal/archive-queries.md).
+     */
     static Bytes expandKey(Bytes key, Bytes info, int length) {
-        return run(instance -> instance.hkdf.deriveData(
-                HKDFParameterSpec.expandOnly(toSecretKey(key, "Generic"), info.toByteArray(), length)));
+        return run(instance -> {
+            Mac hmac = instance.hmac;
+            hmac.init(toSecretKey(key, hmac.getAlgorithm()));
+            byte[] output = new byte[length];
+            for (int offset = 0; offset < length; offset += KEY_LENGTH) {
+                if (offset > 0) {
+                    hmac.update(output, offset - KEY_LENGTH, KEY_LENGTH);
+                }
+                hmac.update(info.array(), info.offset(), info.length());
+                hmac.update((byte) (offset / KEY_LENGTH + 1));
+                hmac.doFinal(output, offset);
+            }
+            return output;
+        });
     }
 
     /** Returns the HMAC-SHA256 of the concatenated {@code parts}. */
@@ -81,7 +98,7 @@ final class Primitives {
                 instance.aes = Cipher.getInstance(instance.aes.getAlgorithm());
             }
             instance.lastEncryptionKey = key;
-            instance.startCipher(Cipher.ENCRYPT_MODE, key, header)
+            startCipher(instance.aes, Cipher.ENCRYPT_MODE, key, header)
                     .doFinal(plaintext.array(), plaintext.offset(), plaintext.length(), output, header.length());
             return output;
         });
@@ -91,7 +108,7 @@ final class Primitives {
     static @Nullable Bytes decrypt(Bytes key, Bytes header, Bytes ciphertext) {
         return INSTANCES.<@Nullable Bytes>apply(instance -> {
             try {
-                return Bytes.wrap(instance.startCipher(Cipher.DECRYPT_MODE, key, header)
+                return Bytes.wrap(startCipher(instance.decryptor, Cipher.DECRYPT_MODE, key, header)
                         .doFinal(ciphertext.array(), ciphertext.offset(), ciphertext.length()));
             } catch (GeneralSecurityException e) {
                 return null;
@@ -109,7 +126,7 @@ final class Primitives {
         });
     }
 
-    private Cipher startCipher(int mode, Bytes key, Bytes header) throws GeneralSecurityException {
+    private static Cipher startCipher(Cipher aes, int mode, Bytes key, Bytes header) throws GeneralSecurityException {
         aes.init(mode, toSecretKey(key, "AES"), NONCE);
         aes.updateAAD(header.array(), header.offset(), header.length());
         return aes;

@@ -8,6 +8,9 @@ import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import javax.crypto.KDF;
+import javax.crypto.spec.HKDFParameterSpec;
+import javax.crypto.spec.SecretKeySpec;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.Decoder;
 import org.balvane.auditlog.format.Entry;
@@ -45,6 +48,19 @@ class SealingTest {
                 .isEqualTo(new EntryView(EntryView.Seal.CLOSED, sealed.key(), sealed.data()));
         assertThat(sealed.encode().toUtf8()).doesNotContain("MRN-4711");
         assertThat(sealed.data().length()).isLessThan(ENTRY.data().length() / 2);
+    }
+
+    @Test
+    void expandsKeysAsTheJdkDoes() throws Exception {
+        for (int length : new int[] {32, 64}) {
+            Bytes key = Primitives.generateRandom(32);
+            Bytes info = Primitives.generateRandom(length - 5);
+
+            assertThat(Primitives.expandKey(key, info, length).toByteArray())
+                    .isEqualTo(KDF.getInstance("HKDF-SHA256")
+                            .deriveData(HKDFParameterSpec.expandOnly(
+                                    new SecretKeySpec(key.toByteArray(), "Generic"), info.toByteArray(), length)));
+        }
     }
 
     @Test
