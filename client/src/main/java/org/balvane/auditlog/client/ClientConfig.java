@@ -126,6 +126,22 @@ public final class ClientConfig {
         writeSettings(file, genesisFile, tlsFile, "", "");
     }
 
+    /** Writes {@code target}, a client.toml, with copies of this client's credential and of {@code chain} beside it. */
+    public void copyCredential(Path target, ConfigurationChain chain) throws IOException {
+        Path genesisCopy = target.resolveSibling("genesis.json");
+        Path tlsCopy = target.resolveSibling("client.pem");
+        Path keyCopy = target.resolveSibling("client" + KEY_FILE_SUFFIX);
+        GenesisFile.write(genesisCopy, chain);
+        tlsCredentials.write(tlsCopy);
+        AtomicFiles.writePrivate(keyCopy, getProducerCredential().key().exportPrivateKey());
+        writeSettings(
+                target,
+                genesisCopy,
+                tlsCopy,
+                relativize(target, keyCopy),
+                getProducerCredential().certificate().encode().toBase64());
+    }
+
     /** Returns the configurations known before any node is asked. */
     public ConfigurationChain getConfigurations() {
         return configurations;
@@ -169,7 +185,8 @@ public final class ClientConfig {
         return producerCredential;
     }
 
-    Path getLockDirectory() {
+    /** Returns the part of {@code state_directory} that belongs to this producer credential. */
+    public Path getLockDirectory() {
         return stateDirectory.resolve(
                 "client-" + getProducerCredential().certificate().client().number());
     }

@@ -249,12 +249,20 @@ final class ClientCommandsIT {
         Files.writeString(receiptsFile, Files.readAllLines(receiptsFile).getFirst() + "\n");
 
         Map<String, String> expectedErrors = Map.of(
-                "one\nedited\nthree\nfour\n", "differs from line 2",
-                "one\ntwo\nfour\n", "differs from line 3",
-                "one\ntwo\n", "ends after 2",
-                "edited\ntwo\nthree\nfour\n", "differs from line 1",
-                "two\nthree\nfour\n", "differs from line 1",
-                "", "empty");
+                "one\nedited\nthree\nfour\n",
+                "differs from line 2",
+                "one\ntwo\nfour\n",
+                "differs from line 3",
+                "one\ntwo\n",
+                "ends after 2",
+                "edited\ntwo\nthree\nfour\n",
+                "differs from line 1",
+                "two\nthree\nfour\n",
+                "differs from line 1",
+                "new\n".repeat(5000) + "a\nb\nc\nfour\n",
+                "line 5004 repeats",
+                "",
+                "empty");
         for (Map.Entry<String, String> expected : expectedErrors.entrySet()) {
             assertThat(append(writeInput(expected.getKey())).expectExitCode(2).errors())
                     .contains(expected.getValue());
@@ -279,6 +287,53 @@ final class ClientCommandsIT {
         List<String> log = readLog();
         assertThat(log).containsExactly("one", "two", "three", "four", "five");
         assertReceipts(receiptsFile, log, log);
+    }
+
+    @Test
+    void appendWithReceiptsOnAPipeContinuesWithoutDuplicates() throws Exception {
+        Process interrupted = startAppend(Path.of("-"), "-", 120);
+        writeLines(interrupted, List.of("a", "b"));
+        assertThat(interrupted.inputReader().lines().limit(2)).hasSize(2);
+        // A running append is no interrupted one, and neither is one with other lines.
+        appendThroughPipes("a", "b");
+        interrupted.destroyForcibly().waitFor();
+        appendThroughPipes("a", "other");
+
+        Files.write(receiptsFile, appendThroughPipes("a", "b", "c"));
+        appendThroughPipes("a", "b");
+
+        List<String> log = readLog();
+        assertThat(log).containsExactly("a", "b", "a", "b", "a", "other", "c", "a", "b");
+        assertReceipts(receiptsFile, List.of("a", "b", "c"), log);
+    }
+
+    private List<String> appendThroughPipes(String... lines) throws Exception {
+        Process process = startAppend(Path.of("-"), "-", 120);
+        writeLines(process, List.of(lines));
+        process.getOutputStream().close();
+        List<String> receipts = process.inputReader().lines().toList();
+        assertThat(process.waitFor()).isZero();
+        return receipts;
+    }
+
+    @Test
+    void aPipeStopsAtALateRepetitionOfTheAppendThatItReplaces() throws Exception {
+        Process interrupted = startAppend(receiptsFile, "-", 120);
+        writeLines(interrupted, List.of("one", "two"));
+        waitForReceipts(2);
+        interrupted.destroyForcibly().waitFor();
+
+        Process edited = startAppend(receiptsFile, "-", 120);
+        writeLines(edited, List.of("a", "b", "c"));
+        waitForReceipts(3);
+        writeLines(edited, List.of("two"));
+        edited.getOutputStream().close();
+
+        assertThat(edited.waitFor()).isEqualTo(2);
+        assertThat(append(writeInput("a\nb\nc\ntwo\n")).expectExitCode(2).errors())
+                .contains("line 4 repeats");
+        append(writeInput("a\nb\nc\nd\n")).expectExitCode(0);
+        assertThat(readLog()).containsExactly("one", "two", "a", "b", "c", "d");
     }
 
     @Test

@@ -47,7 +47,7 @@ public final class AppendCommand implements Callable<Integer> {
             required = true,
             paramLabel = "R",
             description =
-                    "The JSON Lines file to write; - is standard output. If an append to it was interrupted, that append continues.")
+                    "The JSON Lines file to write; - is standard output. If the same append was interrupted, it continues.")
     Path receiptsFile;
 
     @Option(
@@ -114,6 +114,7 @@ public final class AppendCommand implements Callable<Integer> {
         EntrySource input = new EntrySource(
                 lines,
                 inputStream,
+                totalBytes == 0 ? null : inputFile,
                 keyBytes,
                 isPlaintext ? null : client.getConfig().getSealingDirectory().createSealer(client.getShardCount()));
         if (inputFile.toString().endsWith(".csv")
@@ -122,7 +123,8 @@ public final class AppendCommand implements Callable<Integer> {
         }
         try (ReceiptFile receipts =
                 new ReceiptFile(receiptsFile, client.getConfigurations().getOrigin(shard), client::getConfigurations)) {
-            ReceiptFile.Continuation continuation = receipts.recover(input, clientId, errors);
+            ReceiptFile.Continuation continuation =
+                    receipts.recover(input, clientId, client.getConfig().getLockDirectory(), errors);
             if (input.peek() == null) {
                 receipts.checkInputComplete();
             }

@@ -115,7 +115,7 @@ final class AppendJob {
     private ProducerState startNumbering() throws IOException, InterruptedException, ExecutionException {
         ProducerState state = stream.fetchState(shard).get();
         receipts.markNumbering(stream.getId(), state);
-        stream.setRetained(receipts.isResumable());
+        stream.setRetained(true);
         return state;
     }
 
@@ -180,9 +180,7 @@ final class AppendJob {
         return new CommandException(
                 exitCode,
                 cause + "; " + receipts.getReceiptCount() + " entries have receipts, and those from line "
-                        + first.lineNumber + " on may or may not be saved"
-                        + (receipts.isResumable()
-                                ? ". Run the same command again to continue without duplicates"
-                                : ". A retry can store them twice, because --receipts is not a regular file"));
+                        + first.lineNumber
+                        + " on may or may not be saved. Run the same command again to continue without duplicates");
     }
 }

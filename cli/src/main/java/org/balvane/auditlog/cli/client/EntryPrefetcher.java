@@ -63,7 +63,7 @@ final class EntryPrefetcher {
                 .map(item -> new Prefetched(
                         source.createEntry(item),
                         item.ordinal(),
-                        source.computeDigest(item),
+                        source.computeDigest(item.data()),
                         item.lineNumber(),
                         item.endPosition()))
                 .toList();

@@ -3,12 +3,12 @@ package org.balvane.auditlog.cli.client;
 import java.io.BufferedInputStream;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
-import java.util.HashSet;
-import java.util.Set;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import org.balvane.auditlog.client.seal.Sealer;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.Entry;
-import org.balvane.auditlog.format.FormatException;
 import org.jspecify.annotations.Nullable;
 
 /** The entries of an {@code append}: one per record, all with one key. Sealing them is repeatable within a session. */
@@ -19,15 +19,19 @@ final class EntrySource {
     record Item(Bytes data, long ordinal, long lineNumber, long endPosition) {}
 
     private final LineReader lines;
-    private final BufferedInputStream input;
+    private final @Nullable Path regularFile;
+    private final byte[] sample;
     private final Bytes key;
     private @Nullable Sealer sealer;
     private @Nullable Item next;
     private long ordinal;
 
-    /** {@code sealer} is null for plaintext. {@code lines} reads from {@code input}. */
-    EntrySource(LineReader lines, BufferedInputStream input, Bytes key, @Nullable Sealer sealer) {
-        this.input = input;
+    /** {@code sealer} is null for plaintext. {@code lines} reads from {@code input}, which is {@code regularFile} unless that is null. */
+    EntrySource(
+            LineReader lines, BufferedInputStream input, @Nullable Path regularFile, Bytes key, @Nullable Sealer sealer)
+            throws IOException {
+        this.regularFile = regularFile;
+        this.sample = regularFile == null ? readSample(input) : new byte[0];
         this.lines = lines;
         this.key = key;
         this.sealer = sealer;
@@ -54,32 +58,24 @@ final class EntrySource {
         return sealer == null ? entry : sealer.seal(entry, item.ordinal());
     }
 
-    /** Returns the digest of {@code item} for an {@link InputJournal}. Any thread may call it. */
-    long computeDigest(Item item) {
-        return InputJournal.computeDigest(key, item.data());
+    /** Returns the digest of a record for an {@link InputJournal}. Any thread may call it. */
+    long computeDigest(Bytes data) {
+        return InputJournal.computeDigest(key, data);
     }
 
-    /**
-     * Returns the digests of up to {@code maxCount} first records, of those that have arrived with the first byte. It
-     * consumes nothing, and must precede {@link #peek}.
-     */
-    Set<Long> sampleDigests(int maxCount) throws IOException {
+    InputPreview openPreview() throws IOException {
+        InputStream known = regularFile == null ? new ByteArrayInputStream(sample) : Files.newInputStream(regularFile);
+        return new InputPreview(known, lines.withInput(known), regularFile != null);
+    }
+
+    /** Returns the bytes that arrive with the first, without consuming them. */
+    private static byte[] readSample(BufferedInputStream input) throws IOException {
         input.mark(MAX_SAMPLE_BYTES);
         var _ = input.read();
         input.reset();
-        LineReader sample = lines.withInput(
-                new ByteArrayInputStream(input.readNBytes(Math.min(MAX_SAMPLE_BYTES, input.available()))));
+        byte[] sample = input.readNBytes(Math.min(MAX_SAMPLE_BYTES, input.available()));
         input.reset();
-        Set<Long> digests = new HashSet<>();
-        try {
-            Bytes data = sample.readLine();
-            for (int count = 0; count < maxCount && data != null; count++, data = sample.readLine()) {
-                digests.add(InputJournal.computeDigest(key, data));
-            }
-        } catch (FormatException _) {
-            // The sample may end inside a record. The append itself reports one that is malformed.
-        }
-        return digests;
+        return sample;
     }
 
     /** Returns the secret with which a later process seals the same entries again; empty for plaintext. */

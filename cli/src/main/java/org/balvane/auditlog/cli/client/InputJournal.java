@@ -17,7 +17,7 @@ import org.balvane.auditlog.format.json.AtomicFiles;
  */
 final class InputJournal implements Closeable {
     /** No record has this digest. A power loss can leave it after the last synced one. */
-    private static final long NO_DIGEST = 0;
+    static final long NO_DIGEST = 0;
 
     /** The file starts with the digest of the stored key, which changes with the tag secret. */
     private static final int HEADER_DIGEST_COUNT = 1;

@@ -11,7 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
-import java.util.Set;
+import java.util.Objects;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -36,13 +36,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * The receipts of one {@code append}, in input order. Until the append is complete, a marker file beside them records
  * how the entries are numbered and sealed, and an {@link InputJournal} which were submitted, so that running the command
- * again continues it without duplicates.
+ * again continues it without duplicates. For a pipe or device, those files lie beside a {@link PipeState}.
  */
 final class ReceiptFile implements Closeable {
     private static final int BUFFER_BYTES = 256 * 1024;
-
-    /** The records at the start of two inputs that are compared to tell an edited input from another one. */
-    private static final int SAMPLE_RECORD_COUNT = 4096;
 
     /** These name an open stream, even if it is redirected to a regular file. */
     private static final Pattern DESCRIPTOR_PATH = Pattern.compile("/dev/(stdout|stderr|fd/.*)|/proc/.*");
@@ -59,14 +56,16 @@ final class ReceiptFile implements Closeable {
         Marker {
             Json.checkVersion(version);
         }
+
+        ProducerState parseState() {
+            return new ProducerState(nextSequence, Hash.fromBytes(Bytes.fromBase64(lastLeafHash)));
+        }
     }
 
     /** Where an interrupted append continues: {@code state} precedes its first entry without a receipt, or is null if there is none. */
     record Continuation(ProducerId producer, @Nullable ProducerState state) {}
 
     private final Path file;
-    private final Path markerFile;
-    private final Path journalFile;
     private final Origin origin;
     private final Supplier<ConfigurationChain> configurations;
     private final ReceiptJson json = new ReceiptJson();
@@ -75,6 +74,12 @@ final class ReceiptFile implements Closeable {
     private final boolean regular;
 
     private FileChannel channel;
+    private ResumeFiles resumeFiles;
+    private @Nullable PipeState pipeState;
+
+    /** The records of an interrupted append that this one has replaced, and so must not repeat. */
+    private @Nullable DigestSet abandonedRecords;
+
     private long receiptCount;
     private Bytes sealingSession = Bytes.EMPTY;
     private Bytes storedKey = Bytes.EMPTY;
@@ -84,8 +89,7 @@ final class ReceiptFile implements Closeable {
 
     ReceiptFile(Path file, Origin origin, Supplier<ConfigurationChain> configurations) throws IOException {
         this.file = file;
-        this.markerFile = file.resolveSibling(file.getFileName() + ".resume");
-        this.journalFile = file.resolveSibling(file.getFileName() + ".resume-input");
+        this.resumeFiles = new ResumeFiles(file);
         this.origin = origin;
         this.configurations = configurations;
         this.regular = !Files.exists(file)
@@ -98,33 +102,40 @@ final class ReceiptFile implements Closeable {
         return receiptCount;
     }
 
-    boolean isResumable() {
-        return regular && Files.exists(markerFile);
-    }
-
     /**
      * Consumes the entries of {@code input} that an interrupted append has receipts for, and returns where it continues.
      * Returns null if this is a new append; earlier receipts then move to a numbered backup file.
      */
     @Nullable
-    Continuation recover(EntrySource input, ClientId client, PrintWriter errors) throws IOException {
+    Continuation recover(EntrySource input, ClientId client, Path clientDirectory, PrintWriter errors)
+            throws IOException {
         if (!regular) {
-            return null;
+            pipeState = PipeState.acquire(clientDirectory, input);
+            resumeFiles = new ResumeFiles(pipeState.file());
         }
         sealingSession = input.getSealingSession();
         storedKey = input.computeStoredKey();
-        if (Files.exists(markerFile)) {
-            journal = Files.exists(journalFile) ? InputJournal.open(journalFile) : null;
-            Continuation continuation = findContinuation(Json.read(markerFile, Marker.class), input, client);
+        if (Files.exists(resumeFiles.getMarker())) {
+            journal = Files.exists(resumeFiles.getJournal()) ? InputJournal.open(resumeFiles.getJournal()) : null;
+            Continuation continuation =
+                    findContinuation(Json.read(resumeFiles.getMarker(), Marker.class), input, client);
             if (continuation != null) {
+                if (Files.exists(resumeFiles.getAbandonedJournal())) {
+                    abandonedRecords = new DigestSet(resumeFiles.getAbandonedJournal());
+                }
                 errors.println("continuing the interrupted append after " + receiptCount + " receipts in " + file);
                 return continuation;
             }
             errors.println(
                     "abandoning the interrupted append of another input; its entries without receipts may or may not be saved");
-            deleteResumeFiles();
+            closeJournal();
+            resumeFiles.deleteMarker();
         }
-        if (channel.size() > 0) {
+        Files.deleteIfExists(resumeFiles.getAbandonedJournal());
+        if (abandonedRecords != null) {
+            Files.move(resumeFiles.getJournal(), resumeFiles.getAbandonedJournal());
+        }
+        if (regular && channel.size() > 0) {
             Path backup = moveToBackup();
             errors.println("moved the earlier receipts in " + file + " to " + backup);
         }
@@ -133,23 +144,21 @@ final class ReceiptFile implements Closeable {
 
     /** Records, before any is submitted, that the entries without a receipt follow {@code state}. */
     void markNumbering(ProducerId producer, ProducerState state) throws IOException {
-        if (regular) {
-            sync();
-            if (!isResumable()) {
-                journal = InputJournal.create(journalFile, storedKey);
-            }
-            // The sealing session opens the entries of this append.
-            AtomicFiles.writePrivate(
-                    markerFile,
-                    Json.format(new Marker(
-                            Domain.FORMAT_VERSION,
-                            origin.toString(),
-                            producer,
-                            receiptCount,
-                            state.nextSequence(),
-                            state.lastLeafHash().toBytes().toBase64(),
-                            sealingSession.toBase64())));
+        sync();
+        if (!Files.exists(resumeFiles.getMarker())) {
+            journal = InputJournal.create(resumeFiles.getJournal(), storedKey);
         }
+        // The sealing session opens the entries of this append.
+        AtomicFiles.writePrivate(
+                resumeFiles.getMarker(),
+                Json.format(new Marker(
+                        Domain.FORMAT_VERSION,
+                        origin.toString(),
+                        producer,
+                        receiptCount,
+                        state.nextSequence(),
+                        state.lastLeafHash().toBytes().toBase64(),
+                        sealingSession.toBase64())));
     }
 
     /** Journals consecutive records before they are submitted. Those that an earlier run journaled must be unchanged. */
@@ -163,6 +172,13 @@ final class ReceiptFile implements Closeable {
                 throw createMismatch("its input differs from line " + known.lineNumber() + " on");
             }
         }
+        for (EntryPrefetcher.Prefetched next : batch) {
+            if (abandonedRecords != null && abandonedRecords.contains(next.digest())) {
+                throw new FormatException("line " + next.lineNumber()
+                        + " repeats an entry that the abandoned append submitted. Remove such lines, or delete "
+                        + resumeFiles.getAbandonedJournal() + " to store them again, and repeat the command");
+            }
+        }
         journal.appendDigests(batch.stream()
                 .skip(knownCount)
                 .mapToLong(EntryPrefetcher.Prefetched::digest)
@@ -170,7 +186,7 @@ final class ReceiptFile implements Closeable {
     }
 
     /** Fails if the input has ended before a record that an earlier run may have saved. */
-    void checkInputComplete() {
+    void checkInputComplete() throws IOException {
         if (journal != null && journal.getRecordCount() > receiptCount) {
             throw createMismatch("its input ends after " + receiptCount + " of the " + journal.getRecordCount()
                     + " entries that were submitted");
@@ -178,8 +194,8 @@ final class ReceiptFile implements Closeable {
     }
 
     /** Fails unless the journal shows that a conflict at {@code lineNumber} is with another client's entry. */
-    void checkRenumbering(long lineNumber) {
-        if (regular && journal == null) {
+    void checkRenumbering(long lineNumber) throws IOException {
+        if (journal == null) {
             throw createMismatch("the log holds another entry for line " + lineNumber + ", so its input may differ");
         }
     }
@@ -196,30 +212,24 @@ final class ReceiptFile implements Closeable {
     /** Makes the receipts durable and ends the append. */
     void finish() throws IOException {
         sync();
-        if (regular) {
-            deleteResumeFiles();
-        }
+        closeJournal();
+        resumeFiles.deleteAll();
     }
 
     @Override
     public void close() throws IOException {
         channel.close();
         closeJournal();
+        if (pipeState != null) {
+            pipeState.close();
+        }
     }
 
     private void closeJournal() throws IOException {
         if (journal != null) {
             journal.close();
+            journal = null;
         }
-    }
-
-    private void deleteResumeFiles() throws IOException {
-        closeJournal();
-        journal = null;
-        Files.deleteIfExists(markerFile);
-        Files.deleteIfExists(journalFile);
-        // A marker that returned after a power loss would make a new append of the same input save nothing.
-        AtomicFiles.syncDirectory(markerFile.toAbsolutePath().resolveSibling("."));
     }
 
     private void sync() throws IOException {
@@ -271,7 +281,7 @@ final class ReceiptFile implements Closeable {
             throw createMismatch("it used another tag.secret");
         }
         input.setSealingSession(earlierSession);
-        Continuation continuation = skipReceiptedEntries(marker, input);
+        Continuation continuation = regular ? skipReceiptedEntries(marker, input) : skipToNumbering(marker, input);
         if (continuation != null) {
             sealingSession = earlierSession;
         }
@@ -279,35 +289,53 @@ final class ReceiptFile implements Closeable {
         return continuation;
     }
 
-    /** Compares the first records, and fails for an input that is empty or shares most of its start with {@code submitted}. */
+    /** Compares the first records, and fails for an input that is empty or has another first record but shares one with {@code submitted}. */
     private boolean isSameInput(InputJournal submitted, EntrySource input) throws IOException {
         if (submitted.getRecordCount() == 0) {
             return true;
         }
-        Set<Long> unmatched = input.sampleDigests(SAMPLE_RECORD_COUNT);
         EntrySource.Item first = input.peek();
         if (first == null) {
             throw createMismatch("its input is now empty");
         }
-        if (submitted.readDigest(0) == input.computeDigest(first)) {
+        if (submitted.readDigest(0) == input.computeDigest(first.data())) {
             return true;
         }
-        long comparedCount = Math.min(unmatched.size(), submitted.getRecordCount());
-        int sharedCount = 0;
-        for (int ordinal = 0; ordinal < Math.min(SAMPLE_RECORD_COUNT, submitted.getRecordCount()); ordinal++) {
-            sharedCount += unmatched.remove(submitted.readDigest(ordinal)) ? 1 : 0;
-        }
-        if (sharedCount > 0 && 2L * sharedCount >= comparedCount) {
-            throw createMismatch("its input differs from line " + first.lineNumber() + " on, and repeats at least "
-                    + sharedCount + " submitted entries");
+        abandonedRecords = new DigestSet(resumeFiles.getJournal());
+        try (InputPreview preview = input.openPreview()) {
+            for (Bytes data = preview.readRecord(); data != null; data = preview.readRecord()) {
+                if (abandonedRecords.contains(input.computeDigest(data))) {
+                    throw createMismatch("its input differs from line " + first.lineNumber() + " on, and line "
+                            + preview.lines().getLineNumber() + " repeats a submitted entry");
+                }
+            }
         }
         return false;
     }
 
+    /** A pipe's receipts cannot be read back, so every entry of the last numbering is resubmitted, and gets its receipt again. */
+    private Continuation skipToNumbering(Marker marker, EntrySource input) throws IOException {
+        for (; receiptCount < marker.receiptCount(); receiptCount++) {
+            EntrySource.Item item = input.peek();
+            if (item == null
+                    || input.computeDigest(item.data())
+                            != Objects.requireNonNull(journal).readDigest(receiptCount)) {
+                throw createMismatch("its input differs after " + receiptCount + " entries");
+            }
+            input.advance();
+        }
+        return createContinuation(marker, marker.parseState());
+    }
+
+    private Continuation createContinuation(Marker marker, ProducerState state) {
+        // Another client may have used the stream, and a new record must not get the receipt of its identical entry.
+        boolean hasEveryReceipt = journal != null && journal.getRecordCount() == receiptCount;
+        return new Continuation(marker.producer(), hasEveryReceipt ? null : state);
+    }
+
     /** Returns null if there is no journal and the first entry differs from the first receipt, which makes this another append. */
     private @Nullable Continuation skipReceiptedEntries(Marker marker, EntrySource input) throws IOException {
-        ProducerState state =
-                new ProducerState(marker.nextSequence(), Hash.fromBytes(Bytes.fromBase64(marker.lastLeafHash())));
+        ProducerState state = marker.parseState();
         LineReader lines = new LineReader(Channels.newInputStream(channel), file.toString());
         long validLength = 0;
         for (Leaf leaf = readLeaf(lines); leaf != null; leaf = readLeaf(lines)) {
@@ -334,9 +362,7 @@ final class ReceiptFile implements Closeable {
             throw createMismatch("only " + receiptCount + " of its " + marker.receiptCount() + " receipts remain");
         }
         channel.truncate(validLength).position(validLength);
-        // Another client may have used the stream, and a new record must not get the receipt of its identical entry.
-        boolean hasAllReceipts = journal != null && journal.getRecordCount() == receiptCount;
-        return new Continuation(marker.producer(), hasAllReceipts ? null : state);
+        return createContinuation(marker, state);
     }
 
     /** Returns null at the end or at a torn line. Resubmitting the entries after it obtains their receipts again. */
@@ -351,9 +377,15 @@ final class ReceiptFile implements Closeable {
         }
     }
 
-    private FormatException createMismatch(String difference) {
+    private FormatException createMismatch(String difference) throws IOException {
+        if (!regular) {
+            // The caller cannot name another state, so keeping this one would refuse the same input for ever.
+            resumeFiles.deleteAll();
+            return new FormatException("this run continued an interrupted append, but " + difference
+                    + "; that append is now abandoned, so the next run stores every line");
+        }
         return new FormatException(file + " belongs to an interrupted append, but " + difference
                 + "; run it again unchanged to finish it. For a new append, choose another --receipts file or delete "
-                + markerFile);
+                + resumeFiles.getMarker());
     }
 }

@@ -1,0 +1,80 @@
+package org.balvane.auditlog.cli.client;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.Objects;
+import org.balvane.auditlog.format.Bytes;
+import org.jspecify.annotations.Nullable;
+
+/** An empty, locked file in the client's state directory. It gives {@link ResumeFiles} to an append whose receipts go to a pipe or device. */
+record PipeState(Path file, FileChannel lock) implements Closeable {
+    private static final String SUFFIX = ".append";
+
+    /** Locks the state of an interrupted append that {@code input} repeats as far as it is known, or else a new one. */
+    static PipeState acquire(Path clientDirectory, EntrySource input) throws IOException {
+        // It is private, because a file name confirms a guess of the first record.
+        Path directory = Files.createDirectories(clientDirectory).resolve("appends");
+        Files.createDirectories(
+                directory, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+        EntrySource.Item first = input.peek();
+        String prefix = "%016x-"
+                .formatted(InputJournal.computeDigest(
+                        input.computeStoredKey(), first == null ? Bytes.EMPTY : first.data()));
+        try (DirectoryStream<Path> candidates = Files.newDirectoryStream(directory, prefix + "*" + SUFFIX)) {
+            for (Path candidate : candidates) {
+                PipeState state = isUnfinished(candidate) ? tryLock(candidate) : null;
+                if (state != null) {
+                    if (isUnfinished(candidate) && isRepeatedBy(candidate, input)) {
+                        return state;
+                    }
+                    state.close();
+                }
+            }
+        }
+        return Objects.requireNonNull(tryLock(Files.createTempFile(directory, prefix, SUFFIX)));
+    }
+
+    @Override
+    public void close() throws IOException {
+        try (lock) {
+            if (!isUnfinished(file)) {
+                Files.deleteIfExists(file);
+            }
+        }
+    }
+
+    private static boolean isUnfinished(Path file) {
+        return Files.exists(new ResumeFiles(file).getMarker());
+    }
+
+    private static @Nullable PipeState tryLock(Path file) throws IOException {
+        FileChannel channel = FileChannel.open(file, StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+        if (channel.tryLock() == null) {
+            channel.close();
+            return null;
+        }
+        return new PipeState(file, channel);
+    }
+
+    private static boolean isRepeatedBy(Path file, EntrySource input) throws IOException {
+        try (InputJournal journal = InputJournal.open(new ResumeFiles(file).getJournal());
+                InputPreview preview = input.openPreview()) {
+            for (long ordinal = 0; ordinal < journal.getRecordCount(); ordinal++) {
+                Bytes data = preview.readRecord();
+                if (data == null) {
+                    return !preview.isWholeInput();
+                }
+                if (input.computeDigest(data) != journal.readDigest(ordinal)) {
+                    return false;
+                }
+            }
+            return true;
+        }
+    }
+}
