@@ -139,22 +139,22 @@ paths:
         - {name: since, in: query, schema: {type: string, format: date-time}}
         - {name: until, in: query, description: Exclusive., schema: {type: string, format: date-time}}
         - {name: complete, in: query, description: Examine every entry instead of asking an index., schema: {type: boolean, default: false}}
-        - $ref: "#/components/parameters/From"
+        - {name: Lookup-Cursor, in: header, description: The cursor of the previous page., schema: {type: string}}
         - $ref: "#/components/parameters/Limit"
       responses:
         "200":
-          description: One entry per line, and a last line with the verdict. Unless its next_index is null, repeat the request with that as from.
+          description: One entry per line, and a last line with the verdict. Unless its cursor is null, repeat the request with that as Lookup-Cursor. The last page's verdict covers all pages.
           content:
             application/x-ndjson:
               schema:
                 oneOf:
                   - $ref: "#/components/schemas/Entry"
                   - type: object
-                    required: [verdict, complete, next_index]
+                    required: [verdict, complete, cursor]
                     properties:
                       verdict: {type: string}
                       complete: {type: boolean}
-                      next_index: {description: An integer or null.}
+                      cursor: {description: A string or null.}
         default:
           $ref: "#/components/responses/Problem"
   /v1/shards/{shard}/receipts:

@@ -4,11 +4,13 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableSet;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Gatherers;
 import org.balvane.auditlog.client.lookup.KeyMatcher;
+import org.balvane.auditlog.client.lookup.LookupCursor;
 import org.balvane.auditlog.client.lookup.LookupFilter;
 import org.balvane.auditlog.client.lookup.LookupVerdict;
 import org.balvane.auditlog.client.lookup.PageSource;
@@ -51,7 +53,8 @@ public final class KeyLookup {
     private final KeyMatcher matcher;
     private final @Nullable Integer indexMember;
     private final CertifiedCheckpoint head;
-    private long firstIndex;
+    private LookupCursor firstCursor = LookupCursor.START;
+    private @Nullable LookupFilter runningFilter;
     private long searchedSize;
 
     /** {@code indexMember} is the only member that may learn the key and its tags, or null for any. */
@@ -83,9 +86,14 @@ public final class KeyLookup {
                 head);
     }
 
-    /** Limits later searches, and their verdicts, to the entries from {@code index} on. */
-    public void setFirstIndex(long index) {
-        firstIndex = index;
+    /** Makes the next search continue one of the same query and method. Its verdict covers both. */
+    public void resumeFrom(LookupCursor cursor) {
+        firstCursor = cursor;
+    }
+
+    /** Returns the cursor of the running search at {@link #getSearchedSize}, or at a match that its sink is being passed. */
+    public LookupCursor getCursor(long index) {
+        return Objects.requireNonNull(runningFilter).getCursor(index);
     }
 
     /** Returns the index before which the running search has passed every match to its sink, counting a call in progress. */
@@ -96,7 +104,7 @@ public final class KeyLookup {
     /** Asks a node's index. A lying node can omit matches. */
     public LookupVerdict searchIndex(Sink sink) throws IOException, VerificationException, InterruptedException {
         RangeStart start = findRangeStart();
-        LookupFilter filter = new LookupFilter(query, matcher, start, getCheckpoint(), LookupVerdict.Method.INDEX);
+        LookupFilter filter = startFilter(start, LookupVerdict.Method.INDEX);
         try (QuerySession session = new QuerySession(shard, indexMember);
                 QuerySession anyNode = new QuerySession(shard, null)) {
             for (Step step = new Step(List.of(), start.index()); step.nextIndex() < getTreeSize(); ) {
@@ -120,7 +128,7 @@ public final class KeyLookup {
     /** Verifies every entry of the time range, and opens the sealed ones that the client has an identity for. */
     public LookupVerdict scanRange(Sink sink) throws IOException, VerificationException, InterruptedException {
         RangeStart start = findRangeStart();
-        LookupFilter filter = new LookupFilter(query, matcher, start, getCheckpoint(), LookupVerdict.Method.SCAN);
+        LookupFilter filter = startFilter(start, LookupVerdict.Method.SCAN);
         try (LogReader reader =
                 new LogReader(shard, ReadOptions.from(start.index()).withCheckpoint(head))) {
             for (List<LogEntry> page = reader.readNext(); !page.isEmpty(); page = reader.readNext()) {
@@ -134,13 +142,19 @@ public final class KeyLookup {
         return filter.getVerdict();
     }
 
+    private LookupFilter startFilter(RangeStart start, LookupVerdict.Method method) {
+        runningFilter = new LookupFilter(query, matcher, start, getCheckpoint(), method);
+        runningFilter.restoreCounts(firstCursor);
+        return runningFilter;
+    }
+
     private RangeStart findRangeStart() throws IOException, VerificationException, InterruptedException {
         try (QuerySession session = new QuerySession(shard, null)) {
             RangeStart start = RangeStart.find(
                     timeMillis -> session.run(connection -> fetchLastHeaderBefore(session, connection, timeMillis))
                             .orElse(null),
                     query.sinceMillis());
-            return new RangeStart(Math.max(start.index(), firstIndex), start.minLogTimeMillis());
+            return new RangeStart(Math.max(start.index(), firstCursor.nextIndex()), start.minLogTimeMillis());
         }
     }
 

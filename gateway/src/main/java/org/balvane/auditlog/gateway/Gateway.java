@@ -24,6 +24,7 @@ import org.balvane.auditlog.gateway.http.Router;
 import org.balvane.auditlog.gateway.http.StatusPage;
 import org.balvane.auditlog.gateway.source.Sources;
 import org.balvane.auditlog.gateway.store.Database;
+import org.balvane.auditlog.gateway.store.EarlierProducers;
 import org.balvane.auditlog.gateway.store.ReceiptStore;
 import org.balvane.auditlog.gateway.store.Spool;
 import org.slf4j.Logger;
@@ -67,12 +68,15 @@ public final class Gateway {
         var _ = files.sealing().apply(new Entry(Bytes.EMPTY, Bytes.fromUtf8("preload")));
         ReceiptStore receipts = new ReceiptStore(database, supervisor);
         int shardCount = client.getShardCount();
+        EarlierProducers earlierProducers =
+                new EarlierProducers(files.getDataDirectory().resolve("credentials"), client);
         Spool requestSpool = new Spool(
                 database,
                 receipts,
                 REQUEST_SPOOL,
                 client,
                 client.lockStream(settings.stream() + REQUEST_SPOOL),
+                earlierProducers,
                 shardCount,
                 Math.min(REQUEST_SPOOL_BYTES, settings.spoolBytes()),
                 supervisor);
@@ -82,9 +86,11 @@ public final class Gateway {
                 SOURCE_SPOOL,
                 client,
                 client.lockStream(settings.stream() + SOURCE_SPOOL),
+                earlierProducers,
                 shardCount,
                 settings.spoolBytes(),
                 supervisor);
+        earlierProducers.deleteUnusedCredentials();
         GatewayMetrics metrics =
                 new GatewayMetrics(files, receipts, Map.of("http", requestSpool, "sources", sourceSpool));
         sources = new Sources(files, sourceSpool, metrics, supervisor);

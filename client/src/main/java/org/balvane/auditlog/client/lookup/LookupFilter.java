@@ -1,8 +1,10 @@
 package org.balvane.auditlog.client.lookup;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import org.balvane.auditlog.client.KeyQuery;
 import org.balvane.auditlog.client.LogEntry;
 import org.balvane.auditlog.format.Checkpoint;
@@ -15,6 +17,7 @@ public final class LookupFilter {
     private final RangeStart start;
     private final Checkpoint checkpoint;
     private final LookupVerdict.Method method;
+    private final Map<Long, LookupCursor> cursorsByMatchIndex = new HashMap<>();
     private long matchCount;
     private long earlyMatchCount;
     private long unopenedCount;
@@ -45,12 +48,15 @@ public final class LookupFilter {
                 .map(entry -> matcher.classifyEntry(entry.getLeaf().key(), entry.getData()))
                 .toList()
                 .iterator();
+        cursorsByMatchIndex.clear();
         List<LogEntry> matches = new ArrayList<>();
         for (LogEntry entry : candidates) {
             int member = entry.getLeaf().producer().member();
             switch (results.next()) {
                 case MATCH -> {
+                    cursorsByMatchIndex.put(entry.getIndex(), getCursor(entry.getIndex()));
                     matches.add(entry);
+                    matchCount++;
                     earlyMatchCount += entry.getTimeMillis() < query.sinceMillis() ? 1 : 0;
                     if (isIndexMatch(entry) && !entry.getLeaf().key().equals(query.key())) {
                         tagMatchMembers = tagMatchMembers.with(member);
@@ -60,7 +66,6 @@ public final class LookupFilter {
                 case MISMATCH -> {}
             }
         }
-        matchCount += matches.size();
         return matches;
     }
 
@@ -68,6 +73,22 @@ public final class LookupFilter {
     public void addUnopened(long entryCount, MemberSet members) {
         unopenedCount += entryCount;
         unopenedMembers = unopenedMembers.union(members);
+    }
+
+    /** {@code index} is that of a match in the last result of {@link #selectMatches}, or follows every entry passed so far. */
+    public LookupCursor getCursor(long index) {
+        return cursorsByMatchIndex.getOrDefault(
+                index,
+                new LookupCursor(index, matchCount, earlyMatchCount, tagMatchMembers, unopenedCount, unopenedMembers));
+    }
+
+    /** Starts from the counts of an earlier part of the same lookup. */
+    public void restoreCounts(LookupCursor cursor) {
+        matchCount = cursor.matchCount();
+        earlyMatchCount = cursor.earlyMatchCount();
+        tagMatchMembers = cursor.tagMatchMembers();
+        unopenedCount = cursor.unopenedCount();
+        unopenedMembers = cursor.unopenedMembers();
     }
 
     public LookupVerdict getVerdict() {

@@ -15,6 +15,7 @@ import java.util.stream.Stream;
 import org.balvane.auditlog.client.AppendException;
 import org.balvane.auditlog.client.AuditLogClient;
 import org.balvane.auditlog.client.SavedEntry;
+import org.balvane.auditlog.format.Encoder;
 import org.balvane.auditlog.format.Entry;
 import org.balvane.auditlog.format.FormatException;
 import org.balvane.auditlog.format.receipt.Receipt;
@@ -124,7 +125,8 @@ public final class Appender {
         return idempotency != null
                 ? List.of(sealGroup(records.stream().flatMap(record -> record.entries().stream()), idempotency))
                 : records.stream()
-                        .map(record -> sealGroup(record.entries().stream(), record.identity()))
+                        .flatMap(record -> record.entries().stream()
+                                .map(entry -> sealGroup(Stream.of(entry), record.identifyEntry(entry))))
                         .toList();
     }
 
@@ -151,10 +153,14 @@ public final class Appender {
             return null;
         }
         FormatException.checkRange("the length of " + IDEMPOTENCY_KEY, key.length(), 1, MAX_IDEMPOTENCY_KEY_LENGTH);
+        Encoder routingKeys = new Encoder();
+        records.forEach(record ->
+                routingKeys.writeList(record.entries().stream().map(Entry::key).toList()));
         return Idempotency.compute(
                 call.caller(),
                 key,
-                records.stream().map(KeyedRecord::hashedEntry).toList());
+                records.stream().map(KeyedRecord::hashedEntry).toList(),
+                routingKeys.toBytes());
     }
 
     private <T> CompletableFuture<T> convertFailure(CompletableFuture<T> result, @Nullable Idempotency idempotency) {

@@ -29,14 +29,10 @@ final class Fhir {
         return resource;
     }
 
-    /** Returns whether {@code value} is an AuditEvent, or a Bundle that has one. */
+    /** Returns whether {@code value} is an AuditEvent or holds one at any depth, as a Bundle or a shipper's envelope does. */
     static boolean holdsAuditEvents(JsonNode value) {
-        String type = value.path("resourceType").asString("");
-        return type.equals("AuditEvent")
-                || (type.equals("Bundle")
-                        && value.path("entry")
-                                .valueStream()
-                                .anyMatch(entry -> holdsAuditEvents(entry.path("resource"))));
+        return value.findValues("resourceType").stream()
+                .anyMatch(type -> type.asString("").equals("AuditEvent"));
     }
 
     static Reply createSuccess(List<Receipt> receipts, ReceiptWriter receiptWriter) {

@@ -15,14 +15,17 @@ import tools.jackson.databind.JsonNode;
 
 /** Finds the routing key of every patient that an AuditEvent of FHIR STU3, R4 or R5 names, in any of its elements. */
 final class FhirPatients {
-    /** A relative or absolute reference, with or without a version. Servers use ids that FHIR does not allow. */
-    private static final Pattern LITERAL_REFERENCE =
-            Pattern.compile("(?:^|/)(Patient/[^/?#]+)(?:/_history/[^/?#]+)?/?(?:$|[?#])");
+    /** A relative or absolute reference, also with a version, operation or compartment. Servers use ids that FHIR does not allow. */
+    private static final Pattern LITERAL_REFERENCE = Pattern.compile(
+            "^(?:[^?#]*/)?(Patient/(?!_search|\\$)[^/?#]+)(?:/_history(?:/[^/?#]+)?|/[$*A-Z][^/?#]*)?/?(?:$|[?#])");
 
     private static final Pattern VALID_REFERENCE =
             Pattern.compile("(?:^|/)(Patient/[A-Za-z0-9.-]{1,64})(?:/_history/[^/]+)?$");
 
-    private static final Pattern CONDITIONAL_REFERENCE = Pattern.compile("(?:^|/)Patient\\?");
+    private static final Pattern CONDITIONAL_REFERENCE = Pattern.compile("(?:^|/)Patient(?:/|/_search)?\\?");
+
+    /** In a search value, a comma separates alternatives unless a backslash escapes it. */
+    private static final Pattern SEARCH_ALTERNATIVE = Pattern.compile("(?:\\\\.|[^,])++");
 
     /** The codes for "patient" among the roles of an entity and those of an agent. */
     private static final String ENTITY_ROLE = "1";
@@ -92,13 +95,23 @@ final class FhirPatients {
             return List.of(literal.group(1));
         }
         try {
-            return new QueryStringDecoder(url)
-                    .parameters().getOrDefault("identifier", List.of(url)).stream()
-                            .map(token -> token.startsWith("|") ? token.substring(1) : token)
-                            .toList();
+            List<String> keys = Stream.concat(
+                            parseSearchValues(url, "_id").map(id -> "Patient/" + id),
+                            parseSearchValues(url, "identifier")
+                                    .map(token -> token.startsWith("|") ? token.substring(1) : token))
+                    .toList();
+            return keys.isEmpty() ? List.of(url) : keys;
         } catch (IllegalArgumentException e) {
             return List.of(url);
         }
+    }
+
+    /** Senders use an unencoded plus sign both for a space and for itself, so such a value has both readings. */
+    private static Stream<String> parseSearchValues(String url, String name) {
+        return Stream.of(url, url.replace("+", "%2B"))
+                .flatMap(reading -> new QueryStringDecoder(reading).parameters().getOrDefault(name, List.of()).stream())
+                .flatMap(value -> SEARCH_ALTERNATIVE.matcher(value).results())
+                .map(alternative -> alternative.group().replaceAll("\\\\([,|$\\\\])", "$1"));
     }
 
     /** Adds identifiers in the syntax of a FHIR search token. */

@@ -29,4 +29,9 @@ record KeyedRecord(
                 hashedEntry,
                 identity);
     }
+
+    @Nullable
+    Idempotency identifyEntry(Entry entry) {
+        return identity == null ? null : identity.computeForKey(entry.key());
+    }
 }

@@ -6,12 +6,11 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.balvane.auditlog.client.AuditLogClient;
-import org.balvane.auditlog.client.KeyQuery;
 import org.balvane.auditlog.client.LogEntry;
 import org.balvane.auditlog.client.LogReader;
 import org.balvane.auditlog.client.PrunedException;
 import org.balvane.auditlog.client.ReadOptions;
-import org.balvane.auditlog.client.lookup.LookupVerdict;
+import org.balvane.auditlog.client.lookup.LookupCursor;
 import org.balvane.auditlog.client.lookup.MemberNames;
 import org.balvane.auditlog.client.seal.Disclosure;
 import org.balvane.auditlog.client.seal.EntryPrinter;
@@ -66,14 +65,13 @@ public final class ReadEndpoints {
     }
 
     Reply findEntries(Call call) throws InterruptedException {
-        KeyQuery query = LookupPage.parseQuery(call);
-        LookupVerdict.Method method = LookupPage.parseMethod(call);
-        long firstIndex = getFirstIndex(call);
+        LookupRequest request = LookupRequest.parse(call);
+        LookupCursor start = request.parseCursor(call);
         int limit = getLimit(call);
         call.reservation().addForRead(READ_RESERVATION_BYTES);
         try {
-            return new LookupPage(client.openLookup(query), opener, limit)
-                    .findEntries(method, firstIndex, new MemberNames(client.getConfigurations()));
+            return new LookupPage(client.openLookup(request.query()), opener, limit)
+                    .findEntries(request, start, new MemberNames(client.getConfigurations()));
         } catch (IOException | VerificationException e) {
             throw createReadError(e);
         }

@@ -12,8 +12,9 @@ import org.balvane.auditlog.format.Hash;
  *
  * @param keyHash covers the caller and its idempotency key
  * @param contentHash covers the routing keys and data of the request's entries, before sealing
+ * @param earlierContentHash what release 0.2.0 stored for the same request, which covers one key of each record
  */
-public record Idempotency(Hash keyHash, Hash contentHash) {
+public record Idempotency(Hash keyHash, Hash contentHash, Hash earlierContentHash) {
     /**
      * Identifies a record that holds a unique id by all of its {@code data}, so that a caller that reuses an id for
      * another record loses nothing. No request has the empty idempotency key.
@@ -27,20 +28,34 @@ public record Idempotency(Hash keyHash, Hash contentHash) {
         return fromEncoded(new Encoder().writeString("").write(keyHash).write(Hash.compute(data)));
     }
 
-    private static Idempotency fromEncoded(Encoder identity) {
-        Hash hash = Hash.compute(identity.toBytes());
-        return new Idempotency(hash, hash);
+    /** Identifies the entry that stores this record under {@code routingKey}. */
+    public Idempotency computeForKey(Bytes routingKey) {
+        return fromEncoded(
+                new Encoder().writeString("").writeString("key").write(keyHash).write(Hash.compute(routingKey)));
     }
 
-    public static Idempotency compute(String caller, String idempotencyKey, List<Entry> entries) {
+    boolean hasContentHash(Hash stored) {
+        return stored.equals(contentHash) || stored.equals(earlierContentHash);
+    }
+
+    private static Idempotency fromEncoded(Encoder identity) {
+        Hash hash = Hash.compute(identity.toBytes());
+        return new Idempotency(hash, hash, hash);
+    }
+
+    /** {@code entries} has one element for each record, and {@code routingKeys} encodes every key of each. */
+    public static Idempotency compute(String caller, String idempotencyKey, List<Entry> entries, Bytes routingKeys) {
         MessageDigest content = Hash.createDigest();
         entries.forEach(entry -> content.update(
                 new Encoder(entry.getEncodedLength()).write(entry).toBytes().asByteBuffer()));
+        Hash entriesHash = Hash.fromBytes(Bytes.wrap(content.digest()));
         return new Idempotency(
                 Hash.compute(new Encoder()
                         .writeString(caller)
                         .writeString(idempotencyKey)
                         .toBytes()),
-                Hash.fromBytes(Bytes.wrap(content.digest())));
+                Hash.compute(
+                        new Encoder().write(entriesHash).writeRaw(routingKeys).toBytes()),
+                entriesHash);
     }
 }

@@ -23,6 +23,7 @@ import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.Decoder;
 import org.balvane.auditlog.format.Encoder;
 import org.balvane.auditlog.format.Entry;
+import org.balvane.auditlog.format.FormatException;
 import org.balvane.auditlog.format.Leaf;
 import org.balvane.auditlog.format.Limits;
 import org.balvane.auditlog.format.ProducerState;
@@ -50,6 +51,7 @@ final class ShardQueue {
     private final ReceiptStore receipts;
     private final AuditLogClient client;
     private final ProducerStream stream;
+    private final EarlierProducers earlierProducers;
     private final int spool;
     private final int shard;
     private final IntConsumer onBytesFreed;
@@ -81,6 +83,7 @@ final class ShardQueue {
             ReceiptStore receipts,
             AuditLogClient client,
             ProducerStream stream,
+            EarlierProducers earlierProducers,
             int spool,
             int shard,
             IntConsumer onBytesFreed) {
@@ -88,6 +91,7 @@ final class ShardQueue {
         this.receipts = receipts;
         this.client = client;
         this.stream = stream;
+        this.earlierProducers = earlierProducers;
         this.spool = spool;
         this.shard = shard;
         this.onBytesFreed = onBytesFreed;
@@ -107,6 +111,9 @@ final class ShardQueue {
         durableEnd = assignedEnd;
         recoveredEnd = assignedEnd;
         recoveredByteCount = byteCount.sum();
+        if (progress != null && savedEnd < recoveredEnd) {
+            earlierProducers.retainCredential(progress.producer().getClientId());
+        }
     }
 
     CompletableFuture<Void> awaitDiscontinuity() {
@@ -174,12 +181,12 @@ final class ShardQueue {
             try {
                 Progress start = isSuperseded ? startNumbering() : findNumbering();
                 isSuperseded = false;
-                problem = deliverFrom(start);
+                problem = Objects.requireNonNull(deliverRange(stream, start, Long.MAX_VALUE));
             } catch (ExecutionException e) {
                 problem = Objects.requireNonNullElse(e.getCause(), e);
             }
             // A conflict proves that no remaining entry can be included under its number, so new numbers are safe.
-            if (problem instanceof AppendException error && error.getReason() == AppendException.Reason.CONFLICT) {
+            if (hasReason(problem, AppendException.Reason.CONFLICT)) {
                 isSuperseded = true;
             }
             if (problem instanceof AppendException error && error.getReason() == AppendException.Reason.REJECTED) {
@@ -204,17 +211,47 @@ final class ShardQueue {
     }
 
     private Progress findNumbering() throws ExecutionException, InterruptedException {
-        Progress stored;
-        synchronized (this) {
-            stored = progress;
-        }
+        Progress stored = getProgress();
         if (stored != null && stored.producer().equals(stream.getId())) {
             return stored;
         }
-        if (stored != null && stored.next().number() < recoveredEnd) {
-            recoverReceipts(stored);
+        if (stored != null && stored.next().number() < recoveredEnd && !finishEarlierProducer(stored)) {
+            recoverReceipts(Objects.requireNonNull(getProgress()));
         }
         return startNumbering();
+    }
+
+    private synchronized @Nullable Progress getProgress() {
+        return progress;
+    }
+
+    /** Delivers the recovered entries as the producer that may have sent them. Returns false if it can no longer append. */
+    private boolean finishEarlierProducer(Progress stored) throws ExecutionException, InterruptedException {
+        try {
+            // The current epoch decides whether the earlier credential is still valid.
+            var _ = client.fetchCheckpoint(shard);
+        } catch (IOException | VerificationException e) {
+            throw new ExecutionException(e);
+        }
+        Throwable problem;
+        try (AuditLogClient earlier =
+                earlierProducers.openClient(stored.producer().getClientId())) {
+            problem = deliverRange(earlier.lockStream(stored.producer().stream()), stored, recoveredEnd);
+        } catch (IOException | FormatException e) {
+            LOG.warn("Shard {}: cannot append as the earlier producer {}: {}", shard, stored.producer(), e.toString());
+            return false;
+        }
+        if (problem == null || hasReason(problem, AppendException.Reason.CONFLICT)) {
+            return true;
+        }
+        if (hasReason(problem, AppendException.Reason.REJECTED)) {
+            return false;
+        }
+        throw new ExecutionException(problem);
+    }
+
+    private static boolean hasReason(Throwable problem, AppendException.Reason reason) {
+        return problem instanceof AppendException error && error.getReason() == reason;
     }
 
     /** Stores the receipts of entries that an earlier producer saved, which the new producer would otherwise repeat. */
@@ -273,18 +310,27 @@ final class ShardQueue {
         return start;
     }
 
-    /** Returns the failure that stopped the producer, once every entry that it took has failed or is stored. */
-    private Throwable deliverFrom(Progress start) throws InterruptedException {
-        try (Producer producer = stream.openProducer(shard, start.state())) {
-            for (long number = start.next().number(); awaitSendable(number); number++) {
+    /**
+     * Returns null once the entries before {@code endNumber} are saved. Otherwise returns the failure that stopped the
+     * producer, once every entry that it took has failed or is stored.
+     */
+    private @Nullable Throwable deliverRange(ProducerStream source, Progress start, long endNumber)
+            throws InterruptedException {
+        try (Producer producer = source.openProducer(shard, start.state())) {
+            for (long number = start.next().number(); number < endNumber && awaitSendable(number); number++) {
                 send(producer, getPosition(number));
+            }
+            synchronized (this) {
+                while (failure == null && unresolvedCount > 0) {
+                    wait();
+                }
             }
         }
         synchronized (this) {
             while (unresolvedCount > 0) {
                 wait();
             }
-            Throwable cause = Objects.requireNonNull(failure);
+            Throwable cause = failure;
             failure = null;
             return cause;
         }
@@ -370,7 +416,7 @@ final class ShardQueue {
         boolean wasFull = sentBytes >= MAX_SENT_BYTES;
         sentBytes -= length + ENTRY_OVERHEAD_BYTES;
         unresolvedCount--;
-        if (wasFull || failure != null) {
+        if (wasFull || failure != null || savedEnd == recoveredEnd) {
             notifyAll();
         }
     }

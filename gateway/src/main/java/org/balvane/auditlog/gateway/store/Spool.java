@@ -76,6 +76,7 @@ public final class Spool {
             int spool,
             AuditLogClient client,
             ProducerStream stream,
+            EarlierProducers earlierProducers,
             int shardCount,
             long maxBytes,
             Supervisor supervisor) {
@@ -83,7 +84,8 @@ public final class Spool {
         this.receipts = receipts;
         this.maxBytes = maxBytes;
         for (int shard = 0; shard < shardCount; shard++) {
-            shards.add(new ShardQueue(database, receipts, client, stream, spool, shard, this::releaseBytes));
+            shards.add(new ShardQueue(
+                    database, receipts, client, stream, earlierProducers, spool, shard, this::releaseBytes));
             byteCount += shards.getLast().getRecoveredByteCount();
         }
         for (int shard = 0; shard < shardCount; shard++) {
@@ -248,7 +250,7 @@ public final class Spool {
             batchRequests.put(idempotency.keyHash(), Decoder.decode(stored, StoredRequest::readFrom));
         }
         StoredRequest request = batchRequests.get(idempotency.keyHash());
-        if (request != null && !request.contentHash().equals(idempotency.contentHash())) {
+        if (request != null && !idempotency.hasContentHash(request.contentHash())) {
             throw new SpoolRefusal(
                     SpoolRefusal.Reason.KEY_REUSED, "the Idempotency-Key was used for other entries or routing keys");
         }

@@ -26,6 +26,12 @@ class FhirPatientsTest {
             {"entity":[{"role":{"code":"1"},"identifier":{"value":"B"},"reference":{"reference":"Patient/A"}}]}; Patient/A B;
             {"agent":[{"role":[{"coding":[{"code":"PAT"}]}],"who":{"identifier":{"value":"B"}}}]}; B;
             {"entity":[{"what":{"reference":"Patient?identifier=http://s%7C1"}}]}; http://s|1;
+            {"entity":[{"what":{"reference":"Patient?identifier=s|1,s|2%5C,3"}}]}; s|1 s|2,3;
+            {"entity":[{"what":{"reference":"Patient/_search?identifier=a+b"}}]}; a b a+b;
+            {"entity":[{"what":{"reference":"Patient?identifier=http://h/Patient/mrn|5"}}]}; http://h/Patient/mrn|5;
+            {"entity":[{"what":{"reference":"Patient?_id=A,B"}}]}; Patient/A Patient/B;
+            {"entity":[{"what":{"reference":"Patient/A/$everything"}},{"what":{"reference":"Patient/B/_history"}}]}; Patient/A Patient/B;
+            {"entity":[{"what":{"reference":"https://h/Patient/A/Observation?code=1"}}]}; Patient/A;
             {"entity":[{"what":{"reference":"Patient/a_b/"}}]}; Patient/a_b;
             {"contained":[{"resourceType":"Patient","id":"p","identifier":[{"value":"1"},{"value":"2"}]}],"patient":{"reference":"#p"}}; 1 2;
             {"contained":[{"resourceType":"Observation","subject":{"reference":"Patient/A"}}]}; Patient/A;

@@ -139,13 +139,18 @@ class GatewayHttpIT {
                     .containsExactly("first", "second");
             assertThat(page.get(2).get("complete").asBoolean()).isFalse();
 
-            page = requestLookup("reader", mode + "&from=" + page.get(2).get("next_index"))
+            page = gateway.send(gateway.createRequest("reader", "/v1/lookup?" + mode)
+                            .headers(
+                                    "Routing-Key",
+                                    "Patient/paged",
+                                    "Lookup-Cursor",
+                                    page.get(2).get("cursor").asString()))
                     .body()
                     .lines()
                     .map(JSON::readTree)
                     .toList();
             assertThat(GatewayProcess.decodeField(page.getFirst(), "entry")).isEqualTo("third");
-            assertThat(page.get(1).get("next_index").isNull()).isTrue();
+            assertThat(page.get(1).get("cursor").isNull()).isTrue();
             assertThat("complete=" + page.get(1).get("complete")).isEqualTo(mode);
         }
         assertThat(requestLookup("reader", "since=yesterday").statusCode()).isEqualTo(400);

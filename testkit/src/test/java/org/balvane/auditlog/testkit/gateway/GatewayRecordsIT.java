@@ -9,6 +9,7 @@ import static org.balvane.auditlog.testkit.gateway.GatewayProcess.JSON;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.charset.Charset;
 import java.nio.file.Files;
@@ -21,6 +22,7 @@ import java.util.Base64;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.Callable;
 import java.util.stream.IntStream;
 import java.util.zip.GZIPOutputStream;
 import org.balvane.auditlog.cli.cluster.LaunchHooks;
@@ -236,6 +238,8 @@ class GatewayRecordsIT {
             }
             // The copy is what a crash leaves between the commit of the entries and the arrival of their receipts.
             Commands.runSuccessfully(target.getFile(""), "cp", "-a", "gateway-data", "copy");
+            // Without the earlier credential, the gateway has to find the entries in the log.
+            Commands.runSuccessfully(target.getFile(""), "rm", "-r", "copy/credentials");
             target.start();
             GatewayProcess.waitUntil(
                     "the batch is saved",
@@ -246,7 +250,7 @@ class GatewayRecordsIT {
                 .isEqualTo(200);
 
         try (GatewayProcess changed = new GatewayProcess(
-                        cluster, 2, "http.timeout_seconds = 60", "data_directory = 'copy'", "stream = 1030")
+                        cluster, 2, "http.timeout_seconds = 60", "data_directory = 'copy'", issueClientSetting(2))
                 .start()) {
             assertThat(readLeaves(changed.post("/v1/batches", "b\nc", headers)))
                     .hasSize(2)
@@ -254,6 +258,133 @@ class GatewayRecordsIT {
             changed.post("/v1/entries", "d", "Routing-Key", "changed", "Idempotency-Key", "2");
             assertThat(changed.readOwnEntries("changed")).containsExactly("a", "b", "c", "d");
         }
+    }
+
+    @Test
+    void finishesUnsavedEntriesAsTheirProducerAfterAChangeOfCredentialAndStream() throws Exception {
+        List<NodeId> half = cluster.selectNodes(node -> node.member() < 2);
+        String clientSetting = issueClientSetting(3);
+        String[] headers = {"Content-Type", "text/plain", "Routing-Key", "stopped", "Idempotency-Key", "1"};
+        try (GatewayProcess target = new GatewayProcess(cluster, 3, "http.timeout_seconds = 1").start()) {
+            Callable<Boolean> isBatchSaved =
+                    () -> target.post("/v1/batches", "b\nc", headers).statusCode() == 200;
+            waitUntilSaved(target, "a");
+            cluster.pause(half);
+            try (GatewayProcess changed = new GatewayProcess(cluster, 3, clientSetting, "stream = 1025")) {
+                assertThat(isBatchSaved.call()).isFalse();
+                target.kill();
+                changed.start();
+                // A restart empties the nodes' queues, so the producer of b and c does not depend on a race.
+                cluster.kill(cluster.getNodes());
+                cluster.start(cluster.getNodes());
+                GatewayProcess.waitUntil("the batch is saved", isBatchSaved);
+                waitUntilSaved(changed, "d");
+            }
+        }
+
+        try (GatewayProcess restarted = new GatewayProcess(cluster, 3, "http.timeout_seconds = 60").start()) {
+            assertThat(restarted.readOwnEntries("stopped")).containsExactly("a", "b", "c", "d");
+            assertThat(restarted.readAllEntries())
+                    .filteredOn(entry -> entry.get("producer").asString().equals("3.77.1025"))
+                    .map(entry -> GatewayProcess.decodeField(entry, "entry"))
+                    .containsExactly("d");
+            assertThat(restarted.getFile("gateway-data/credentials").toFile().list())
+                    .containsExactly("3.77");
+        }
+    }
+
+    /** Issues client 77 of {@code member}, and returns the gateway setting that selects it. */
+    private static String issueClientSetting(int member) throws Exception {
+        Path clientFile =
+                cluster.getDirectory().getMember(member).getClientFile().resolveSibling("next.toml");
+        Auditlog.runSuccessfully(
+                "member",
+                "client",
+                "--directory",
+                clientFile.getParent(),
+                "--genesis",
+                cluster.getDirectory().getGenesisFile(),
+                "--number",
+                77,
+                "--output",
+                clientFile);
+        return "client = '" + clientFile + "'";
+    }
+
+    private static void waitUntilSaved(GatewayProcess target, String text) throws Exception {
+        GatewayProcess.waitUntil(
+                text + " is saved",
+                () -> target.post("/v1/entries", text, "Routing-Key", "stopped", "Idempotency-Key", text)
+                                .statusCode()
+                        == 201);
+    }
+
+    @Test
+    void filesAResentRecordUnderItsNewKeysAndReturnsItsOwnReceipt() throws Exception {
+        List<String> records = List.of("{\"id\":\"g1\",\"p\":[\"g2\",\"g3\"]}", "{\"id\":\"g4\",\"p\":\"g4\"}");
+
+        for (String pointer : List.of("/p", "/id", "/p")) {
+            assertThat(readReceiptedEntries(
+                            postBatch("?id_pointer=/id&key_pointer=" + pointer, String.join("\n", records))))
+                    .isEqualTo(records);
+        }
+
+        expectUnderEachKey(records.getFirst(), "g1", "g2", "g3");
+        expectUnderEachKey(records.getLast(), "g4");
+    }
+
+    @Test
+    void refusesAnIdempotencyKeyThatWasUsedWithOtherRoutingKeys() throws Exception {
+        String record = "{\"first\":\"h1\",\"all\":[\"h1\",\"h2\"]}";
+        String[] headers = {"Content-Type", NDJSON, "Idempotency-Key", "h"};
+        gateway.post("/v1/batches?key_pointer=/first", record, headers);
+
+        expectProblem(gateway.post("/v1/batches?key_pointer=/all", record, headers), 422, "routing keys");
+    }
+
+    @Test
+    void findsThePatientsOfAWrappedEvent() throws Exception {
+        String wrapped = "{\"resourceType\":\"Other\",\"event\":" + EVENT.formatted("i") + "}";
+        String row = "[null," + EVENT.formatted("j") + "]";
+
+        postBatch("", wrapped + "\n" + row);
+
+        expectUnderEachKey(wrapped, "Patient/i-2");
+        expectUnderEachKey(row, "mrn|j");
+    }
+
+    @Test
+    void theLastPageOfALookupReportsWhatEarlierPagesCouldNotOpen() throws Exception {
+        Auditlog.runSuccessfully(
+                "append",
+                "--client",
+                cluster.getDirectory().getMember(1).getClientFile(),
+                "--key",
+                "paged",
+                "--receipts",
+                "-",
+                Files.writeString(root.resolve("closed.txt"), "closed"));
+        gateway.post("/v1/batches", "1\n2\n3", "Content-Type", "text/plain", "Routing-Key", "paged");
+        String cursor = parseLastLine(requestLookup("complete=true&limit=2"))
+                .get("cursor")
+                .asString();
+
+        JsonNode last = parseLastLine(requestLookup("complete=true", "Lookup-Cursor", cursor));
+
+        assertThat(last.get("complete").asBoolean()).isFalse();
+        assertThat(last.get("verdict").asString()).startsWith("3 entries").contains("may be missing");
+        assertThat(last).isEqualTo(parseLastLine(requestLookup("complete=true")));
+        expectProblem(requestLookup("complete=false", "Lookup-Cursor", cursor), 400, "another lookup");
+    }
+
+    private static HttpResponse<String> requestLookup(String query, String... headers) throws Exception {
+        HttpRequest.Builder request =
+                gateway.createRequest("reader", "/v1/lookup?" + query).header("Routing-Key", "paged");
+        return gateway.send(headers.length == 0 ? request : request.headers(headers));
+    }
+
+    private static JsonNode parseLastLine(HttpResponse<String> response) {
+        return JSON.readTree(response.body().lines().toList().getLast());
     }
 
     @Test

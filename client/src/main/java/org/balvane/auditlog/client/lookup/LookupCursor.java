@@ -1,0 +1,38 @@
+package org.balvane.auditlog.client.lookup;
+
+import org.balvane.auditlog.format.Decoder;
+import org.balvane.auditlog.format.Encodable;
+import org.balvane.auditlog.format.Encoder;
+import org.balvane.auditlog.format.MemberSet;
+
+/** Where an unfinished lookup continues, with the counts of {@link LookupVerdict} for the entries before {@code nextIndex}. */
+public record LookupCursor(
+        long nextIndex,
+        long matchCount,
+        long earlyMatchCount,
+        MemberSet tagMatchMembers,
+        long unopenedCount,
+        MemberSet unopenedMembers)
+        implements Encodable {
+    public static final LookupCursor START = new LookupCursor(0, 0, 0, MemberSet.EMPTY, 0, MemberSet.EMPTY);
+
+    public static LookupCursor readFrom(Decoder decoder) {
+        return new LookupCursor(
+                decoder.readU64(),
+                decoder.readU64(),
+                decoder.readU64(),
+                MemberSet.readFrom(decoder),
+                decoder.readU64(),
+                MemberSet.readFrom(decoder));
+    }
+
+    @Override
+    public void writeTo(Encoder encoder) {
+        encoder.writeI64(nextIndex)
+                .writeI64(matchCount)
+                .writeI64(earlyMatchCount)
+                .write(tagMatchMembers)
+                .writeI64(unopenedCount)
+                .write(unopenedMembers);
+    }
+}
