@@ -12,12 +12,15 @@ public final class DirectWriteCheck {
 
     /** Writes one page to a temporary file in {@code directory}. */
     public static void checkDirectory(Path directory) throws IOException {
-        Disk disk = new Disk();
+        checkDirectory(directory, Files.getFileStore(directory).getBlockSize(), new Disk());
+    }
+
+    static void checkDirectory(Path directory, long blockBytes, Disk disk) throws IOException {
         Path file = Files.createTempFile(directory, "check", ".tmp");
         try (FileChannel channel = disk.openDirect(file)) {
             disk.write(channel, Disk.allocateAligned(Disk.PAGE_BYTES), 0);
         } catch (IOException | UnsupportedOperationException e) {
-            checkBlockSize(directory);
+            checkBlockSize(directory, blockBytes);
             throw new IOException(directory + ": a write with O_DIRECT failed: " + e.getMessage(), e);
         } finally {
             Files.delete(file);
@@ -25,8 +28,7 @@ public final class DirectWriteCheck {
     }
 
     /** The JDK refuses a direct write that is not a multiple of the file system's block size. */
-    private static void checkBlockSize(Path directory) throws IOException {
-        long blockBytes = Files.getFileStore(directory).getBlockSize();
+    private static void checkBlockSize(Path directory, long blockBytes) throws IOException {
         if (blockBytes > Disk.PAGE_BYTES) {
             throw new FileSystemException(
                     directory.toString(),
