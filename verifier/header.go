@@ -74,6 +74,10 @@ func (d *decoder) readCertifiedHeader() certifiedHeader {
 
 func (h *blockHeader) getID() blockID { return blockID{h.epoch, h.term, h.height, h.hash} }
 
+func (h *blockHeader) getCheckpoint() checkpoint {
+	return checkpoint{h.origin, h.treeSize, h.treeRoot, h.epoch, h.height, h.hash}
+}
+
 func (id blockID) isAbove(other blockID) bool {
 	if id.epoch != other.epoch {
 		return id.epoch > other.epoch
@@ -86,5 +90,5 @@ func (chain configurationChain) verifySignedHeader(h signedHeader) {
 }
 
 func (chain configurationChain) verifyCertifiedHeader(h certifiedHeader) {
-	chain.verifyCheckpoint(checkpoint{h.origin, h.treeSize, h.treeRoot, h.epoch, h.height, h.hash}, h.signatures)
+	chain.verifyCheckpoint(h.getCheckpoint(), h.signatures)
 }

@@ -31,8 +31,12 @@ var verifiers = map[string]func(genesisPath, path string) string{
 		return fmt.Sprint(chain.verifyEvidence(decodeAll(file.getBytes("evidence"), (*decoder).readEvidence)))
 	},
 	"log": func(genesisPath, path string) string {
-		last := verifyLog(readGenesis(genesisPath), path)
-		return fmt.Sprintf("%d %s", last.treeSize, encodeBase64(last.treeRoot[:]))
+		last, expired := verifyLog(readGenesis(genesisPath), path)
+		result := fmt.Sprintf("%d %s", last.treeSize, encodeBase64(last.treeRoot[:]))
+		if expired != nil {
+			result += fmt.Sprintf(" from index %d; %s expired the earlier entries", expired.header.treeSize, expired.memberName)
+		}
+		return result
 	},
 }
 

@@ -69,6 +69,11 @@ public final class ArchiveListing {
         return List.copyOf(segments.keySet());
     }
 
+    /** Returns the log from genesis to the last segment or index. An index is stored after its segment, so it shows a lost one. */
+    public SegmentRange getExpectedRange() {
+        return SegmentRange.EMPTY.extendTo(listSegments()).extendTo(List.copyOf(indexes.keySet()));
+    }
+
     public Archive.@Nullable StoredFile findSegment(SegmentRange range) {
         return segments.get(range);
     }

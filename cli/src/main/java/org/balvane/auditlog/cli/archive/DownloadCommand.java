@@ -66,7 +66,7 @@ public final class DownloadCommand implements Callable<Integer> {
                 transfer.verifyExistingSegments();
                 transfer.printVerdict(
                         "downloaded",
-                        SegmentRange.EMPTY.extendTo(ranges),
+                        listing.getExpectedRange(),
                         spec.commandLine().getOut());
                 failures.addAll(transfer.listFailures());
             }

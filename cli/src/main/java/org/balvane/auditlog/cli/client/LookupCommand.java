@@ -53,10 +53,8 @@ public final class LookupCommand implements Callable<Integer> {
     @Option(names = "--complete", description = "Examine every entry of the time range instead of asking an index.")
     boolean complete;
 
-    // Saves about three quarters of a long scan's CPU time. It is off because it misses an entry that its own member
-    // filed under
-    // a
-    // false tag; turn it on for a long range when the members are trusted that far. See journal/archive-queries.md.
+    // Saves about two thirds of a long scan's CPU time. It is off because it misses an entry that its own member filed
+    // under a false tag; turn it on for a long range when members are trusted that far. See journal/archive-queries.md.
     @Option(
             names = "--tags-only",
             description =
@@ -94,11 +92,10 @@ public final class LookupCommand implements Callable<Integer> {
                         .collect(Collectors.joining(", "))
                 : "";
         String verdict = found.verdict()
-                        .formatLine(
-                                new MemberNames(chain)::formatMember,
-                                found.sourceDescription()
-                                        + (owners.isEmpty() ? "" : ", with the tag secrets of " + owners))
-                + found.omissions();
+                .formatLine(
+                        new MemberNames(chain)::formatMember,
+                        found.sourceDescription() + (owners.isEmpty() ? "" : ", with the tag secrets of " + owners),
+                        found.omissions());
         if (format == OutputFormat.TEXT) {
             // A report that is passed on must carry its own scope.
             spec.commandLine()

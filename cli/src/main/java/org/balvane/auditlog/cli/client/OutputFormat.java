@@ -28,6 +28,9 @@ enum OutputFormat {
     private static final Pattern PLAIN_CELL_START = Pattern.compile(
             "(?i)(?!true|false|(jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)[a-z]*\\W*\\d)[\\p{L}{\\[<]");
 
+    /** A spreadsheet that splits at semicolons or tabs ignores the quotes of every field but the first, so a cell can also start here. */
+    private static final Pattern INNER_FORMULA_START = Pattern.compile("(?<=[;\\t\\n])(?=[ \"]*+[=+@-])");
+
     String getHeader() {
         return this == CSV ? "time,member,member_name,shard,index,seal,key,text\n" : "";
     }
@@ -68,6 +71,7 @@ enum OutputFormat {
     }
 
     private static String protectCell(String text) {
-        return text.isEmpty() || PLAIN_CELL_START.matcher(text).lookingAt() ? text : "'" + text;
+        return (text.isEmpty() || PLAIN_CELL_START.matcher(text).lookingAt() ? "" : "'")
+                + INNER_FORMULA_START.matcher(text).replaceAll("'");
     }
 }

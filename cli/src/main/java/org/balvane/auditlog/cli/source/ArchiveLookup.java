@@ -33,6 +33,7 @@ final class ArchiveLookup {
     private final LookupFilter filter;
     private final long firstIndex;
     private final long endIndex;
+    private final boolean reachesArchiveEnd;
     private final String omissions;
     private @Nullable BlockHeader lastScanned;
 
@@ -50,6 +51,7 @@ final class ArchiveLookup {
         firstIndex =
                 Math.max(start.index(), expiry == null ? 0 : expiry.header().treeSize());
         endIndex = end == null ? 0 : end.treeSize();
+        reachesArchiveEnd = query.untilMillis() > shard.getHead().summary().timeMillis();
         long lastNamedMillis =
                 query.untilMillis() == KeyQuery.END_OF_TIME_MILLIS ? query.sinceMillis() : query.untilMillis();
         omissions =
@@ -98,8 +100,8 @@ final class ArchiveLookup {
     /** Assigns each entry of the range to one segment, or throws if the archive lacks one. */
     private Stream<SegmentSearch> planSearches() throws VerificationException {
         List<SegmentRange> ranges = shard.getSegments().listRanges();
-        for (SegmentRange gap : SegmentRange.EMPTY.extendTo(ranges).findGaps(ranges)) {
-            if (isInRange(gap)) {
+        for (SegmentRange gap : shard.getExpectedRange().findGaps(ranges)) {
+            if (isInRange(gap) || (reachesArchiveEnd && gap.endIndex() > endIndex)) {
                 throw new VerificationException("the archive lacks " + gap + ", which may hold matches");
             }
         }

@@ -37,15 +37,17 @@ public final class ArchivedShard implements PageSource, Closeable {
     private final int shard;
     private final ArchivedSegments segments;
     private final @Nullable Expiry expiry;
+    private final SegmentRange expectedRange;
     private final ConfigurationChain chain;
     private final CertifiedHeader head;
     private final PageVerifier verifier;
 
-    private ArchivedShard(ConfigurationChain genesis, int shard, ArchivedSegments segments, @Nullable Expiry expiry)
+    private ArchivedShard(ConfigurationChain genesis, int shard, ArchivedSegments segments, ArchiveListing listing)
             throws IOException, VerificationException {
         this.shard = shard;
         this.segments = segments;
-        this.expiry = expiry;
+        expiry = listing.readExpiry(genesis);
+        expectedRange = listing.getExpectedRange();
         SegmentRange newest = segments.listRanges().getLast();
         head = segments.readEnd(newest);
         List<SignedConfiguration> successors = segments.readConfigurations(newest);
@@ -69,7 +71,7 @@ public final class ArchivedShard implements PageSource, Closeable {
         }
         ArchivedSegments segments = new ArchivedSegments(archive, listing, genesis.getOrigin(shard));
         try {
-            return new ArchivedShard(genesis, shard, segments, listing.readExpiry(genesis));
+            return new ArchivedShard(genesis, shard, segments, listing);
         } catch (IOException | VerificationException | RuntimeException e) {
             segments.close();
             throw e;
@@ -86,6 +88,10 @@ public final class ArchivedShard implements PageSource, Closeable {
 
     public @Nullable Expiry getExpiry() {
         return expiry;
+    }
+
+    SegmentRange getExpectedRange() {
+        return expectedRange;
     }
 
     BlockHeader getHead() {

@@ -38,23 +38,27 @@ public record LookupVerdict(
 
     /** Returns the verdict as one line, with each member as {@code formatMember} names it. */
     public String formatLine(IntFunction<String> formatMember) {
-        return formatLine(formatMember, "");
+        return formatLine(formatMember, "", "");
     }
 
-    /** Inserts {@code sourceDescription} after the shard and size. */
-    public String formatLine(IntFunction<String> formatMember, String sourceDescription) {
+    /** Inserts {@code sourceDescription} after the shard and size, and appends {@code omissions}, the parts of the time range that the source lacks. */
+    public String formatLine(IntFunction<String> formatMember, String sourceDescription, String omissions) {
         return matchCount + " entries in shard " + checkpoint.origin().shard() + " up to size " + checkpoint.treeSize()
                 + sourceDescription
                 + (earlyMatchCount == 0
                         ? ""
                         : " (" + earlyMatchCount
                                 + " with a log time before the range, which may have been saved in it)")
-                + ": " + (method == Method.SCAN ? formatScanScope(formatMember) : formatIndexScope(formatMember));
+                + ": "
+                + (method == Method.SCAN
+                        ? formatScanScope(formatMember, omissions.isEmpty())
+                        : formatIndexScope(formatMember))
+                + omissions;
     }
 
-    private String formatScanScope(IntFunction<String> formatMember) {
+    private String formatScanScope(IntFunction<String> formatMember, boolean coversRange) {
         if (isComplete()) {
-            return "provably complete";
+            return coversRange ? "provably complete" : "searched every entry in a part of the time range";
         }
         MemberSet taggedMembers = unopenedMembers.intersect(tagMatchMembers);
         MemberSet unsearchedMembers = unopenedMembers.subtract(tagMatchMembers);

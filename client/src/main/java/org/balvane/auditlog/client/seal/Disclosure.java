@@ -53,7 +53,7 @@ public record Disclosure(
         }
         Receipt receipt = stored.getReceipt();
         return Bytes.wrap(Json.formatLine(new Document(
-                        deriveDetails(receipt, openContent(receipt, data, entryKey), stored.getHeaders(), chain),
+                        deriveDetails(receipt, openContent(receipt, data, entryKey, chain), stored.getHeaders(), chain),
                         new Proof(
                                 Domain.FORMAT_VERSION,
                                 ReceiptJson.Line.createWithConfigurations(receipt, chain),
@@ -69,7 +69,8 @@ public record Disclosure(
         ConfigurationChain chain = SignedNote.extendChain(proof.receipt().checkpoint(), genesis);
         Receipt receipt = new ReceiptJson().parse(Bytes.wrap(Json.formatLine(proof.receipt())), chain);
         receipt.verify(chain);
-        Entry entry = openContent(receipt, Bytes.fromBase64(proof.storedEntry()), Bytes.fromBase64(proof.entryKey()));
+        Entry entry =
+                openContent(receipt, Bytes.fromBase64(proof.storedEntry()), Bytes.fromBase64(proof.entryKey()), chain);
         Map<?, ?> fields = Json.parse(json, Map.class);
         if (Collections.disjoint(fields.keySet(), DETAIL_FIELDS)) {
             return new Disclosure(receipt, entry, null);
@@ -109,12 +110,20 @@ public record Disclosure(
                 range.encode().toBase64());
     }
 
-    private static Entry openContent(Receipt receipt, Bytes storedData, Bytes entryKey) throws VerificationException {
+    private static Entry openContent(Receipt receipt, Bytes storedData, Bytes entryKey, ConfigurationChain chain)
+            throws VerificationException {
         if (!Hash.compute(storedData).equals(receipt.leaf().entryHash())) {
             throw new VerificationException("the stored entry's SHA-256 is not the one in the receipt's leaf");
         }
-        return Entry.isSealed(storedData)
+        Entry entry = Entry.isSealed(storedData)
                 ? SealedData.parse(storedData).open(entryKey)
                 : new Entry(receipt.leaf().key(), storedData);
+        // Nodes see only the tag of a sealed entry. A complete lookup reads only the shard of the key.
+        int keyShard = Entry.computeShard(entry.key(), chain.getNewest().shardCount());
+        if (keyShard != receipt.getShard()) {
+            throw new VerificationException("the entry is in shard " + receipt.getShard()
+                    + ", but its key routes to shard " + keyShard + ", so no lookup of that key finds it");
+        }
+        return entry;
     }
 }

@@ -11,7 +11,9 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import org.balvane.auditlog.audit.TestLogs;
+import org.balvane.auditlog.client.seal.SealingDirectory;
 import org.balvane.auditlog.format.Bytes;
+import org.balvane.auditlog.format.Entry;
 import org.balvane.auditlog.format.Member;
 import org.balvane.auditlog.format.ProducerId;
 import org.balvane.auditlog.ledger.TestChain;
@@ -135,9 +137,55 @@ final class ArchiveQueryIT extends OfflineTestBase {
     }
 
     @Test
+    void aRangeBeyondTheLastSegmentIsNeverComplete() throws Exception {
+        archiveSixWindows();
+        assertThat(runOnArchive("lookup --complete --until=1970-01-02T00:00Z", "--key", key)
+                        .expectExitCode(0)
+                        .errors())
+                .contains("beyond the archive")
+                .doesNotContain("provably complete");
+
+        Files.delete(SegmentFiles.list(archive).getLast().path());
+
+        assertThat(runOnArchive("lookup --complete", "--key", key)
+                        .expectExitCode(1)
+                        .errors())
+                .contains("the archive lacks");
+        assertThat(runOnArchive("download", root.resolve("copy")).output()).doesNotContain("holds every entry");
+        assertThat(runOnArchive("lookup --complete --until=1970-01-01T00:00:02Z", "--key", key)
+                        .expectExitCode(0)
+                        .errors())
+                .contains("provably complete");
+    }
+
+    @Test
+    void aSealedEntryOutsideTheShardOfItsKeyHasNoDisclosure() throws Exception {
+        SealingDirectory keys = new SealingDirectory(root.resolve("keys"));
+        keys.createKeys("member-1");
+        keys.createTagSecret();
+        Entry sealed = keys.createSealer(2)
+                .seal(new TestChain(cluster, 1).createEntries(1, 10).getFirst());
+        chain.appendEntries(new ProducerId(1, 0, 0), List.of(new Entry(Bytes.fromUtf8(key), sealed.data())));
+        runOnArchive("archive", writeLog("data", chain)).expectExitCode(0);
+
+        assertThat(runOnArchive("prove content --shard 0 --index 0", "--sealing-directory", keys.path())
+                        .expectExitCode(1)
+                        .errors())
+                .contains("its key routes to shard 1");
+    }
+
+    @Test
     void anEntrysTextStaysTextInAReportAndInASpreadsheet() throws Exception {
         List<String> texts = List.of(
-                "=1+1", "-2", "@SUM(A1)", "007", "Mar 1", "\t=1", "Zoë said \"yes\",\nthen left", "erase\u001b[2J\r");
+                "=1+1",
+                "-2",
+                "@SUM(A1)",
+                "007",
+                "Mar 1",
+                "\t=1",
+                "a;=1;\"@b\n+1; c",
+                "Zoë said \"yes\",\nthen left",
+                "erase\u001b[2J\r");
         for (String text : texts) {
             appendMatch(chain, text);
         }
@@ -154,7 +202,8 @@ final class ArchiveQueryIT extends OfflineTestBase {
                         "\"'@SUM(A1)\"\n",
                         "\"'007\"\n",
                         "\"'Mar 1\"\n",
-                        "\"'\t=1\"\n",
+                        "\"'\t'=1\"\n",
+                        "\"a;'=1;'\"\"@b\n'+1; c\"\n",
                         "\"Zoë said \"\"yes\"\",\nthen left\"\n");
         assertThat(runOnArchive("lookup --complete --format text", "--key", key)
                         .expectExitCode(0)

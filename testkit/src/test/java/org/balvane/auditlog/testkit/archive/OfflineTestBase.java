@@ -11,6 +11,7 @@ import org.balvane.auditlog.audit.TestLogs;
 import org.balvane.auditlog.format.BlockHeader;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.Entry;
+import org.balvane.auditlog.format.ExternalPrograms;
 import org.balvane.auditlog.format.MemberSet;
 import org.balvane.auditlog.format.Observation;
 import org.balvane.auditlog.format.ProducerId;
@@ -97,6 +98,18 @@ abstract class OfflineTestBase {
                                 Stream.of("--archive", "s3://audit", "--s3-config", server.writeSettings(root)),
                                 Stream.of(arguments))
                         .toArray());
+    }
+
+    /** Returns what the independent verifier prints for {@code path}, errors included. */
+    String runGoVerifier(String kind, Path path) throws Exception {
+        ExternalPrograms.requireProgram("go", "golang-go");
+        return new ProcessBuilder("go", "run", ".", kind, genesis.toString(), path.toString())
+                .directory(
+                        Path.of(System.getProperty("auditlog.root"), "verifier").toFile())
+                .redirectErrorStream(true)
+                .start()
+                .inputReader()
+                .readAllAsString();
     }
 
     /** Returns the indexes that a successful {@code read} or {@code lookup} printed. */

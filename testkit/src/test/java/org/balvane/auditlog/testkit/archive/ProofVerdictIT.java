@@ -12,7 +12,6 @@ import org.balvane.auditlog.format.Anchor;
 import org.balvane.auditlog.format.CertifiedCheckpoint;
 import org.balvane.auditlog.format.Checkpoint;
 import org.balvane.auditlog.format.Ed25519;
-import org.balvane.auditlog.format.ExternalPrograms;
 import org.balvane.auditlog.format.Hash;
 import org.balvane.auditlog.format.json.GenesisFile;
 import org.balvane.auditlog.format.json.Json;
@@ -41,20 +40,7 @@ final class ProofVerdictIT extends OfflineTestBase {
 
     @Test
     void theIndependentVerifierNeedsOnlyGenesisToo() throws Exception {
-        ExternalPrograms.requireProgram("go", "golang-go");
-        Process verifier = new ProcessBuilder(
-                        "go",
-                        "run",
-                        ".",
-                        "receipts",
-                        genesis.toString(),
-                        exportProofAfterRotation().toString())
-                .directory(
-                        Path.of(System.getProperty("auditlog.root"), "verifier").toFile())
-                .redirectErrorStream(true)
-                .start();
-
-        assertThat(verifier.inputReader().lines()).containsExactly("1");
+        assertThat(runGoVerifier("receipts", exportProofAfterRotation())).isEqualTo("1\n");
     }
 
     @Test

@@ -58,13 +58,39 @@ final class RetentionIT extends OfflineTestBase {
         Auditlog.Result lookup = runOnArchive("lookup --complete", "--key", key);
         assertThat(parseIndexes(lookup))
                 .isEqualTo(indexes.stream().filter(index -> index >= firstIndex).toList());
-        assertThat(lookup.errors()).contains("from index " + firstIndex + " on only", statement);
+        assertThat(lookup.errors())
+                .contains("from index " + firstIndex + " on only", statement)
+                .doesNotContain("provably complete");
         assertThat(runOnArchive("read", "--shard", 0).expectExitCode(2).errors())
                 .contains(statement);
 
         Files.delete(findSegment(archive, 0));
         assertThat(runOffline("audit", archive, otherShard).expectExitCode(1).errors())
                 .contains("missing segment");
+    }
+
+    @Test
+    void theIndependentVerifierStartsOnlyFromAValidRecord() throws Exception {
+        String sizeAndRoot = runGoVerifier("log", archive).strip();
+        runExpire("expire --delete --before-index=100");
+
+        assertThat(runGoVerifier("log", archive))
+                .isEqualTo(sizeAndRoot + " from index " + getFirstArchivedIndex()
+                        + "; member-0 expired the earlier entries\n");
+
+        try (DirectoryStream<Path> records = Files.newDirectoryStream(archive.resolve("shards/0"), "*.expired")) {
+            Path record = records.iterator().next();
+            String text = Files.readString(record);
+            Files.writeString(
+                    record,
+                    ((ObjectNode) JsonMapper.shared().readTree(text))
+                            .put("signed_at_millis", 1)
+                            .toString());
+            assertThat(runGoVerifier("log", archive)).contains("not verified", "signature");
+            Files.writeString(record, text);
+        }
+        Files.delete(findSegment(archive, 0));
+        assertThat(runGoVerifier("log", archive)).contains("not verified", "no segment holds");
     }
 
     @Test
