@@ -45,3 +45,30 @@ be checked on real processes, on a kernel without netem, by code that does not s
 - **The scrubber never returned to old segments.** `damaged-disks` had passed at 300 entries a second. At 1,000 the log outgrew the scrubber, which followed its end, and a flipped
   bit stayed unnoticed for the 120 s allowed. A pass now ends at the height at which it began, and the next run took 3 s.
 - **Raising the priority with `nice` did nothing**, because the kernel schedules each autogroup as one task. Runs at a load average over 100 took 60 s to start.
+
+## The runs before release 0.2.0
+
+45 members at 1,000 entries a second, on 32 busy cores.
+
+| Schedule | Commit | Result | Observed in one run; waits are those of the slowest honest member |
+|---|---|---|---|
+| `partitions --wan` | `ec55640` | Passed | 30/15 and 23/22 refused. Waits: 2.7 s after 31/14; 3.0 s without the leader and 13 candidates, and 3.7 s when that followed 23/22; 3.5 s after healing 30/15; at most 2.7 s for a leader that could not send or receive |
+| `next-candidates --wan` | `ec55640` | Passed | With the next 14 candidates cut off and the leader restarted, the wait was 3.9 s after it listened |
+| `slow-leader-disk --wan`, `slow-leader-link --wan` | `e3c13fc` | Passed | The leader was replaced in 6.8 and 6.5 s |
+| `narrow-leader-link --wan` | `ec55640` | Passed | The leader was replaced in 5.4 s |
+| `half-cut-leader --wan` | `b9d5b6e` | Passed twice | A leader that reached 14 followers was replaced in 9.7 and 3.2 s; the waits were 9.5 and 3.4 s |
+| `slow-bare-quorum --wan` | `fa56b3e`, `e3c13fc`, `ec55640` | **Failed one of three** | A new append took 7.6 s, over 10 s after a wasted election, and 7.0 s. P8 does not apply, as the quorum needs a slow node |
+| `equivocation --shards 2` | `ec55640` | Passed, but see below | A leader with score 100 was banned in both shards in 1.3 s; both proofs verified offline; it did not lead after a full restart. Once all nodes listened, the wait was at most 1.5 s |
+| `crashes` | `ec55640` | Passed | Killing the leader, alone or with 13 others, gave waits of 2.0 and 1.5 s. With 30 nodes, appends and reads were refused. Appends resumed 1.4 s after the 31st listened |
+| `full-crash`, `power-loss` | `ec55640` | Passed | Nothing lost; an append was saved within 0.2 s after the last node listened |
+| `rolling-restart` | `ec55640` | Passed | The shard paused for at most 0.23 s, and a single member for 0.42 s |
+| `lost-disks` | `ec55640` | Passed | 14 wiped and 30 intact nodes refused until a 31st intact one returned. The wiped nodes and a restored leader then formed part of a bare quorum |
+| `restores-and-clones` | `ec55640` | Passed | No ban after a restored leader and two cloned ones; the longest wait was 7.1 s |
+| `slanderers` | `e3c13fc` | Passed | With 14 liars the leader stayed and all honest nodes stayed eligible; a liar that fell silent was excluded in 9.6 s |
+| `lagging-node` | `e3c13fc` | Passed | Excluded after 8.8 s, passed over, and eligible 40 s after its disk recovered |
+| `pauses-and-clocks` | `e3c13fc` | Passed | No term ended when clocks were 48 hours off, all nodes paused for 3 s, or all syncs took 2 s |
+| `damaged-disks` | `e3c13fc` | Passed | A torn tail healed; a flipped bit was found and repaired in 7 s; a node with a full disk said so, did not complete a quorum, and was ready 0.6 s after space returned |
+| `stalled-readers` | `e3c13fc` | Passed | With 200 on each of two nodes, RSS grew by at most 95 MB, against the schedule's limit of 100; p50 and p99 were 42 and 80 ms |
+
+The P8 clock of a `start` step begins when its last node listens, and restarting 90 JVMs takes 60 to 95 s, shard after shard. Counted from a shard's 31st node instead, in two runs with the client of `b120d4e`,
+members waited at most 3.5 and 5.8 s in the first shard, but **9.9 and 14.9 s in the second**. That shard served again after 5 to 6 s, and each member then had 30 s of backlog to send while the other JVMs started ([journal](outage-recovery.md)).

@@ -34,6 +34,8 @@ costs 2.5 CPU-seconds per 1,000 entries summed over its shard, against 2.8 with 
 
 At 300,000/s the tunnels carried 126 MB/s each, about their limit. The shards delivered 97.5% without an election, and the slowest machines fell behind.
 
+The rehearsal's three shards, on a build without the early prepare vote, gave a p50 and p99 of 201 and 314 ms at 37,500/s, and 243 and 1,078 ms at 75,000/s.
+
 ## Failures at peak
 
 Four failures were packed into 64 s, which was too tight. Fourteen members were killed 6 s after a site had returned, so the quorum needed

@@ -57,7 +57,7 @@ total but slow the event loop by 12% while it warms up, which is latency. Neithe
 
 Compact object headers, `MALLOC_ARENA_MAX=2` and `TrimNativeHeapInterval` are on, but were not measured by themselves.
 
-## Second round: thresholds and heap growth
+## Thresholds and heap growth
 
 45 members on 32 shared threads, nine or more nodes per variant, medians of one run per table. The compiler runs took 12,500 entries/s in 20 blocks
 a second for 50 s from a cold start, and then 32,000 to 34,000/s.

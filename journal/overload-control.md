@@ -146,3 +146,16 @@ rises 2.5 times faster. Each row is one run on the same 45 machines.
 Each of the three elections followed a burst of loss on the leader's own link. No follower could decode the block, so all 44 asked the leader for most of it: up to 70 MB for a block of 1.6 MB,
 served at 32 MiB/s, which outlasted the progress timeout. Sending each follower its own chunk again costs as much as the first time. Sending chunks reliably was rejected without a run, since it would add parity to
 every block.
+
+## The result in release 0.2.0
+
+A congestion controller has since replaced the rate limit ([docs/protocol.md](../docs/protocol.md#congestion)).
+
+One shard carries 39,000 to 45,000/s on this network, once the leader's rate limit has risen from 28 MB/s, which takes about 20 s of such load. **A sudden load above
+about 26,000/s queues until then**: at 35,000/s, 11% of the first measured 10 s timed out after 6 s, all of the busiest member.
+
+| Offered | Build | Seconds | Receipts a second | Lowest and highest second after the rise | Leader changes | Highest RSS |
+|---|---|---|---|---|---|---|
+| 90,000/s, shortly after 14 nodes returned | `e3c13fc` | 28 | 39,295 | 35,000 and 43,000 | 0 | 587 MiB |
+| 80,000/s, on other machines | Shortly before `a322b08` | 100 | 43,005 | 41,000 and 49,000, of every other second | 0 | 553 MiB |
+| 95,000/s, next on the same nodes | The same | 60 | 45,433 | 43,000 and 48,000 | 0 | 604 MiB |

@@ -141,3 +141,13 @@ seeds. No seed violated P1 to P5 or P7. It had a failure per 200,000 seeds, so r
 | 62425875 | Memory | A node held the blocks above its root, but none with a checkpoint. Refusals of the next, pruned one were forgotten, so it never asked for a snapshot | Fixed in `609baee`; `RegressionTest` has the case, and fails without the fix |
 | 62530209 | Memory | A wiped node held 674 blocks of tiny entries while catching up, 71,026 objects against the checker's 70,000. The lookahead was bounded in blocks and bytes, not in entries | [Fixed](hedged-pulls.md#the-lookahead) |
 | Six seeds, and 59827202 | P8, and a deposed leader | See the next section | Fixed |
+
+## Stability at full size
+
+`-Dsimulator.full=true` runs `StabilityScenarioTest` at full size, in about 15 minutes. These results are from commit `8611f49`:
+
+| Case | Result |
+|---|---|
+| 30 minutes with a burst of 10 to 30% loss every 7 s, and 1 to 5 followers paused for up to 3 s every 3 s | No election; 40,516 receipts, p50 150 ms, p99 1.7 s |
+| 125 MB/s offered to 45 members for 25 s | No election; about 79 MB/s saved |
+| 12 shards of 45 anchor each other, lose all leaders and rotate all keys | Every checker passes |

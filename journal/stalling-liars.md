@@ -103,7 +103,7 @@ The first runs with consensus threads at nice -10 (`7250b0a`, [busy-hosts.md](bu
 | After two blocks | 17.7, 39.2 s, and 8,278 appends timed out | 7.5, 4.9, 3.2 and 2.3 s | 1.0 s |
 
 The nodes starved the user-space switch, which delivered packets 68 to 77 ms late at p99, on links of 10 to 35 ms. With its threads at nice -20 that fell to 3 to 11 ms, and
-the waits to those in [testing.md](../docs/testing.md#fourteen-stalling-liars-in-a-row). No schedule or limit changed. The bad runs still show a real limit: slow votes before the first lie
+the waits to those [below](#the-result-in-release-020). No schedule or limit changed. The bad runs still show a real limit: slow votes before the first lie
 stretch two terms in full, because the stretch only fades from the third.
 
 A review of the same fixes found four regressions in escalation, each reproduced in the simulator and absent from `0da681c` (`EscalationScenarioTest`). Three let liars depose an
@@ -149,3 +149,21 @@ Liars that save escalated bundles held a member for 15.6 s on real nodes, agains
 12.5 s is the worst that these liars reached in the simulator; it is not a proven bound. Their delays were not tuned to the deadline for later checkpoints. Liars that save entries in
 more than one block, or hand over late instead of stalling, were not measured.
 On an overloaded machine the first two terms alone take 3 to 5 s, because their timeouts are stretched.
+
+## The result in release 0.2.0
+
+[pacemaker.md](pacemaker.md) describes the timeouts that replaced these.
+
+The `stalling-*` schedules with `--wan` are at the limit of P8, and **two of the five miss it**. No other promise was violated, and every append was saved.
+The lies begin about 5 s after the load, on cold JVMs. One run each, on commit `e3c13fc`:
+
+| Liars stall | The shard's pause, s | The longest wait of an honest member, s | Within P8 |
+|---|---|---|---|
+| `before-election` | 6.6 | 7.1 | Yes |
+| `after-election` | 8.7 | 9.4 | Yes |
+| `after-term-start` | 8.9 | 9.6 | Yes |
+| `after-second-block` | 2.4: the liars save their own entries | 13.0 | **No** |
+| `after-escalated-bundles` | 5.1 | 15.6 | **No** |
+
+Runs differ by about a second, so the second and third can miss it too. A liar's term takes about 0.45 s, or 0.65 s if it proposes two blocks.
+The first two terms have the ordinary timeouts and take 2 to 5 s together. The later deadlines follow the measured round of votes.

@@ -10,7 +10,7 @@ import org.balvane.auditlog.format.Hash;
 import org.balvane.auditlog.format.json.GapNotice.Cause;
 import org.balvane.auditlog.gateway.store.Spool;
 
-/** Migrates the cursors of version 0.1.0, which have no fingerprints. Each is deleted in the write that replaces it. */
+/** Migrates the cursors of release 0.2.0, which have no fingerprints. Each is deleted in the write that replaces it. */
 final class LegacyCursors {
     /** {@code headHash} covers the bytes before {@code offset}, up to 4 KiB. */
     private record Cursor(long offset, long line, Hash headHash) {}

@@ -15,7 +15,7 @@ import org.rocksdb.Options;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 
-/** Writes file cursors in the format of version 0.1.0. They hold inode numbers, so no stored copy can serve a test. */
+/** Writes file cursors in the format of release 0.2.0. They hold inode numbers, so no stored copy can serve a test. */
 final class PreviousStore {
     private PreviousStore() {}
 
