@@ -170,7 +170,8 @@ final class CopyDetector {
         FollowedFile predecessor = others.stream()
                 .filter(other -> hadSameName(other, file)
                         && !other.getCursor().headFingerprints.isEmpty())
-                .max(Comparator.comparing(FollowedFile::getModifiedTime)
+                .max(Comparator.comparingLong((FollowedFile other) -> other.getCursor().birthNanos)
+                        .thenComparing(FollowedFile::getModifiedTime)
                         .thenComparingLong(other -> other.getCursor().timeMillis))
                 .orElse(null);
         if (predecessor == null) {

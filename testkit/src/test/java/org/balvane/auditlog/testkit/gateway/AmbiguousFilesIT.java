@@ -59,6 +59,21 @@ class AmbiguousFilesIT {
     }
 
     @Test
+    void comparesATrimmedFileWithItsNewestPredecessorAfterARestart() throws Exception {
+        List<String> records = createRecords("trimmed", 60);
+        FollowedSource source = saveFile("lines", records.subList(0, 50));
+        for (int first = 1; first < 10; first++) {
+            replaceFile(source, records.subList(first, first + 50));
+            gateway.expectEntries(source.name(), records.subList(0, first + 50));
+        }
+
+        gateway.kill();
+        replaceFile(source, records.subList(10, 60));
+
+        gateway.start().expectEntries(source.name(), records);
+    }
+
+    @Test
     void reportsAReplacementThatLacksTheSecondRecord() throws Exception {
         List<String> records = createRecords("edited", 20);
         FollowedSource source = saveFile("lines", records);
