@@ -30,6 +30,10 @@
     <native.classifier>linux-x86_64</native.classifier>
     <prometheus.version>1.10.0</prometheus.version>
     <errorprone.options>-Xplugin:ErrorProne -XepDisableWarningsInGeneratedCode</errorprone.options>
+    <!-- bin/test raises these with the core count. -->
+    <unit.fork.count>1</unit.fork.count>
+    <simulator.thread.count>1</simulator.thread.count>
+    <integration.fork.count>1</integration.fork.count>
     <test.jvm.options>--add-modules=jdk.incubator.vector --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow</test.jvm.options>
   </properties>
 
@@ -144,6 +148,7 @@
         <version>3.6.1</version>
         <configuration>
           <argLine>${test.jvm.options}</argLine>
+          <forkCount>${unit.fork.count}</forkCount>
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
           <systemPropertyVariables>
             <auditlog.root>${maven.multiModuleProjectDirectory}</auditlog.root>

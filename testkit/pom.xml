@@ -8,10 +8,6 @@
   </parent>
   <artifactId>auditlog-testkit</artifactId>
 
-  <properties>
-    <integration.fork.count>1</integration.fork.count>
-  </properties>
-
   <dependencies>
     <dependency>
       <groupId>org.balvane.auditlog</groupId>
@@ -68,10 +64,29 @@
     <finalName>auditlog-testkit</finalName>
     <plugins>
       <plugin>
+        <artifactId>maven-surefire-plugin</artifactId>
+        <configuration>
+          <!-- Simulations share no state and use no real clock, so they run as threads that share compiled code. -->
+          <forkCount>1</forkCount>
+          <properties>
+            <configurationParameters>
+              junit.jupiter.execution.parallel.enabled = true
+              junit.jupiter.execution.parallel.mode.default = concurrent
+              junit.jupiter.execution.parallel.config.executor-service = worker_thread_pool
+              junit.jupiter.execution.parallel.config.strategy = fixed
+              junit.jupiter.execution.parallel.config.fixed.parallelism = ${simulator.thread.count}
+            </configurationParameters>
+          </properties>
+        </configuration>
+      </plugin>
+      <plugin>
         <artifactId>maven-failsafe-plugin</artifactId>
         <configuration>
           <argLine>${test.jvm.options}</argLine>
           <forkCount>${integration.fork.count}</forkCount>
+          <!-- Longest classes first, by the statistics that bin/test writes. -->
+          <runOrder>balanced</runOrder>
+          <runOrderStatisticsFileChecksum>integration</runOrderStatisticsFileChecksum>
           <environmentVariables>
             <AUDITLOG_PORT_RANGE>1${surefire.forkNumber}000-1${surefire.forkNumber}999</AUDITLOG_PORT_RANGE>
           </environmentVariables>
