@@ -35,6 +35,22 @@ sealing session, to learn that the session uses a known tag secret, would meet i
 a false tag, be absent from a "provably complete" answer, and later prove with a disclosure that it had logged the access. So the default
 opens everything, and `--tags-only` gives the speed with a weaker verdict.
 
+Three quarters of that scan's CPU samples were in opening entries. These are the samples of one profile of a million entries before and after
+the changes; verification had 833 and 855.
+
+| Step | Before | Change | After |
+|---|---|---|---|
+| Key derivation | 989 | HKDF-Expand over a reused `Mac`. The JDK's `KDF` looks up a provider in each call | 525 |
+| Decryption | 690 | AWS-LC's AES-GCM. The JDK expands each key in Java | 364 |
+| Comparing tags | 133 | A hash set instead of a list of 46 | 31 |
+| Decompression | 960 | Only the object pool, which now takes one atomic operation each way | 897 |
+
+On ten million entries, CPU time fell from 160 s (one run) to 126 to 130 s, against 32 to 33 s for `verify log`: a factor of 3.9, which still
+misses the goal. A hand-written HMAC over one-shot SHA-256 was expected to save another tenth. It took 18.4 to 18.6 s on a million entries, against
+18.0 to 19.2 s, and was dropped. Decoding only the first bytes of the zstd frame, where the key is, was not built: it needs a second
+decoder, and any disagreement with the library's could hide an entry. A seal version that encrypts the key apart from the data would
+avoid decompression, but only for new entries.
+
 ## Knowing that a copy was verified
 
 | Option | Outcome |

@@ -37,3 +37,12 @@ Exit code 3 must be safe to retry, but a timeout leaves entries in doubt. The co
 beside the receipts before it sends anything, and a rerun resubmits under the same numbers. Only [16 streams](ledger-versions.md#streams-and-revocations) stay reserved for
 reruns, because each uses up one of the member's 1,024 producers. The cost: if another
 plaintext append writes the same lines to a reused stream in between, the rerun takes those as its own.
+
+## Retries that changed their identity
+
+| Problem | Options | Choice |
+|---|---|---|
+| Receipts on a pipe cannot be read back, so a retry stored lines twice | Copy the receipts to the state directory, which an endless input would fill. Or keep only the marker and the digests there, and resubmit from the start | The latter. The state is found by the key and the submitted lines |
+| An input with an edited first line counted as edited only if it repeated half of a sample | Refuse every other input, which blocks a periodic job after one outage. Or refuse any line that was submitted | The latter, with a hash table on disk. A new input that really repeats such a line is refused too |
+| A gateway with a new credential or stream repeated entries that a stopped shard still held | Read the old producer's state, which cannot see a bundle that commits later. Wait for a revocation, which stops delivery. Or finish as the old producer | The last. It costs a copy of the credential in the data directory |
+| Two machines with one credential can sign identical plaintext leaves | Random stream numbers only make it rarer, and use up the quota of 128. A fresh state query only shortens the race | Unsolved. It needs a nonce in the leaf, and so a new ledger version |
