@@ -1,5 +1,7 @@
 # A bare quorum with a slow node
 
+The timeouts below have been replaced; see [pacemaker.md](pacemaker.md).
+
 ## Problem
 
 When 14 members of the full cluster lost power, one shard paused for 10.3 s and went through 17 terms ([full-cluster.md](full-cluster.md#the-fourth-run)). Its quorum needed

@@ -31,7 +31,7 @@ requested 480 copies a second. That is why step 4 has the limit.
 
 ## Notices were a mistake
 
-A second reader broke them in the simulator in three ways. All three violated one rule: a node may complain only about a bundle that it has itself sent to the leader.
+A review by another model broke them in the simulator in three ways. All three violated one rule: a node may complain only about a bundle that it has itself sent to the leader.
 
 - Liars escalated a different producer to each follower. The limit on requests then left every follower with a timer for a bundle that it had never sent.
 - Liars filled the leader's own queue with escalations that conflict with proposed bundles, and the leader took each notice as answered.

@@ -14,7 +14,7 @@ same before and after. Random seeds are lightly loaded, so they do not cover the
 - Other packages keep their state per block in a `BlockTable`, which the tree prunes. `PendingBlock` is read-only outside `safety`.
 - `committed` is set by three methods of `BlockTree`, each of which takes its proof: a quorum of commit votes, `f + 1` final votes, or a checkpoint's signatures.
 
-The plan had six packages. Three more appeared: `runtime` (the context that all share), `leader` (the proposer needs both `mempool` and `dissemination`), and
+Six packages were expected. Three more appeared: `runtime` (the context that all share), `leader` (the proposer needs both `mempool` and `dissemination`), and
 `recovery` with `read`. The last two hold safety arguments but also retransmission timers, so they could not be in a package that has no timing.
 
 ## The code for release 0.1.0

@@ -1,9 +1,9 @@
-# Where the consensus rules differ from the design
+# Consensus rules that changed during the implementation
 
 The parts of a replica are level-triggered: an event records a fact, and then each part acts on the state. No step depends on the
 order in which votes, headers and payloads arrive. The first 26,000 simulated runs found one bug; [simulator.md](simulator.md) has all of them.
 
-| Rule | Design | Built | Reason |
+| Rule | First idea | Built | Reason |
 |---|---|---|---|
 | Commit votes | Count for one block | Also count for its ancestors of the same term | Votes travel as datagrams, and the next vote replaces a lost one. The voter's lock is at or above those ancestors. Model-checked |
 | Commit by signatures | `q` checkpoint signatures | `f + 1` | Liars could otherwise hand some honest nodes a checkpoint early, so that the rest never see `q` commit votes |

@@ -1,7 +1,7 @@
 # One signature per producer and block
 
 **Problem.** A leader must not be able to forge, alter, repeat or skip a producer's entry, and checking one signature per entry would
-take 0.5 to 0.8 of a core on every node at peak. The design linked each *bundle* to the previous one by hash.
+take 0.5 to 0.8 of a core on every node at peak. The first idea was to link each *bundle* to the previous one by hash.
 
 | Option | Cost | Verdict |
 |---|---|---|
@@ -17,5 +17,5 @@ The payload hash follows the same idea. It covers each bundle's last leaf hash i
 Chunks are decoded without checking their Merkle paths, since the payload hash checks the result; paths are checked only to assign
 blame. A follower thus makes one hash pass over the bytes instead of three. Neither saving was measured against a build without it.
 
-The design named protobuf for unsigned envelopes. Signed structures need a canonical codec anyway, and it slices large payloads without
+Protobuf was the first choice for unsigned envelopes. Signed structures need a canonical codec anyway, and it slices large payloads without
 copying, so it serves both.

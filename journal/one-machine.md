@@ -11,7 +11,7 @@ figure is one run. The host's other tenants took up to 25% of the CPU time in so
 | Limit | Evidence |
 |---|---|
 | The compiler | Each JVM spends 8 to 16 CPU-seconds compiling: 11 to 22 s of the whole machine. Until then SHA-256 runs at a tenth of its speed |
-| Signatures | One check takes about 80 µs with both threads of a core busy, not the 40 that the plan assumed. There are about 105 per block and node |
+| Signatures | One check takes about 80 µs with both threads of a core busy, not the 40 first assumed. There are about 105 per block and node |
 | The disk | 45 writers with `dd oflag=direct,dsync` get 2.0 to 2.5 GB/s for 14 GB and then 514 to 571 MB/s. Peak load needs 630 MB/s, so long runs end disk-bound with the CPUs 50 to 60% idle |
 
 ## Changes

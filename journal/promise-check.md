@@ -3,8 +3,8 @@
 ## Problem
 
 Testkit's checkers were written with the product, and verify with the product's own code. A mistake in a shared encoder, in the quorum
-rule or in the reading of a promise would pass both. Their clients also sit outside every partition. The check had to come from someone who
-wrote none of it, use only the documented interfaces, and work on 45 machines from which only 64 MiB can be collected.
+rule or in the reading of a promise would pass both. Their clients also sit outside every partition. The check had to share
+none of that code, use only the documented interfaces, and work on 45 machines without collecting their logs.
 
 ## Options
 

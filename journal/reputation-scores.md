@@ -7,7 +7,7 @@ only the last section holds timings.
 
 ## When a verdict applies
 
-The design judged a window two windows after it closed, so that liars who report first could not crowd out honest
+The first idea was to judge a window two windows after it closed, so that liars who report first could not crowd out honest
 reports. But a majority cannot be overturned by later reports, so waiting adds nothing. A verdict now applies at the
 report that completes its majority, and late reports still count for two windows. A lagging leader is replaced after 3
 windows instead of 5, which leaves room in the 15 s target. The state keeps two counters per member and window instead of

@@ -3,7 +3,7 @@
 ## Problem
 
 Nodes and third-party verifiers must accept exactly the same signatures, or a member could craft a checkpoint that one accepts and another
-rejects. The design assumed that AWS-LC applies the same rule as Go.
+rejects. The first assumption was that AWS-LC applies the same rule as Go.
 
 ## What a differential test found
 

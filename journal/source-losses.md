@@ -29,7 +29,7 @@ Files are now ordered by their last known modification time.
 
 ## Copies that are not whole
 
-The first design compared a file with the others once, from offset 0. A second reader tried other kinds of copy on a real gateway:
+The first design compared a file with the others once, from offset 0. A review by another model tried other kinds of copy on a real gateway:
 
 | Case | Saved twice at first | Now |
 |---|---|---|

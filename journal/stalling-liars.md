@@ -1,5 +1,7 @@
 # Fourteen stalling liars in a row
 
+The timeouts below have been replaced; see [pacemaker.md](pacemaker.md).
+
 ## Problem
 
 Liars that answer and then stall cost a timeout each. The ring is public, so 14 neighbors can be chosen. The aim was 10 s.
@@ -151,8 +153,6 @@ more than one block, or hand over late instead of stalling, were not measured.
 On an overloaded machine the first two terms alone take 3 to 5 s, because their timeouts are stretched.
 
 ## The result in release 0.2.0
-
-[pacemaker.md](pacemaker.md) describes the timeouts that replaced these.
 
 The `stalling-*` schedules with `--wan` are at the limit of P8, and **two of the five miss it**. No other promise was violated, and every append was saved.
 The lies begin about 5 s after the load, on cold JVMs. One run each, on commit `e3c13fc`:
