@@ -55,6 +55,7 @@ import org.balvane.auditlog.consensus.pacemaker.HandoverPolicy;
 import org.balvane.auditlog.consensus.pacemaker.Pacemaker;
 import org.balvane.auditlog.consensus.pacemaker.Reporter;
 import org.balvane.auditlog.consensus.pacemaker.Retransmitter;
+import org.balvane.auditlog.consensus.pacemaker.StragglerDetector;
 import org.balvane.auditlog.consensus.pacemaker.Timeouts;
 import org.balvane.auditlog.consensus.pacemaker.VoteRequester;
 import org.balvane.auditlog.consensus.progress.Debouncer;
@@ -66,6 +67,7 @@ import org.balvane.auditlog.consensus.progress.ProgressTracker;
 import org.balvane.auditlog.consensus.read.FreshnessCheck;
 import org.balvane.auditlog.consensus.recovery.Recovery;
 import org.balvane.auditlog.consensus.runtime.Context;
+import org.balvane.auditlog.consensus.safety.BlockKey;
 import org.balvane.auditlog.consensus.safety.BlockTable;
 import org.balvane.auditlog.consensus.safety.BlockTree;
 import org.balvane.auditlog.consensus.safety.BlockValidator;
@@ -150,6 +152,7 @@ public final class Replica {
     private final Recovery recovery;
     private final Elector elector;
     private final Pacemaker pacemaker;
+    private final StragglerDetector stragglers;
     private final BundlePool pool;
     private final Forwarder forwarder;
     private final Proposer proposer;
@@ -185,7 +188,7 @@ public final class Replica {
         equivocations = new EquivocationDetector(context, tree, convictions);
         equivocations.loadHeaders(stored.retainedHeaders());
         headers = new HeaderRegistry(context, convictions, equivocations);
-        server = new BlockServer(context, peers, tree, headers, uplink::hasRoom);
+        server = new BlockServer(context, peers, tree, headers, uplink::hasRoom, timeouts::getTransferMillis);
         status = new StatusExchange(context, peers, tree, votes, head, server);
         validator = new BlockValidator(context, tree);
         BlockTable<ChunkState> chunkStates = tree.createTable(ChunkState::new);
@@ -202,6 +205,7 @@ public final class Replica {
                 new ChunkRepairer(context, peers, tree, votes, estimator, timeouts, redundancy, chunkStates),
                 new EarlyBlocks(context, votes, receiver));
         committer = new Committer(context, tree, head, this::recordCommit, this::onCheckpoint);
+        stragglers = new StragglerDetector(context, peers, progress, tree, head, committer, timeouts);
         stateSync = new StateSync(context, peers, estimator, tree, votes, head, committer, dissemination::isReceiving);
 
         prepareTally = new PrepareTally(context, peers, tree, votes, head, headers, status::probe);
@@ -312,6 +316,20 @@ public final class Replica {
         }
         progress.recordMessage(sender);
         estimator.recordReceived(sender, message);
+        if (message.isRequest()) {
+            uplink.serveRequest(sender, () -> routeMessage(sender, message));
+        } else {
+            routeMessage(sender, message);
+        }
+
+        if (tree.getBlocks().size() < MIN_DEFERRING_BLOCK_COUNT) {
+            context.finishEvent();
+        } else {
+            context.finishEventLater();
+        }
+    }
+
+    private void routeMessage(int sender, Message message) {
         // Requests change nothing, and the frequent messages mark a change themselves when they cross a threshold.
         switch (message) {
             case DisseminationMessage part -> dissemination.onMessage(sender, part);
@@ -336,11 +354,6 @@ public final class Replica {
                 onStateMessage(sender, message);
                 context.markChanged();
             }
-        }
-        if (tree.getBlocks().size() < MIN_DEFERRING_BLOCK_COUNT) {
-            context.finishEvent();
-        } else {
-            context.finishEventLater();
         }
     }
 
@@ -518,10 +531,15 @@ public final class Replica {
         context.selectSigner();
         equivocations.tick();
         estimator.recordTick(context.getTimeMillis());
-        health.tick();
+        boolean isQuorumCatchingUp = stragglers.isQuorumCatchingUp();
+        health.tick(isQuorumCatchingUp);
+        if (isQuorumCatchingUp) {
+            progress.recordStall();
+        }
+        progress.recordCertified(BlockKey.of(head.getHeader().computeId()));
         progress.update(head.getHeight(), health.getUnpausedMillis(), estimator.getPeerHopMillis());
         progress.getPeers(PeerState.UNREACHABLE).forEach(estimator::discardSample);
-        estimator.update(progress.getPeers(PeerState.CURRENT), context.getWorkMillis());
+        estimator.update(progress.getQuorumCandidates(), context.getWorkMillis());
         uplink.tick();
         lagging.update(progress.classify(tree.getRootHeight()) != PeerState.CURRENT);
         retransmitter.tick();
@@ -537,6 +555,7 @@ public final class Replica {
     private void recordCommit(List<PendingBlock> chain) {
         chain.reversed().forEach(redundancy::recordCommit);
         window.recordCommit(chain);
+        chain.forEach(block -> progress.recordCertified(block.getKey()));
     }
 
     private void onTermChange() {

@@ -17,11 +17,12 @@ final class SendQueue {
     /** For one peer and priority. The windows keep honest traffic below it. */
     private static final long MAX_QUEUE_BYTES = Limits.MAX_PAYLOAD_BYTES;
 
-    record Item(int recipient, Message message) {}
+    record Item(int recipient, Message message, Priority priority) {}
 
     private static final class PeerQueue {
         final Deque<Item> items = new ArrayDeque<>();
         long byteCount;
+        long turnBytes;
     }
 
     /** By priority: the peers that have messages waiting, in the order of their turns. */
@@ -30,10 +31,13 @@ final class SendQueue {
             .limit(Priority.values().length)
             .toList();
 
+    /** The longest reply with history since none was waiting. A turn lasts as long, so long replies gain a peer nothing. */
+    private long catchUpTurnBytes;
+
     /** Drops {@code message} if the queue is full or holds it already: a repeated request must not add traffic. */
-    void add(int recipient, Message message) {
-        PeerQueue queue = getQueues(message.getPriority()).computeIfAbsent(recipient, _ -> new PeerQueue());
-        Item item = new Item(recipient, message);
+    void add(int recipient, Message message, Priority priority) {
+        PeerQueue queue = getQueues(priority).computeIfAbsent(recipient, _ -> new PeerQueue());
+        Item item = new Item(recipient, message, priority);
         if (queue.byteCount < MAX_QUEUE_BYTES && !queue.items.contains(item)) {
             queue.items.add(item);
             queue.byteCount += message.estimateWireBytes();
@@ -47,13 +51,26 @@ final class SendQueue {
             if (next != null) {
                 PeerQueue queue = next.getValue();
                 Item item = queue.items.remove();
-                queue.byteCount -= item.message().estimateWireBytes();
-                if (!queue.items.isEmpty()) {
+                int byteCount = item.message().estimateWireBytes();
+                queue.byteCount -= byteCount;
+                queue.turnBytes += byteCount;
+                boolean isCatchUp = item.priority() == Priority.CATCH_UP;
+                catchUpTurnBytes = Math.max(catchUpTurnBytes, isCatchUp ? byteCount : 0);
+                if (queue.items.isEmpty()) {
+                    return item;
+                }
+
+                if (isCatchUp && queue.turnBytes < catchUpTurnBytes) {
+                    peerQueues.putFirst(next.getKey(), queue);
+                } else {
+                    queue.turnBytes = 0;
                     peerQueues.put(next.getKey(), queue);
                 }
                 return item;
             }
         }
+
+        catchUpTurnBytes = 0;
         return null;
     }
 

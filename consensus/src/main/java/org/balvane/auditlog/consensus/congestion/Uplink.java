@@ -30,6 +30,7 @@ public final class Uplink {
     private final NetworkEstimator estimator;
     private final CongestionController controller;
     private final SendQueue queue = new SendQueue();
+    private final ReplyShares replyShares;
     private double creditBytes;
     private double unpaidControlBytes;
     private long creditedMillis = Context.NEVER;
@@ -38,6 +39,20 @@ public final class Uplink {
     private long roundStartMillis;
     private long roundBytes;
 
+    /** The part of {@link #roundBytes} that had the lowest priority, and so took only what the shard left unused. */
+    private long roundSpareBytes;
+
+    private boolean isMostlySpare;
+
+    /** Whether the last congestion showed on the paths to most peers. */
+    private boolean isCongestionLocal;
+
+    /** The peer whose request is being answered, or -1. */
+    private int requester = -1;
+
+    /** Decided once per request, so that an answer in several messages is sent whole or not at all. */
+    private boolean isControlShareUsedUp;
+
     public Uplink(Context context, ReplicaHost host, BlockTree tree, Peers peers, NetworkEstimator estimator) {
         this.context = context;
         this.host = host;
@@ -45,10 +60,26 @@ public final class Uplink {
         this.peers = peers;
         this.estimator = estimator;
         this.controller = new CongestionController();
+        this.replyShares = new ReplyShares(context.getCommittee().getMemberCount());
+    }
+
+    /** Charges what {@code handler} sends to {@code member} to that peer's share. Repairs for one peer always are. */
+    public void serveRequest(int member, Runnable handler) {
+        requester = member;
+        isControlShareUsedUp = replyShares.isUsedUp(member, Priority.CONTROL, context.getTimeMillis());
+        handler.run();
+        requester = -1;
     }
 
     public void send(MemberSet recipients, Message message) {
-        if (message.getPriority() == Priority.CONTROL) {
+        int peer = recipients.size() == 1 ? recipients.toArray()[0] : -1;
+        if (peer >= 0 && (message.getPriority() == Priority.CATCH_UP || !tryChargeReply(peer, message))) {
+            // A control reply would be outdated after waiting, and its request is repeated.
+            if (message.getPriority() != Priority.CONTROL) {
+                queue.add(peer, message, Priority.CATCH_UP);
+                drainQueue();
+            }
+        } else if (message.getPriority() == Priority.CONTROL) {
             transmit(recipients, message);
             // A heartbeat that leaves with a vote shares its packet.
             if (message instanceof Commit && recipients.equals(context.others)) {
@@ -62,7 +93,7 @@ public final class Uplink {
             for (int offset = 1; offset < memberCount; offset++) {
                 int member = (context.self + offset) % memberCount;
                 if (recipients.contains(member)) {
-                    queue.add(member, message);
+                    queue.add(member, message, message.getPriority());
                 }
             }
             drainQueue();
@@ -71,8 +102,11 @@ public final class Uplink {
 
     public void tick() {
         long now = context.getTimeMillis();
-        PathSample sample = estimator.findSample(roundStartMillis);
+        PathSample sample = estimator.findSample(roundStartMillis, now);
         if (sample != null && now > roundStartMillis) {
+            if (controller.isCongested(sample)) {
+                isCongestionLocal = estimator.isQueueOnMostPaths();
+            }
             // The next sample must show the effect of a decrease, and not its cause again.
             estimator.startSample(
                     controller.finishRound(
@@ -84,7 +118,9 @@ public final class Uplink {
                             ? now
                             : 0);
             roundStartMillis = now;
+            isMostlySpare = 2 * roundSpareBytes > roundBytes;
             roundBytes = 0;
+            roundSpareBytes = 0;
         }
         sendHeartbeats(tree.getBlocks().isEmpty() ? IDLE_HEARTBEAT_MILLIS : 2 * Context.TICK_MILLIS);
     }
@@ -94,9 +130,9 @@ public final class Uplink {
         return controller.getRate();
     }
 
-    /** Returns whether this node sends about as much as the paths to the quorum carry. */
+    /** Returns whether the shard's load needs about as much as the paths to the quorum carry. */
     public boolean isSaturated() {
-        return controller.isSaturated();
+        return controller.isSaturated() && !isMostlySpare;
     }
 
     /** Returns whether the path to {@code member}, which need not belong to the quorum, is congested. */
@@ -117,6 +153,7 @@ public final class Uplink {
     /** Returns whether this link is saturated, while a whole quorum without this node has met no limit near its rate. */
     public boolean isNarrow() {
         return isSaturated()
+                && isCongestionLocal
                 && estimator.countPeers(heartbeat -> heartbeat.pacingRate() > NARROW_LINK_FACTOR * getRate())
                         >= context.getQuorum();
     }
@@ -124,6 +161,21 @@ public final class Uplink {
     /** Returns the bytes per millisecond that every node of the quorum can send. */
     public long getQuorumRate() {
         return Math.max(1, Math.min(getRate(), estimator.getPeerPacingRate()));
+    }
+
+    /** Returns false if {@code message} is a reply beyond the share of {@code peer}. */
+    private boolean tryChargeReply(int peer, Message message) {
+        Priority priority = message.getPriority();
+        if (peer != requester && priority != Priority.REPAIR) {
+            return true;
+        }
+
+        long now = context.getTimeMillis();
+        if (priority == Priority.CONTROL ? isControlShareUsedUp : replyShares.isUsedUp(peer, priority, now)) {
+            return false;
+        }
+        replyShares.chargeReply(peer, message, getRate(), now);
+        return true;
     }
 
     private void drainQueue() {
@@ -134,6 +186,8 @@ public final class Uplink {
             }
             if (!peers.isRedundant(item.recipient(), item.message())) {
                 transmit(MemberSet.of(item.recipient()), item.message());
+                roundSpareBytes +=
+                        item.priority() == Priority.CATCH_UP ? item.message().estimateWireBytes() : 0;
             }
         }
         if (!isDrainScheduled && !queue.isEmpty()) {
@@ -169,6 +223,7 @@ public final class Uplink {
             creditBytes -= (double) byteCount;
         }
 
+        estimator.recordSent(recipients, message);
         host.send(recipients, message);
     }
 
@@ -181,12 +236,7 @@ public final class Uplink {
                 transmit(
                         MemberSet.of(member),
                         estimator.createHeartbeat(
-                                member,
-                                now,
-                                tree.getRootHeight(),
-                                workMillis,
-                                controller.getRate(),
-                                controller.isSaturated()));
+                                member, now, tree.getRootHeight(), workMillis, controller.getRate(), isSaturated()));
             }
         }
     }

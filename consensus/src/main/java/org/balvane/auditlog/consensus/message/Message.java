@@ -82,6 +82,23 @@ public sealed interface Message extends Encodable
         return Priority.CONTROL;
     }
 
+    /** Returns whether its sender can use it to draw replies at will. */
+    default boolean isRequest() {
+        return switch (this) {
+            case Status _,
+                    VoteRequest _,
+                    LockRequest _,
+                    RecoveryRequest _,
+                    ForwardRequest _,
+                    ChunkRequest _,
+                    HeaderRequest _,
+                    RangeRequest _,
+                    PayloadRequest _,
+                    SnapshotRequest _ -> true;
+            default -> false;
+        };
+    }
+
     /** Returns the length of the entries or the chunk that it carries. */
     default int getDataLength() {
         return 0;

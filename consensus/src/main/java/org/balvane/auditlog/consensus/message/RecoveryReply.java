@@ -29,6 +29,11 @@ public record RecoveryReply(
     }
 
     @Override
+    public int getDataLength() {
+        return encode().length();
+    }
+
+    @Override
     public void writeTo(Encoder encoder) {
         encoder.writeI64(nonce)
                 .writeBoolean(intact)

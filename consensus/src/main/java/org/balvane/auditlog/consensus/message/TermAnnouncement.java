@@ -11,6 +11,11 @@ public record TermAnnouncement(TermProof proof) implements Message {
     }
 
     @Override
+    public int getDataLength() {
+        return encode().length();
+    }
+
+    @Override
     public void writeTo(Encoder encoder) {
         encoder.write(TermProof.CODEC.tag(proof));
     }

@@ -127,7 +127,7 @@ public final class HandoverPolicy {
 
     /** Most members reach their quorum, and sync, in under half of this node's time and by a noticeable margin. */
     private boolean isSlow() {
-        long limitMillis = estimator.getHopMillis() / 2 - Context.TICK_MILLIS;
+        long limitMillis = estimator.computeOwnHopMillis(context.getWorkMillis()) / 2 - Context.TICK_MILLIS;
         return 2 * estimator.countPeers(heartbeat -> heartbeat.hopMillis() < limitMillis)
                 > context.getCommittee().getMemberCount();
     }

@@ -1,12 +1,11 @@
 package org.balvane.auditlog.consensus.progress;
 
 import org.balvane.auditlog.consensus.runtime.Context;
-import org.balvane.auditlog.consensus.safety.CertifiedHead;
 
 /**
  * The clock of every timer that can end a term. It stops while this node could not have seen progress under any
- * leader: while its process is paused, its disk is stalled, or it hears less than a quorum. A stall that hits every
- * node alike therefore starts no election.
+ * leader: while its process is paused, its disk is stalled, it hears less than a quorum, or the quorum is catching up.
+ * A stall that hits every node alike therefore starts no election.
  */
 public final class HealthClock {
     private static final long STALLED_WRITE_MILLIS = 250;
@@ -42,7 +41,8 @@ public final class HealthClock {
         return rejoinedMillis;
     }
 
-    public void tick() {
+    /** {@code isQuorumCatchingUp} tells that the next block waits for nodes that are behind. */
+    public void tick(boolean isQuorumCatchingUp) {
         long now = context.getTimeMillis();
         long elapsedMillis = Math.min(now - previousTickMillis, 2 * Context.TICK_MILLIS);
         previousTickMillis = now;
@@ -52,13 +52,8 @@ public final class HealthClock {
             rejoinedMillis = healthyMillis;
         }
         running = hearsQuorum && context.getOldestWriteAgeMillis() < STALLED_WRITE_MILLIS;
-        if (running) {
+        if (running && !isQuorumCatchingUp) {
             healthyMillis += elapsedMillis;
         }
-    }
-
-    /** Returns whether checkpoints have paused, so that the quorum may be waiting for this node. */
-    public boolean isStalled(CertifiedHead head) {
-        return healthyMillis - head.getAdvancedHealthMillis() >= 4 * Context.TICK_MILLIS;
     }
 }

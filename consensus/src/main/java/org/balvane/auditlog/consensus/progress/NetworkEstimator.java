@@ -14,7 +14,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Measures delay and loss with heartbeats. Each figure is that of the quorum: of the worst peer among the best q - 1.
- * Faulty peers, the leader included, can therefore move it only within the range of the honest peers' figures.
+ * Faulty peers, the leader included, can therefore move it only within the range of the honest peers' figures. That
+ * holds only if the choice is among all reachable peers: without one that lags, f faulty ones would decide the figure.
  */
 public final class NetworkEstimator {
     /** A longer delay is a pause or an outage, which says nothing about the next message. */
@@ -33,6 +34,8 @@ public final class NetworkEstimator {
     private final int quorum;
     private final PeerPath[] paths;
     private final LoopDelayMeter ownLoopDelay = new LoopDelayMeter();
+    private final int faultLimit;
+    private final DeliveryEstimator delivery;
     private MemberSet peers = MemberSet.EMPTY;
     private long hopMillis;
     private long peerHopMillis;
@@ -43,6 +46,8 @@ public final class NetworkEstimator {
     public NetworkEstimator(int memberCount, int quorum, long bootId) {
         this.bootId = bootId;
         this.quorum = quorum;
+        this.faultLimit = memberCount - quorum;
+        this.delivery = new DeliveryEstimator(memberCount, faultLimit);
         this.paths = new PeerPath[memberCount];
 
         Arrays.setAll(paths, _ -> new PeerPath());
@@ -50,6 +55,13 @@ public final class NetworkEstimator {
 
     public void recordTick(long nowMillis) {
         ownLoopDelay.recordTick(nowMillis);
+    }
+
+    public void recordSent(MemberSet recipients, Message message) {
+        int byteCount = message.estimateWireBytes();
+        for (int recipient : recipients) {
+            delivery.recordSent(recipient, byteCount);
+        }
     }
 
     public void recordReceived(int sender, Message message) {
@@ -136,6 +148,18 @@ public final class NetworkEstimator {
         return paths[member].getRoundTripMillis();
     }
 
+    /** Like {@link #getHopMillis} for the median peer, without its work. Faulty peers and a few slow ones cannot raise it. */
+    public long computeOwnHopMillis(long ownWorkMillis) {
+        return Math.min(
+                MAX_HOP_MILLIS, selectValue((peers.size() + 1) / 2, PeerPath::getRoundTripMillis) / 2 + ownWorkMillis);
+    }
+
+    /** Returns whether half of the quorum's queue shows on more paths than the faulty peers and one narrow link explain. */
+    public boolean isQueueOnMostPaths() {
+        int rank = Math.max(1, peers.size() - Math.max(peers.size() / 2, faultLimit + 1));
+        return 2 * selectValue(rank, PeerPath::getQueueMillis) >= selectQuorumValue(PeerPath::getQueueMillis);
+    }
+
     /** Returns the figures of the path to {@code member} alone. */
     public PathSample getSample(int member) {
         return paths[member].getLastSample();
@@ -160,7 +184,7 @@ public final class NetworkEstimator {
     }
 
     /** Returns a sample once the quorum has reported on messages sent at {@code sinceMillis} or later, or else null. */
-    public @Nullable PathSample findSample(long sinceMillis) {
+    public @Nullable PathSample findSample(long sinceMillis, long nowMillis) {
         if (peers.isEmpty() || -selectQuorumValue(path -> -path.getMeasuredMillis()) < sinceMillis) {
             return null;
         }
@@ -178,22 +202,27 @@ public final class NetworkEstimator {
                         MAX_HOP_MILLIS),
                 best.stream().mapToDouble(PeerPath::getLossRate).average().orElseThrow(),
                 selectQuorumValue(PeerPath::getPacketCount) * best.size(),
-                Arrays.stream(paths).mapToDouble(PeerPath::getDeliveryRate).sum(),
+                delivery.sumRates(peers, member -> paths[member].getDeliveryRate(), nowMillis - sinceMillis),
                 selectQuorumValue(PeerPath::getRoundTripMillis));
     }
 
     /** Begins the next sample, without the messages that were sent before {@code startMillis}. */
     public void startSample(long startMillis) {
         Arrays.stream(paths).forEach(path -> path.startSample(startMillis));
+        delivery.startSample();
     }
 
-    /** Returns the (q - 1)th smallest value, or the largest if there are fewer peers, or 0 if there are none. */
     private long selectQuorumValue(ToLongFunction<PeerPath> getValue) {
+        return selectValue(quorum - 1, getValue);
+    }
+
+    /** Returns the value at {@code rank}, from 1 for the smallest; the largest if there are fewer peers, or 0 if there are none. */
+    private long selectValue(int rank, ToLongFunction<PeerPath> getValue) {
         int[] members = peers.toArray();
         long[] values = new long[members.length];
         Arrays.setAll(values, index -> getValue.applyAsLong(paths[members[index]]));
         Arrays.sort(values);
-        return values.length == 0 ? 0 : values[Math.min(quorum - 1, values.length) - 1];
+        return values.length == 0 ? 0 : values[Math.min(rank, values.length) - 1];
     }
 
     private static long getClaim(PeerPath path, ToLongFunction<Heartbeat> getField, long defaultValue) {

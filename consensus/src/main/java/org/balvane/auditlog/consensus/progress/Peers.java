@@ -11,6 +11,7 @@ import org.balvane.auditlog.consensus.message.Message;
 import org.balvane.auditlog.consensus.message.PayloadReply;
 import org.balvane.auditlog.consensus.message.Prepare;
 import org.balvane.auditlog.consensus.runtime.Context;
+import org.balvane.auditlog.consensus.safety.BlockKey;
 import org.balvane.auditlog.consensus.safety.CertifiedHead;
 import org.balvane.auditlog.consensus.safety.PeerClaims;
 import org.balvane.auditlog.format.BlockId;
@@ -21,7 +22,8 @@ import org.jspecify.annotations.Nullable;
 /** What this node has heard from each peer. All of it is unproven and steers only timing and the choice of sources. */
 public final class Peers implements PeerClaims {
 
-    private static final long SERVED_BURST_MILLIS = 500;
+    /** A peer may draw its replies this far ahead of its budget. */
+    public static final long SERVED_BURST_MILLIS = 500;
 
     /** The state of one peer. */
     public static final class Peer {
@@ -31,6 +33,9 @@ public final class Peers implements PeerClaims {
 
         /** The block that it last claimed to hold, by a commit vote or a prepare vote that is not early. */
         private @Nullable BlockId newestHeld;
+
+        /** Likewise, by a prepare vote alone. Commit votes trail these, and do not take them back. */
+        private @Nullable BlockId lastPrepared;
 
         public long committedHeight;
         public long probedMillis = Context.NEVER;
@@ -98,23 +103,25 @@ public final class Peers implements PeerClaims {
     @Override
     public void recordPrepare(int voter, Prepare vote, boolean holdsBlock) {
         Peer peer = peers.get(voter);
-        progress.recordVote(voter, vote.block().height(), head.getHeight());
+        progress.recordVote(voter, BlockKey.of(vote.block()), head.getHeight());
         if (peer.newestPrepare == null || vote.block().isAfter(peer.newestPrepare.block())) {
             peer.newestPrepare = vote;
         }
         if (holdsBlock) {
             peer.newestHeld = vote.block();
+            peer.lastPrepared = vote.block();
         }
     }
 
     @Override
     public void recordCommit(int voter, BlockId block) {
-        peers.get(voter).newestHeld = block;
+        Peer peer = peers.get(voter);
+        peer.newestHeld = peer.lastPrepared != null && peer.lastPrepared.isAfter(block) ? peer.lastPrepared : block;
     }
 
     @Override
     public void recordCheckpointVote(int voter, Checkpoint checkpoint, long committedHeight) {
-        progress.recordVote(voter, checkpoint.height(), head.getHeight());
+        progress.recordVote(voter, new BlockKey(checkpoint.height(), checkpoint.headerHash()), head.getHeight());
         peers.get(voter).committedHeight = committedHeight;
     }
 
@@ -142,6 +149,7 @@ public final class Peers implements PeerClaims {
         if (peer.hasRestartedSince(bootId)) {
             progress.recordRestart(member);
             peer.newestHeld = null;
+            peer.lastPrepared = null;
         }
         peer.recordBootId(bootId);
         peer.committedHeight = committedHeight;

@@ -7,6 +7,7 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.LongSupplier;
 import org.balvane.auditlog.consensus.runtime.Context;
+import org.balvane.auditlog.consensus.safety.BlockKey;
 import org.balvane.auditlog.format.MemberSet;
 
 /** The one definition of lag: classifies each node, this one included, by the heights that it has claimed. */
@@ -25,7 +26,7 @@ public final class ProgressTracker {
     private final long[] heardMillis;
     private final boolean[] isDisconnected;
     private final long[] reachedHeights;
-    private final long[] votedHeights;
+    private final VoteMatcher votes;
     private final MemberSet others;
     private final LongSupplier clock;
     private final Map<PeerState, MemberSet> peersByState = new EnumMap<>(PeerState.class);
@@ -37,10 +38,16 @@ public final class ProgressTracker {
     private long unpausedMillis;
     private long repairMillis;
 
+    /** The checkpoint at which the shard last stalled. */
+    private long stalledHeight;
+
+    /** The peers that have not voted in time for any block since then. */
+    private MemberSet nonVoters = MemberSet.EMPTY;
+
     public ProgressTracker(int memberCount, int self, LongSupplier clock) {
         this.heardMillis = new long[memberCount];
         this.reachedHeights = new long[memberCount];
-        this.votedHeights = new long[memberCount];
+        this.votes = new VoteMatcher(memberCount);
         this.isDisconnected = new boolean[memberCount];
         this.others = MemberSet.ofAll(memberCount).without(self);
         this.clock = clock;
@@ -61,10 +68,15 @@ public final class ProgressTracker {
         return isDisconnected[member];
     }
 
-    /** Like {@link #recordHeight}. Only votes count toward a score. */
-    public void recordVote(int member, long claimedHeight, long provenHeight) {
-        recordHeight(member, claimedHeight, provenHeight);
-        votedHeights[member] = Math.max(votedHeights[member], Math.min(claimedHeight, provenHeight + 1));
+    /** Like {@link #recordHeight}. Only votes for blocks that are or become certified count toward a score. */
+    public void recordVote(int member, BlockKey block, long provenHeight) {
+        recordHeight(member, block.height(), provenHeight);
+        votes.recordVote(member, block);
+    }
+
+    /** Takes a block that has a checkpoint, or is an ancestor of one. */
+    public void recordCertified(BlockKey block) {
+        votes.recordCertified(block);
     }
 
     /** Credits a claim of {@code member}, but never beyond the block after {@code provenHeight}. */
@@ -93,6 +105,19 @@ public final class ProgressTracker {
                 && classify(certifiedMillisByHeight.firstKey()) == PeerState.CATCHING_UP) {
             certifiedMillisByHeight.pollFirstEntry();
         }
+        if (!certifiedMillisByHeight.isEmpty()) {
+            votes.removeBelow(certifiedMillisByHeight.firstKey());
+        }
+        if (computeLagMillis(certifiedHeight - 1) > SILENCE_MILLIS) {
+            recordStall();
+        }
+        for (int member : nonVoters) {
+            long votedHeight = votes.getVotedHeight(member);
+            if (votedHeight > stalledHeight && classify(votedHeight) == PeerState.CURRENT) {
+                nonVoters = nonVoters.without(member);
+            }
+        }
+
         peersByState.clear();
         for (int member : others) {
             peersByState.merge(
@@ -100,6 +125,27 @@ public final class ProgressTracker {
                     MemberSet.of(member),
                     MemberSet::union);
         }
+    }
+
+    /** Notes that the shard waits for more votes than the current peers cast. */
+    public void recordStall() {
+        stalledHeight = certifiedHeight;
+        nonVoters = others;
+    }
+
+    /**
+     * Returns the peers among which the quorum's delays and rates are measured. Lagging peers belong to them, or else f
+     * faulty ones would decide every figure. But once the shard has resumed after a stall, peers that have still not voted
+     * do not: their figures, which may be false, would hide those of the slower nodes on which the shard now depends.
+     */
+    public MemberSet getQuorumCandidates() {
+        MemberSet candidates = getReachable();
+        for (int member : nonVoters) {
+            if (classify(Math.max(stalledHeight, votes.getVotedHeight(member))) != PeerState.CURRENT) {
+                candidates = candidates.without(member);
+            }
+        }
+        return candidates;
     }
 
     /** Returns the peers that were in {@code state} at the last {@link #update}. */
@@ -117,7 +163,7 @@ public final class ProgressTracker {
 
     /** Returns the age of the oldest checkpoint that {@code member} has not voted for, or a lower bound above {@link #MAX_LAG_MILLIS}. */
     public long getLagMillis(int member) {
-        return computeLagMillis(votedHeights[member]);
+        return computeLagMillis(votes.getVotedHeight(member));
     }
 
     public boolean isReachable(int member) {

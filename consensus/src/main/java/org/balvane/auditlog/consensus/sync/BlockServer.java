@@ -7,6 +7,7 @@ import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
 import java.util.function.IntPredicate;
+import java.util.function.LongUnaryOperator;
 import org.balvane.auditlog.consensus.congestion.Uplink;
 import org.balvane.auditlog.consensus.message.HeaderReply;
 import org.balvane.auditlog.consensus.message.HeaderRequest;
@@ -29,15 +30,20 @@ import org.balvane.auditlog.format.CertifiedHeader;
 import org.balvane.auditlog.format.CertifiedRange;
 import org.balvane.auditlog.format.MemberSet;
 import org.balvane.auditlog.format.SignedHeader;
+import org.balvane.auditlog.format.Snapshot;
 import org.jspecify.annotations.Nullable;
 
 /** Answers peers' requests for headers, payloads and snapshots. */
 public final class BlockServer {
+    /** Encoding snapshots takes at most one part in this many of the replica's thread. */
+    private static final int SNAPSHOT_TIME_DIVISOR = 4;
+
     private final Context context;
     private final Peers peers;
     private final BlockTree tree;
     private final HeaderRegistry headers;
     private final IntPredicate hasRoom;
+    private final LongUnaryOperator getTransferMillis;
     private final Deque<BlockHeader> recentHeaders = new ArrayDeque<>();
     private final ReadQueue<Read> reads;
     private final long[] snapshotSentMillis;
@@ -49,12 +55,19 @@ public final class BlockServer {
     private record Read(long height, boolean isRange) {}
 
     /** {@code hasRoom} tells whether the send queue can take another payload or snapshot for a peer. */
-    public BlockServer(Context context, Peers peers, BlockTree tree, HeaderRegistry headers, IntPredicate hasRoom) {
+    public BlockServer(
+            Context context,
+            Peers peers,
+            BlockTree tree,
+            HeaderRegistry headers,
+            IntPredicate hasRoom,
+            LongUnaryOperator getTransferMillis) {
         this.context = context;
         this.peers = peers;
         this.tree = tree;
         this.headers = headers;
         this.hasRoom = hasRoom;
+        this.getTransferMillis = getTransferMillis;
         reads = new ReadQueue<>(
                 MemoryBudget.RANGE_BLOCKS_PER_PEER,
                 MemoryBudget.getMaxBlockCount(context),
@@ -134,26 +147,38 @@ public final class BlockServer {
         }
     }
 
-    /** Encoding a snapshot takes the replica's thread, so one is sent per tick, to the requester served least recently. */
+    /**
+     * Serves the requester that was served least recently. A snapshot is too long to be paced as one message, so a pause
+     * follows it that grows with the time that it takes of the thread and of the link.
+     */
     private void sendNextSnapshot() {
         CertifiedHeader checkpoint = tree.getRootCheckpoint();
         if (isSnapshotTimerRunning || snapshotRequesters.isEmpty() || checkpoint == null) {
             return;
         }
-        Arrays.stream(snapshotRequesters.toArray())
+        long pauseMillis = Arrays.stream(snapshotRequesters.toArray())
                 .filter(hasRoom)
                 .boxed()
                 .min(Comparator.comparingLong(peer -> snapshotSentMillis[peer]))
-                .ifPresent(requester -> {
-                    snapshotRequesters = snapshotRequesters.without(requester);
-                    snapshotSentMillis[requester] = context.getTimeMillis();
-                    context.send(requester, new SnapshotReply(tree.getRoot().toSnapshot(checkpoint.signatures())));
-                });
+                .map(requester -> sendSnapshot(requester, checkpoint))
+                .orElse(0L);
         isSnapshotTimerRunning = true;
-        context.schedule(Context.TICK_MILLIS, () -> {
+        context.schedule(Math.max(Context.TICK_MILLIS, pauseMillis), () -> {
             isSnapshotTimerRunning = false;
             sendNextSnapshot();
         });
+    }
+
+    /** Returns the pause before the next snapshot. */
+    private long sendSnapshot(int requester, CertifiedHeader checkpoint) {
+        long startMillis = context.getTimeMillis();
+        snapshotRequesters = snapshotRequesters.without(requester);
+        snapshotSentMillis[requester] = startMillis;
+        Snapshot snapshot = tree.getRoot().toSnapshot(checkpoint.signatures());
+        context.send(requester, new SnapshotReply(snapshot));
+        return Math.max(
+                SNAPSHOT_TIME_DIVISOR * (context.getTimeMillis() - startMillis),
+                getTransferMillis.applyAsLong(snapshot.state().length()));
     }
 
     private void queueRead(int peer, Read read) {

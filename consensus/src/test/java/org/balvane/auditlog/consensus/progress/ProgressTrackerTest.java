@@ -3,9 +3,12 @@ package org.balvane.auditlog.consensus.progress;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.balvane.auditlog.consensus.runtime.Context;
+import org.balvane.auditlog.consensus.safety.BlockKey;
+import org.balvane.auditlog.format.Hash;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ProgressTrackerTest {
     private long nowMillis;
@@ -32,7 +35,7 @@ class ProgressTrackerTest {
 
     @Test
     void voteIsCreditedOnlyUpToTheProvenHeight() {
-        tracker.recordVote(1, 1L << 60, height);
+        tracker.recordVote(1, createKey(1L << 60), height);
 
         certifyFor(3000, 0);
 
@@ -54,7 +57,7 @@ class ProgressTrackerTest {
     @Test
     void peerOfAStalledShardStaysCurrentUntilItRestarts() {
         certifyFor(1000, 0);
-        tracker.recordVote(1, height, height);
+        tracker.recordVote(1, createKey(height), height);
 
         tracker.update(height, nowMillis + 60_000, 0);
         assertThat(tracker.getPeers(PeerState.CURRENT)).containsExactly(1);
@@ -64,12 +67,29 @@ class ProgressTrackerTest {
         assertThat(tracker.getPeers(PeerState.CATCHING_UP)).containsExactly(1);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {-3, 0, 3})
+    void onlyVotesForCertifiedBlocksEarnAScore(int heightOffset) {
+        certifyFor(3000, 0);
+        tracker.recordVote(1, createKey(height + heightOffset), height);
+        tracker.recordVote(2, new BlockKey(height + heightOffset, Hash.ZERO), height);
+        certifyFor(200, 0);
+
+        assertThat(tracker.getLagMillis(1)).isLessThan(500);
+        assertThat(tracker.getLagMillis(2)).isGreaterThan(ProgressTracker.MAX_LAG_MILLIS);
+    }
+
+    private static BlockKey createKey(long blockHeight) {
+        return new BlockKey(blockHeight, new Hash(1, 0, 0, blockHeight));
+    }
+
     /** Certifies one block per tick, while only peer 1 is heard. */
     private void certifyFor(long durationMillis, long hopMillis) {
         for (long tick = 0; tick < durationMillis / Context.TICK_MILLIS; tick++) {
             nowMillis += Context.TICK_MILLIS;
             tracker.recordMessage(1);
-            tracker.update(++height, nowMillis, hopMillis);
+            tracker.recordCertified(createKey(++height));
+            tracker.update(height, nowMillis, hopMillis);
         }
     }
 }

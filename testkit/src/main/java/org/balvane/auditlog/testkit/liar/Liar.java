@@ -7,6 +7,7 @@ import org.balvane.auditlog.consensus.ReplicaHost;
 import org.balvane.auditlog.consensus.message.Ballot;
 import org.balvane.auditlog.consensus.message.CheckpointVote;
 import org.balvane.auditlog.consensus.message.Chunk;
+import org.balvane.auditlog.consensus.message.Commit;
 import org.balvane.auditlog.consensus.message.Complaint;
 import org.balvane.auditlog.consensus.message.EarlyPrepare;
 import org.balvane.auditlog.consensus.message.Message;
@@ -77,6 +78,14 @@ final class Liar {
             case Chunk chunk -> chunk.header();
             default -> null;
         };
+    }
+
+    static boolean isVote(Message message) {
+        return message instanceof Prepare
+                || message instanceof EarlyPrepare
+                || message instanceof Commit
+                || message instanceof CheckpointVote
+                || message instanceof TentativeCheckpointVote;
     }
 
     /** Returns a {@link Proposal} or {@link Chunk} with another header. */

@@ -1,5 +1,7 @@
 package org.balvane.auditlog.testkit.liar;
 
+import org.balvane.auditlog.consensus.message.Chunk;
+
 /** The lying behaviors. Several can be on at once; an outgoing message passes them in this order. */
 public enum Lie {
     /** As leader, sends half of the honest members a second, valid chain. */
@@ -35,6 +37,42 @@ public enum Lie {
     FALSE_ROLLBACK,
     /** Also claims heights, terms and epochs that nobody has reached, and the greatest delays and rates. */
     INFLATE_CLAIMS,
+    /** Sends each honest member heartbeats with other extreme clocks, echoes, byte counts, delays, rates, heights and boot ids. */
+    FALSE_HEARTBEATS,
+    /** Reports a long queue, the greatest work time and a pacing rate of 0. */
+    PRETEND_SLOW,
+    /** Reports a pacing rate of 0. */
+    PRETEND_NARROW,
+    /** Reports a long queue and work time to the leader alone, so that it seems slower than its followers. */
+    PRETEND_SLOW_TO_LEADER,
+    /** Reports no delay, no limit on its rate and no lag. */
+    PRETEND_FAST,
+    /** Reports a thousand times the bytes that it received. */
+    OVERSTATE_DELIVERY,
+    /** Reports that it received no bytes. */
+    UNDERSTATE_DELIVERY,
+    /** Echoes no heartbeat of the recipient's present boot. */
+    WITHHOLD_ECHOES,
+    /** Sends honest members no votes. */
+    WITHHOLD_VOTES,
+    /** Relays no chunks to honest members. */
+    WITHHOLD_RELAYS,
+    /** Replaces its votes by prepare votes for hashes of no block. */
+    VOTE_FOR_UNKNOWN,
+    /** Delays every message by a time that repeatedly grows from 0 to 3 s, which passes through every state of lag. */
+    PRETEND_LAG,
+    /** Asks every honest member 200 times a second for chunks of the newest blocks. */
+    FLOOD_CHUNK_REQUESTS,
+    /** Likewise, for new and old payloads. */
+    FLOOD_PAYLOAD_REQUESTS,
+    /** Likewise, but asks only the leader. */
+    FLOOD_LEADER_PAYLOAD_REQUESTS,
+    /** Likewise, asks every honest member for headers and ranges. */
+    FLOOD_HEADER_REQUESTS,
+    /** Likewise, for snapshots. */
+    FLOOD_SNAPSHOT_REQUESTS,
+    /** Likewise, for votes, locks, checkpoints and term proofs, whose replies have the highest priority. */
+    FLOOD_CONTROL_REQUESTS,
     /** Uses up its member's streams, forwards bundles of further streams, and then escalates a valid bundle. */
     REFUSED_BUNDLES,
     /** Offers the oldest unanchored checkpoint of each other shard every 3 s. */
@@ -90,6 +128,25 @@ public enum Lie {
             case FALSE_REPORTS -> new FalseReports(liar, false);
             case FALSE_ROLLBACK -> new FalseReports(liar, true);
             case INFLATE_CLAIMS -> new InflatedClaims(liar);
+            case FALSE_HEARTBEATS -> new FalseHeartbeats(liar, FalseHeartbeats.Kind.RANDOM);
+            case PRETEND_SLOW -> new FalseHeartbeats(liar, FalseHeartbeats.Kind.SLOW);
+            case PRETEND_NARROW -> new FalseHeartbeats(liar, FalseHeartbeats.Kind.NARROW);
+            case PRETEND_SLOW_TO_LEADER -> new FalseHeartbeats(liar, FalseHeartbeats.Kind.SLOW_TO_LEADER);
+            case PRETEND_FAST -> new FalseHeartbeats(liar, FalseHeartbeats.Kind.FAST);
+            case OVERSTATE_DELIVERY -> new FalseHeartbeats(liar, FalseHeartbeats.Kind.OVERSTATED_DELIVERY);
+            case UNDERSTATE_DELIVERY -> new FalseHeartbeats(liar, FalseHeartbeats.Kind.UNDERSTATED_DELIVERY);
+            case WITHHOLD_ECHOES -> new FalseHeartbeats(liar, FalseHeartbeats.Kind.NO_ECHO);
+            case WITHHOLD_VOTES -> new Omission(liar, Liar::isVote);
+            case WITHHOLD_RELAYS ->
+                new Omission(liar, message -> message instanceof Chunk && liar.findOwnHeader(message) == null);
+            case VOTE_FOR_UNKNOWN -> new UnknownVotes(liar);
+            case PRETEND_LAG -> new PretendedLag(liar);
+            case FLOOD_CHUNK_REQUESTS -> new RequestFlood(liar, RequestFlood.Kind.CHUNK);
+            case FLOOD_PAYLOAD_REQUESTS -> new RequestFlood(liar, RequestFlood.Kind.PAYLOAD);
+            case FLOOD_LEADER_PAYLOAD_REQUESTS -> new RequestFlood(liar, RequestFlood.Kind.LEADER_PAYLOAD);
+            case FLOOD_HEADER_REQUESTS -> new RequestFlood(liar, RequestFlood.Kind.HEADER);
+            case FLOOD_SNAPSHOT_REQUESTS -> new RequestFlood(liar, RequestFlood.Kind.SNAPSHOT);
+            case FLOOD_CONTROL_REQUESTS -> new RequestFlood(liar, RequestFlood.Kind.CONTROL);
             case REFUSED_BUNDLES -> new RefusedBundles(liar);
             case STALE_ANCHORS -> new StaleAnchors(liar);
             case FALSE_SUSPICIONS -> new FalseSuspicions(liar);

@@ -19,12 +19,7 @@ final class VoteEcho implements Behavior {
 
     @Override
     public void send(MemberSet recipients, Message message, Outlet outlet) {
-        boolean isVote = message instanceof Prepare
-                || message instanceof EarlyPrepare
-                || message instanceof Commit
-                || message instanceof CheckpointVote
-                || message instanceof TentativeCheckpointVote;
-        outlet.send(isVote ? recipients.subtract(liar.getHonestMembers()) : recipients, message);
+        outlet.send(Liar.isVote(message) ? recipients.subtract(liar.getHonestMembers()) : recipients, message);
     }
 
     @Override

@@ -1,0 +1,65 @@
+package org.balvane.auditlog.consensus.pacemaker;
+
+import org.balvane.auditlog.consensus.progress.PeerState;
+import org.balvane.auditlog.consensus.progress.Peers;
+import org.balvane.auditlog.consensus.progress.ProgressTracker;
+import org.balvane.auditlog.consensus.runtime.Context;
+import org.balvane.auditlog.consensus.safety.BlockTree;
+import org.balvane.auditlog.consensus.safety.CertifiedHead;
+import org.balvane.auditlog.consensus.safety.Committer;
+import org.balvane.auditlog.format.BlockHeader;
+import org.balvane.auditlog.format.MemberSet;
+
+/**
+ * Notices that the next block lacks only the votes of nodes that are still fetching older blocks, as happens when faulty
+ * members first let the shard outrun those nodes and then stop voting. No leader could commit it sooner. The wait ends
+ * when the honest ones have caught up, which does not depend on the leader.
+ */
+public final class StragglerDetector {
+    private final Context context;
+    private final Peers peers;
+    private final ProgressTracker progress;
+    private final BlockTree tree;
+    private final CertifiedHead head;
+    private final Committer committer;
+    private final Timeouts timeouts;
+
+    public StragglerDetector(
+            Context context,
+            Peers peers,
+            ProgressTracker progress,
+            BlockTree tree,
+            CertifiedHead head,
+            Committer committer,
+            Timeouts timeouts) {
+        this.context = context;
+        this.peers = peers;
+        this.progress = progress;
+        this.tree = tree;
+        this.head = head;
+        this.committer = committer;
+        this.timeouts = timeouts;
+    }
+
+    public boolean isQuorumCatchingUp() {
+        long stalledMillis = context.getTimeMillis() - committer.getCommittedMillis();
+        if (!head.isTermEstablished()
+                || stalledMillis < timeouts.getRetransmissionMillis()
+                || stalledMillis > Timeouts.STABLE_MILLIS) {
+            return false;
+        }
+
+        BlockHeader certified = head.getHeader();
+        MemberSet stragglers = progress.getPeers(PeerState.LAGGING).union(progress.getPeers(PeerState.CATCHING_UP));
+        return (certified.leader() == context.self || progress.isReachable(certified.leader()))
+                && tree.getBlocks().stream()
+                        .filter(block -> block.getHeight() == certified.height() + 1
+                                && block.isDurable()
+                                && block.isInTerm(certified.epoch(), certified.term())
+                                && context.getTimeMillis() - block.getFirstSeenMillis()
+                                        >= timeouts.getRetransmissionMillis())
+                        .map(block -> peers.selectHolders(block.getId()).with(context.self))
+                        .anyMatch(holders -> holders.size() < context.getQuorum()
+                                && holders.union(stragglers).size() >= context.getQuorum());
+    }
+}

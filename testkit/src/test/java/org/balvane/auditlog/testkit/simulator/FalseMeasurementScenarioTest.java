@@ -1,0 +1,113 @@
+package org.balvane.auditlog.testkit.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.EnumSet;
+import java.util.Set;
+import org.balvane.auditlog.testkit.liar.Lie;
+import org.balvane.auditlog.testkit.simulator.resources.ResourceProfile;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Three of ten members falsify what the others measure, or flood them with requests, on finite links. */
+class FalseMeasurementScenarioTest {
+    private static final int MEMBER_COUNT = 10;
+    private static final int MEAN_BUNDLE_ENTRY_COUNT = 4;
+
+    @ParameterizedTest
+    @EnumSource(names = {"PRETEND_SLOW", "PRETEND_NARROW", "PRETEND_SLOW_TO_LEADER"})
+    void liarsCannotSlowTheShardBelowItsSlowestHonestNodeOrEndTheTerm(Lie lie) {
+        Scenario scenario = startScenario(200, 1250);
+        scenario.simulation.getResources().setLinkMegabits(scenario.getFollowers(1), 10);
+        scenario.shard.setLies(Set.of(lie));
+
+        // Liars can always impose the pace of that node, by not voting. Its link carries 555 entries of 2.2 KiB a
+        // second.
+        assertThat(measureStableRate(scenario, 16_000)).isGreaterThan(555);
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"OVERSTATE_DELIVERY", "UNDERSTATE_DELIVERY", "WITHHOLD_ECHOES"})
+    void falseDeliveryReportsDoNotSlowASaturatedShard(Lie lie) {
+        Scenario scenario = startScenario(25, 2000);
+        long honestRate = measureStableRate(scenario, 4000);
+        scenario.shard.setLies(Set.of(lie));
+
+        assertThat(measureStableRate(scenario, 16_000)).isGreaterThan(honestRate * 3 / 4);
+    }
+
+    @ParameterizedTest
+    @EnumSource(mode = EnumSource.Mode.MATCH_ALL, names = "FLOOD_.*_REQUESTS")
+    void requestFloodTakesLessThanHalfOfASaturatedShard(Lie lie) {
+        Scenario scenario = startScenario(25, 2000);
+        long honestRate = measureStableRate(scenario, 4000);
+        scenario.shard.setLies(Set.of(lie));
+
+        assertThat(measureStableRate(scenario, 6000)).isGreaterThan(honestRate / 2);
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"FLOOD_PAYLOAD_REQUESTS", "FLOOD_HEADER_REQUESTS"})
+    void nodeCatchesUpDuringARequestFlood(Lie lie) {
+        Scenario scenario = startScenario(25, 250);
+        int member = scenario.getFollower();
+        scenario.shard.crash(member);
+        scenario.runFor(6000);
+        scenario.shard.setLies(Set.of(lie));
+        scenario.shard.start(member);
+
+        assertThat(scenario.waitUntil(() -> scenario.shard
+                        .getNode(member)
+                        .getCheckpointedHeader()
+                        .equals(scenario.shard.getNewestHeader())))
+                .isLessThan(15_000);
+    }
+
+    @Test
+    void leaderKeepsItsTermWhileTheQuorumWaitsForNodesThatTheLiarsLeftBehind() {
+        Scenario scenario = startScenario(200, 2500);
+        scenario.simulation.getResources().setLinkMegabits(scenario.getFollowers(3), 20);
+        scenario.runFor(5000);
+        long term = scenario.getTerm();
+        scenario.shard.setLies(Set.of(Lie.PRETEND_FAST, Lie.WITHHOLD_VOTES));
+        scenario.runFor(500);
+        long stalledHeight = scenario.shard.getNewestHeader().height();
+
+        assertThat(scenario.waitUntil(() -> scenario.shard.getNewestHeader().height() > stalledHeight))
+                .isLessThan(9500);
+        assertThat(scenario.getStatus(scenario.getFollower()).term()).isEqualTo(term);
+    }
+
+    @Test
+    void votesForUnknownBlocksDoNotKeepAMemberEligible() {
+        Scenario scenario = Scenario.startWithLiars(7, 2);
+        scenario.shard.setLies(Set.of(Lie.VOTE_FOR_UNKNOWN));
+        scenario.assertStableFor(30_000);
+
+        assertThat(scenario.settings.liars)
+                .noneMatch(liar -> scenario.getStanding(liar).eligible());
+    }
+
+    /** Entries have a mean of 1 KiB. */
+    private static Scenario startScenario(int linkMegabits, int entriesPerSecond) {
+        Settings settings = new Settings(1, MEMBER_COUNT);
+        settings.resources = new ResourceProfile(linkMegabits, 70, 70, 0.02, 1);
+        settings.properties = EnumSet.of(Property.P3_AGREEMENT, Property.NO_HONEST_BAN);
+        settings.producerCount = MEMBER_COUNT;
+        settings.maxEntryBytes = 2048;
+        settings.maxBundleEntryCount = 2 * MEAN_BUNDLE_ENTRY_COUNT - 1;
+        settings.bundleIntervalMillis = 1000 * MEMBER_COUNT * MEAN_BUNDLE_ENTRY_COUNT / entriesPerSecond;
+        settings.liars = Scenario.findCandidates(settings, 2, settings.getFaultLimit());
+        Scenario scenario = new Scenario(settings);
+        scenario.runFor(3000);
+        return scenario;
+    }
+
+    /** Returns the entries per second, and asserts that the term does not change. */
+    private static long measureStableRate(Scenario scenario, long durationMillis) {
+        long treeSize = scenario.shard.getNewestHeader().treeSize();
+        scenario.assertStableFor(durationMillis);
+        return (scenario.shard.getNewestHeader().treeSize() - treeSize) * 1000 / durationMillis;
+    }
+}
