@@ -82,11 +82,11 @@ final class ShardCheck {
             Leaf leaf = log.getLeaves().get(index);
             // A gateway appends a gap entry of its own after each restart.
             boolean isGapEntry = Arrays.equals(leaf.getKey(), "auditlog:gap".getBytes(UTF_8));
-            if (leaf.getMember() == member && (leaf.getClientNumber() == 0 || !hasLied) && !isGapEntry) {
+            if (leaf.getMember() == member && (leaf.getClientNumber() == 0 || !hasLied)) {
                 findings.countCheck(Promise.EXACTLY_ONCE);
                 String entryHash = Hashes.formatHex(leaf.getEntryHash());
                 Event.Sent sent = sendsByHash.get(entryHash);
-                if (sent == null || !Arrays.equals(sent.key().getBytes(UTF_8), leaf.getKey())) {
+                if (!isGapEntry && (sent == null || !Arrays.equals(sent.key().getBytes(UTF_8), leaf.getKey()))) {
                     addViolation(Promise.EXACTLY_ONCE, "index " + index + " was never sent");
                 }
                 Integer earlierIndex = indexesByHash.putIfAbsent(entryHash, index);

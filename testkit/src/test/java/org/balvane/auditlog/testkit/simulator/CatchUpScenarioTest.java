@@ -14,7 +14,6 @@ import org.balvane.auditlog.consensus.message.Chunk;
 import org.balvane.auditlog.consensus.message.PayloadReply;
 import org.balvane.auditlog.consensus.message.PayloadRequest;
 import org.balvane.auditlog.consensus.message.RangeRequest;
-import org.balvane.auditlog.consensus.progress.ProgressTracker;
 import org.balvane.auditlog.format.Limits;
 import org.balvane.auditlog.format.MemberSet;
 import org.balvane.auditlog.testkit.simulator.resources.ResourceProfile;
@@ -79,10 +78,7 @@ class CatchUpScenarioTest {
         int follower = scenario.getFollower();
         scenario.shard.crash(follower);
         long crashHeight = scenario.shard.getNewestHeader().height();
-        // The tracker adds four hops to its limit.
-        scenario.runFor(ProgressTracker.MAX_LAG_MILLIS + 300);
-        long maxLagBlockCount = scenario.shard.getNewestHeader().height() - crashHeight;
-        scenario.runFor(2 * ProgressTracker.MAX_LAG_MILLIS);
+        scenario.waitUntil(() -> scenario.shard.getNewestHeader().height() > crashHeight + 200);
         List<Long> lagsAtChunks = new ArrayList<>();
         scenario.network.setFilter((_, recipient, message) -> {
             if (recipient == follower && message instanceof Chunk) {
@@ -95,7 +91,7 @@ class CatchUpScenarioTest {
         scenario.waitUntil(() -> scenario.getStatus(follower).available());
         scenario.runFor(1000);
 
-        assertThat(lagsAtChunks).isNotEmpty().allMatch(lag -> lag < maxLagBlockCount);
+        assertThat(lagsAtChunks).isNotEmpty().allMatch(lag -> lag < 160);
     }
 
     @Test

@@ -100,6 +100,21 @@ class RegressionTest {
     }
 
     @Test
+    void floodingLiarsDoNotDoubleTheMedianLatency() {
+        Scenario scenario = Scenario.startWithLiars(45, 2);
+        List<Long> latenciesMillis =
+                Scenario.recordLatencies(List.of(scenario.shard.getWorkload().addProducer(scenario.getFollower(), 10)));
+        scenario.runFor(3000);
+        long usualMillis = Scenario.computePercentile(latenciesMillis, 50);
+        latenciesMillis.clear();
+
+        scenario.shard.setLies(Set.of(Lie.FLOOD));
+        scenario.assertStableFor(10_000);
+
+        assertThat(Scenario.computePercentile(latenciesMillis, 50)).isLessThan(2 * usualMillis);
+    }
+
+    @Test
     void blocksAreNotPulledFromAMutedPeer() {
         Scenario scenario = Scenario.startWithLiars(7, 2);
         int liar = scenario.settings.liars.toArray()[0];

@@ -13,9 +13,34 @@ import org.balvane.auditlog.format.Hash;
 import org.balvane.auditlog.format.MemberSet;
 import org.balvane.auditlog.testkit.liar.Lie;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Checkpoint signatures that travel with the commit vote. */
 class TentativeCheckpointScenarioTest {
+    /** Exactly a quorum is up, so every vote counts. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3, 4})
+    void restartedNodesCertifyAndReadWithABareQuorum(int restartedCount) {
+        Settings settings = Scenario.createSettings(7);
+        settings.tuning = Scenario.CODING_EVERY_BLOCK;
+        Scenario scenario = new Scenario(settings);
+        MemberSet down = scenario.getFollowers(2);
+        MemberSet restarted = scenario.getFollowers(2 + restartedCount).subtract(down);
+        for (int member : restarted) {
+            scenario.shard.crash(member);
+            scenario.shard.start(member);
+            scenario.waitUntil(() -> scenario.getStatus(member).recovered());
+        }
+
+        down.forEach(scenario.shard::crash);
+
+        scenario.assertStableFor(5000);
+        assertThat(scenario.shard.getWorkload().getProducers())
+                .allMatch(producer -> producer.hasReceiptSince(scenario.getTimeMillis() - 2000));
+        assertThat(restarted).allMatch(scenario::read);
+    }
+
     @Test
     void tentativeVotesAloneCertifyBlocks() {
         Scenario scenario = Scenario.start(7);
