@@ -24,6 +24,9 @@ public final class StragglerDetector {
     private final Committer committer;
     private final Timeouts timeouts;
 
+    /** The peers that have lagged during this stall. One that reaches the checkpoint must still fetch the next block. */
+    private MemberSet stragglers = MemberSet.EMPTY;
+
     public StragglerDetector(
             Context context,
             Peers peers,
@@ -41,16 +44,19 @@ public final class StragglerDetector {
         this.timeouts = timeouts;
     }
 
+    /** Call it once per tick. */
     public boolean isQuorumCatchingUp() {
         long stalledMillis = context.getTimeMillis() - committer.getCommittedMillis();
         if (!head.isTermEstablished()
                 || stalledMillis < timeouts.getRetransmissionMillis()
                 || stalledMillis > Timeouts.STABLE_MILLIS) {
+            stragglers = MemberSet.EMPTY;
             return false;
         }
 
         BlockHeader certified = head.getHeader();
-        MemberSet stragglers = progress.getPeers(PeerState.LAGGING).union(progress.getPeers(PeerState.CATCHING_UP));
+        MemberSet lagging = progress.getPeers(PeerState.LAGGING).union(progress.getPeers(PeerState.CATCHING_UP));
+        stragglers = stragglers.union(lagging).intersect(progress.getReachable());
         return (certified.leader() == context.self || progress.isReachable(certified.leader()))
                 && tree.getBlocks().stream()
                         .filter(block -> block.getHeight() == certified.height() + 1
