@@ -1,5 +1,8 @@
 # Faster signature checks
 
+**The tables described here were deleted.** With half of a shard's nodes using them, on AMD EPYC threads without AVX-512, they saved 8% of a node's processor time
+at 12,500 to 13,000 entries/s and 4.5% at 36,000/s. A second implementation of Ed25519 had to save 10% to stay. Nodes now check every signature with AWS-LC.
+
 ## Problem
 
 In a wide area a node checks about 107 Ed25519 signatures per block: 31 prepare votes, 31 checkpoint signatures, the header and a bundle of
