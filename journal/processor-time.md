@@ -50,14 +50,14 @@ earlier builds; the regions are the likely cause, but other changes came in betw
 | 36,000/s | Release 0.1.0: 0.99, 0.58, 0.61 | The changes above, and the checkpoint signature in the commit vote: 0.55, 0.54, 0.55, with a p99 of 327 to 598 ms against 2,155 or more |
 | 44,000/s, overloaded | `b159523`: 0.98, 0.63, 0.62 | The adaptive bundle interval below: 0.67, 0.64, 0.58 |
 
-Later builds lost that gain in five runs of six ([docs/performance.md](../docs/performance.md#processor-time-per-entry)). Their busiest node sent
+Later builds lost that gain in five runs of six ([baseline.md](baseline.md#processor-time-on-one-machine)). Their busiest node sent
 2.1 bytes per entry byte instead of 1.4, which matches `k` = 24. So on a saturated machine the leader seems to take slow peers for liars that
 withhold chunks or votes. Whether the chunk requests of the cold start or `VoteLossMonitor` trigger it was not isolated. `216b05b` applies the lower rate only in a
 wide area, which fixed it: `0da681c` sent 1.46 to 1.56 and took 0.55 to 0.57.
 
 On 45 machines at 12,500/s, a build with the first four rows took 0.74 core per node, 30 to 45 s after its start, against 0.79 to 0.85.
 
-## Second round
+## Bundle intervals and JVM options
 
 The profile was flat, so each row again compares groups within one shard. Figures are milliseconds per second.
 
@@ -74,7 +74,7 @@ The profile was flat, so each row again compares groups within one shard. Figure
 Compute threads cost 7 to 10% over doing everything on the event loop, because of the wake-ups and the colder caches. They stay, since they take 50 ms a second off the loop.
 
 The block interval is the only large lever at 12,500/s. Doubling it to 50 ms saved a third on loopback and added 8 ms at the median
-([docs/performance.md](../docs/performance.md#processor-time-per-entry)). That was not run in a wide area.
+([baseline.md](baseline.md#processor-time-on-one-machine)). That was not run in a wide area.
 
 **The first run on a fresh virtual machine is probably slow because the host backs its memory on first use.** Writing to tmpfs took 195 ms a second instead of 36 once a run
 passed the most memory used so far. Filling and freeing tmpfs beforehand removed the slow first run in two series of three.
@@ -115,13 +115,13 @@ block. On 45 machines the release spent 25% on signatures, 27% in the kernel and
 Not tried in these two rounds: pooled payload buffers, because slices of a payload outlive its block in several modules; fewer wake-ups by delaying socket reads, which costs
 latency; checking a block's signatures one per vector lane, which would save a third of their time by count of operations.
 
-## Third round
+## Saturated processors
 
 45 nodes and the load shared 24 threads of an AMD EPYC virtual machine (Zen 3 wherever the model was recorded), on tmpfs. CPU is in CPU-seconds per 1,000 entries.
 Most variants were switched on for 5 s each in a running shard, on all nodes or on every second one. Each figure is from one or two such periods, so differences
 under 3% mean little. The switches were not kept.
 
-The round began with a regression. With the new congestion controller, one run delivered at most 27,800 entries/s at 0.78, against 37,900 at 0.57 for `3c921f4`.
+This work began with a regression. With the new congestion controller, one run delivered at most 27,800 entries/s at 0.78, against 37,900 at 0.57 for `3c921f4`.
 Heartbeats and the message filter were about 2% of the profile. The cost was in policy: at 24,000/s the leader cut 15 blocks a second instead of 9, and a node sent 1.8 bytes per entry byte instead of 1.4.
 
 ### What was kept
