@@ -43,6 +43,16 @@ public final class ProducerStream implements AutoCloseable {
         lock.setRetained(isRetained);
     }
 
+    /** Returns the last value of {@link #writeOwner}, another if the stream was since reused while retained, or null if there is none. */
+    public @Nullable String readOwner() throws IOException {
+        return lock.readOwner();
+    }
+
+    /** Durably stores a unique {@code owner}, by which a caller can detect after a crash that its stream was reused. */
+    public void writeOwner(String owner) throws IOException {
+        lock.writeOwner(owner);
+    }
+
     /** Asks f+1 nodes for the end of this producer's sequence in {@code shard}; fails with {@link UnavailableException}. */
     public CompletableFuture<ProducerState> fetchState(int shard) {
         return fetchState(shard, id);

@@ -14,6 +14,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import org.balvane.auditlog.format.Limits;
+import org.balvane.auditlog.format.json.AtomicFiles;
 import org.jspecify.annotations.Nullable;
 
 /** The exclusive use of one stream number among the processes that share a state directory. */
@@ -92,6 +93,12 @@ final class StreamLock implements AutoCloseable {
                     .getKey();
             StreamLock lock = tryAcquire(directory, oldest);
             if (lock != null) {
+                try {
+                    lock.writeOwner("reclaimed");
+                } catch (IOException e) {
+                    lock.close();
+                    throw e;
+                }
                 return lock;
             }
             retentionTimes.remove(oldest);
@@ -138,6 +145,19 @@ final class StreamLock implements AutoCloseable {
 
     int getStream() {
         return stream;
+    }
+
+    @Nullable
+    String readOwner() throws IOException {
+        return Files.exists(getOwnerFile()) ? Files.readString(getOwnerFile()) : null;
+    }
+
+    void writeOwner(String owner) throws IOException {
+        AtomicFiles.writePrivate(getOwnerFile(), owner);
+    }
+
+    private Path getOwnerFile() {
+        return file.resolveSibling("stream-" + stream + ".owner");
     }
 
     /** A stream is retained while its lock file is not empty. */

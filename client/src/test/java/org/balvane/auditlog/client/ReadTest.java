@@ -182,6 +182,35 @@ final class ReadTest extends ClientTestBase {
     }
 
     @Test
+    void oneNodeCannotHideASingleEntry() throws Exception {
+        addWithheldEntry();
+
+        try (LogReader reader = client.read(0, ReadOptions.from(5))) {
+            assertThat(reader.readSingleEntry()).extracting(LogEntry::getIndex).isEqualTo(5L);
+        }
+    }
+
+    @Test
+    void oneNodeCannotShortenACompleteLookup() throws Exception {
+        addWithheldEntry();
+        List<LogEntry> entries = new ArrayList<>();
+
+        client.openLookup(new KeyQuery(createEntry("f").key(), 0, KeyQuery.END_OF_TIME_MILLIS))
+                .scanRange(entries::addAll);
+
+        assertThat(entries).hasSize(6);
+    }
+
+    @Test
+    void anOlderPresentedReceiptDoesNotHideTheClientsOwn() throws Exception {
+        CertifiedCheckpoint older = client.fetchCheckpoint(0);
+        client.append(createEntry("f")).get();
+        setLie(0, Response.Page.class, _ -> new Response.Page(new Response.Head(older, List.of()), null));
+
+        assertThat(readAll(ReadOptions.from(5).withCheckpoint(older))).hasSize(1);
+    }
+
+    @Test
     void oneNodeCannotPresentAnOldCheckpointAsCurrent() throws Exception {
         CertifiedCheckpoint older = shard.createReceipt(0).certified();
         addWithheldEntry();

@@ -19,6 +19,7 @@ import org.balvane.auditlog.cli.cluster.LaunchHooks;
 import org.balvane.auditlog.cli.cluster.LocalCluster;
 import org.balvane.auditlog.cli.cluster.NodeId;
 import org.balvane.auditlog.client.AuditLogClient;
+import org.balvane.auditlog.client.ProducerStream;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.Limits;
 import org.junit.jupiter.api.AfterEach;
@@ -352,6 +353,51 @@ final class ClientCommandsIT {
         List<String> log = readLog();
         assertThat(log).containsExactly("a", "other", "b", "c");
         assertReceipts(receiptsFile, List.of("a", "b", "c"), log);
+    }
+
+    @Test
+    void plaintextAppendContinuesOnlyIfItsStreamWasNotReused() throws Exception {
+        Path input = writeInput("a\nb\n");
+        interruptPlaintextAppend();
+        Auditlog.run(createPlaintextArguments(receiptsFile, input)).expectExitCode(0);
+        assertThat(readLog()).containsExactly("a", "b");
+
+        Files.delete(receiptsFile);
+        interruptPlaintextAppend();
+        try (AuditLogClient client = AuditLogClient.open(clientFile)) {
+            for (int runIndex = 1; runIndex < 16; runIndex++) {
+                try (ProducerStream stream = client.lockFreeStream()) {
+                    stream.setRetained(true);
+                }
+            }
+        }
+        Auditlog.run(createPlaintextArguments(directory.resolve("other"), writeInput("b\n")))
+                .expectExitCode(0);
+
+        assertThat(Auditlog.run(createPlaintextArguments(receiptsFile, input))
+                        .expectExitCode(2)
+                        .errors())
+                .contains("another run has reused its stream", "after the first 1");
+        assertThat(receiptsFile).content().hasLineCount(1);
+        assertThat(readLog()).containsExactly("a", "b", "a", "b", "b");
+    }
+
+    private Object[] createPlaintextArguments(Path receipts, Object input) {
+        return new Object[] {
+            "append", "--plaintext", "--client", clientFile, "--key", "k", "--receipts", receipts, input
+        };
+    }
+
+    /** Leaves an append that has submitted the lines a and b, and has a receipt only for a. */
+    private void interruptPlaintextAppend() throws Exception {
+        Process process = Auditlog.createProcess(createPlaintextArguments(receiptsFile, "-"))
+                .redirectInput(ProcessBuilder.Redirect.PIPE)
+                .start();
+        processes.add(process);
+        writeLines(process, List.of("a", "b"));
+        waitForReceipts(2);
+        process.destroyForcibly().waitFor();
+        Files.writeString(receiptsFile, Files.readAllLines(receiptsFile).getFirst() + "\n");
     }
 
     @Test

@@ -13,6 +13,7 @@ import java.util.concurrent.ExecutionException;
 import org.balvane.auditlog.cli.ExitCode;
 import org.balvane.auditlog.client.AuditLogClient;
 import org.balvane.auditlog.client.ClientOptions;
+import org.balvane.auditlog.client.ProducerStream;
 import org.balvane.auditlog.client.input.RecordFormat;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.ClientId;
@@ -130,10 +131,12 @@ public final class AppendCommand implements Callable<Integer> {
             }
             // A continued append runs even with no input left, to release its stream.
             if (input.peek() != null || continuation != null) {
+                ProducerStream stream = continuation == null
+                        ? client.lockFreeStream()
+                        : client.lockStream(continuation.producer().stream());
+                receipts.claimStream(stream, continuation != null && continuation.state() != null);
                 AppendJob job = new AppendJob(
-                        continuation == null
-                                ? client.lockFreeStream()
-                                : client.lockStream(continuation.producer().stream()),
+                        stream,
                         shard,
                         continuation == null ? null : continuation.state(),
                         receipts,

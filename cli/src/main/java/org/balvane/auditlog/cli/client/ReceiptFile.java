@@ -12,9 +12,11 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.Objects;
+import java.util.UUID;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.balvane.auditlog.client.ProducerStream;
 import org.balvane.auditlog.client.SavedEntry;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.ClientId;
@@ -131,6 +133,7 @@ final class ReceiptFile implements Closeable {
             closeJournal();
             resumeFiles.deleteMarker();
         }
+        Files.deleteIfExists(resumeFiles.getOwner());
         Files.deleteIfExists(resumeFiles.getAbandonedJournal());
         if (abandonedRecords != null) {
             Files.move(resumeFiles.getJournal(), resumeFiles.getAbandonedJournal());
@@ -140,6 +143,29 @@ final class ReceiptFile implements Closeable {
             errors.println("moved the earlier receipts in " + file + " to " + backup);
         }
         return null;
+    }
+
+    /**
+     * Makes this append the owner of {@code stream}. Equal plaintext entries have equal leaves, so if {@code resubmitsEntries},
+     * it fails for a stream that had another owner meanwhile.
+     */
+    void claimStream(ProducerStream stream, boolean resubmitsEntries) throws IOException {
+        boolean hasOwner = Files.exists(resumeFiles.getOwner());
+        String owner = hasOwner
+                ? Files.readString(resumeFiles.getOwner())
+                : UUID.randomUUID().toString();
+        if (resubmitsEntries
+                && sealingSession.equals(Bytes.EMPTY)
+                && !owner.equals(Objects.requireNonNullElse(stream.readOwner(), owner))) {
+            throw createMismatch(
+                    "another run has reused its stream, so the --plaintext entries after the first " + receiptCount
+                            + " may or may not be saved",
+                    "find them with lookup, and append the missing ones");
+        }
+        if (!hasOwner) {
+            AtomicFiles.writePrivate(resumeFiles.getOwner(), owner);
+        }
+        stream.writeOwner(owner);
     }
 
     /** Records, before any is submitted, that the entries without a receipt follow {@code state}. */
@@ -378,6 +404,10 @@ final class ReceiptFile implements Closeable {
     }
 
     private FormatException createMismatch(String difference) throws IOException {
+        return createMismatch(difference, "run it again unchanged to finish it");
+    }
+
+    private FormatException createMismatch(String difference, String remedy) throws IOException {
         if (!regular) {
             // The caller cannot name another state, so keeping this one would refuse the same input for ever.
             resumeFiles.deleteAll();
@@ -385,7 +415,7 @@ final class ReceiptFile implements Closeable {
                     + "; that append is now abandoned, so the next run stores every line");
         }
         return new FormatException(file + " belongs to an interrupted append, but " + difference
-                + "; run it again unchanged to finish it. For a new append, choose another --receipts file or delete "
+                + "; " + remedy + ". For a new append, choose another --receipts file or delete "
                 + resumeFiles.getMarker());
     }
 }

@@ -33,6 +33,8 @@ final class FileFollower {
     private static final Duration CLOSE_DELAY = Duration.ofSeconds(30);
     /** The same for a file that none supersedes. An open file keeps its disk space, so it cannot wait for ever. */
     private static final Duration MAX_CLOSE_DELAY = Duration.ofHours(1);
+    /** With more open files than this outside the directory, a superseded one is closed early, with a gap entry. */
+    private static final int MAX_UNLISTED_FILE_COUNT = 64;
 
     private static final Duration RETIRED_CURSOR_LIFETIME = Duration.ofDays(7);
     private static final Map<FileCursor.State, Integer> MAX_RETIRED_CURSOR_COUNTS =
@@ -46,6 +48,7 @@ final class FileFollower {
     private final SourceDirectory directory;
     private final SourceContext context;
     private final SourceWatch watch;
+    private final ScanHistory scanHistory;
     private final LegacyCursors legacyCursors;
     private final CopyDetector copyDetector;
     /** One for each stored cursor. */
@@ -68,6 +71,7 @@ final class FileFollower {
         copyDetector = new CopyDetector(source.format());
         context.metrics().addSource(source.name());
         watch = new SourceWatch(context, source.name(), TYPE);
+        scanHistory = new ScanHistory(context, source.name());
         legacyCursors = new LegacyCursors(context.spool(), source.name());
         CursorKind.FILE.scanRows(
                 context.spool(), source.name(), (name, value) -> addFile(new FileCursor(name.readI64(), value)));
@@ -141,7 +145,7 @@ final class FileFollower {
                 scan = directory.scanFiles(watch.getFirstMillis(), _ -> true);
             }
             problems.addAll(scan.problemsByName().values());
-            watch.recordWatching();
+            scanHistory.recordScan(scan, watch.recordWatching());
             return scan;
         } catch (IOException e) {
             problems.add(SourceDirectory.describeError(directory.getPath(), e));
@@ -188,15 +192,22 @@ final class FileFollower {
     }
 
     private void retireUnlisted(SourceDirectory.Scan scan, List<FollowedFile> listed) throws InterruptedException {
+        long unlistedCount =
+                files.stream().filter(file -> file.isOpen() && !file.isListed()).count();
         for (FollowedFile file : selectFiles(FileCursor.State.PRESENT)) {
             if (!file.isListed()
                     && !scan.problemsByName().containsKey(file.getCursor().name)
                     && !mayHaveRecords(file, listed)) {
                 boolean isSuperseded = listed.stream().anyMatch(file::isSupersededBy);
+                // The successor may be another writer's, so it does not show by itself that this file is finished.
+                boolean isFinished = isSuperseded
+                        && System.currentTimeMillis() - file.getLastWriteMillis() >= MAX_CLOSE_DELAY.toMillis();
                 if (!file.isOpen()
-                        || isSuperseded
+                        || isFinished
+                        || (isSuperseded && unlistedCount > MAX_UNLISTED_FILE_COUNT)
                         || System.nanoTime() - file.getActiveNanos() > MAX_CLOSE_DELAY.toNanos()) {
-                    runStep(file.getPath(), () -> file.markMissing(file.isOpen() && !isSuperseded));
+                    unlistedCount -= file.isOpen() ? 1 : 0;
+                    runStep(file.getPath(), () -> file.markMissing(file.isOpen() && !isFinished));
                 }
             }
         }

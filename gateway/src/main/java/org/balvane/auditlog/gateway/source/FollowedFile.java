@@ -107,8 +107,11 @@ final class FollowedFile {
         long createdMillis = successor.birthNanos() == 0
                 ? successor.modifiedTime().toMillis()
                 : TimeUnit.NANOSECONDS.toMillis(successor.birthNanos());
-        return cursor.name.startsWith(successor.getName())
-                || createdMillis >= Math.max(modifiedTime.toMillis(), unlistedGrowthMillis);
+        return cursor.name.startsWith(successor.getName()) || createdMillis >= getLastWriteMillis();
+    }
+
+    long getLastWriteMillis() {
+        return Math.max(modifiedTime.toMillis(), unlistedGrowthMillis);
     }
 
     /** Returns whether {@code candidate}, which has this file's inode number, is this file and still belongs to the source. */

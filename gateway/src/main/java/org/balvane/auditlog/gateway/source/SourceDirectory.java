@@ -30,8 +30,9 @@ public final class SourceDirectory {
     /**
      * @param files oldest first, with one name per file
      * @param problemsByName the entries whose attributes are unreadable or unusable
+     * @param modifiedTime that of the directory, which changes when a file is created, renamed or deleted
      */
-    record Scan(List<FileListing> files, Map<String, String> problemsByName) {}
+    record Scan(List<FileListing> files, Map<String, String> problemsByName, FileTime modifiedTime, long startMillis) {}
 
     private final Path directory;
     private final FileSource source;
@@ -79,6 +80,7 @@ public final class SourceDirectory {
      * pattern, or is a rotated form of such a name and the file was modified after {@code sinceMillis}.
      */
     Scan scanFiles(long sinceMillis, Predicate<String> extraNames) throws IOException {
+        long startMillis = System.currentTimeMillis();
         // Without creation times, Java reports the modification time as both.
         BasicFileAttributes own = Files.readAttributes(directory, BasicFileAttributes.class);
         boolean hasBirthTimes = !own.creationTime().equals(own.lastModifiedTime());
@@ -109,7 +111,11 @@ public final class SourceDirectory {
         } catch (DirectoryIteratorException e) {
             throw new IOException(e.getMessage(), e);
         }
-        return new Scan(files.values().stream().sorted(FileListing.OLDEST_FIRST).toList(), problemsByName);
+        return new Scan(
+                files.values().stream().sorted(FileListing.OLDEST_FIRST).toList(),
+                problemsByName,
+                own.lastModifiedTime(),
+                startMillis);
     }
 
     /** Returns null for a directory or a name that no longer exists. */

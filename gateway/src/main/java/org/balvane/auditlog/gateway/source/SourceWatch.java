@@ -34,15 +34,17 @@ final class SourceWatch {
         return firstMillis;
     }
 
-    synchronized void recordWatching() throws InterruptedException {
+    /** Returns whether it appended a gap entry. */
+    synchronized boolean recordWatching() throws InterruptedException {
         long nowMillis = System.currentTimeMillis();
         if (!isAfterStartup && Math.abs(nowMillis - lastMillis) < STORE_INTERVAL.toMillis()) {
-            return;
+            return false;
         }
         SourceBatch batch = new SourceBatch(context, source);
+        boolean hasGap = firstMillis != 0 && (isAfterStartup || nowMillis - lastMillis > MAX_INTERVAL.toMillis());
         if (firstMillis == 0) {
             firstMillis = nowMillis;
-        } else if (isAfterStartup || nowMillis - lastMillis > MAX_INTERVAL.toMillis()) {
+        } else if (hasGap) {
             batch.addGap(Cause.NOT_WATCHING, lastMillis, isAfterStartup ? "a restart" : "an interruption");
         }
         isAfterStartup = false;
@@ -51,5 +53,6 @@ final class SourceWatch {
                         cursorName,
                         new Encoder().writeI64(firstMillis).writeI64(lastMillis).toBytes())
                 .submit();
+        return hasGap;
     }
 }

@@ -1,5 +1,6 @@
 package org.balvane.auditlog.testkit.gateway;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.balvane.auditlog.testkit.gateway.FollowedSource.concatenateLists;
 import static org.balvane.auditlog.testkit.gateway.FollowedSource.createRecords;
 import static org.balvane.auditlog.testkit.gateway.GatewayProcess.waitUntil;
@@ -183,15 +184,54 @@ class AmbiguousFilesIT {
         Path deleted = source.appendText("b.log", "two\n");
         gateway.expectSource(source, List.of("one", "two"));
 
-        try (Writer writer = Files.newBufferedWriter(deleted, StandardOpenOption.APPEND)) {
+        FollowedSource superseded = saveFile("lines", List.of("first"));
+
+        try (Writer writer = Files.newBufferedWriter(deleted, StandardOpenOption.APPEND);
+                Writer lateWriter = Files.newBufferedWriter(superseded.getFile("a.log"), StandardOpenOption.APPEND)) {
             Files.delete(deleted);
+            Files.delete(superseded.getFile("a.log"));
             Thread.sleep(WRITER_PAUSE);
+            superseded.appendText("a.log", "successor\n");
             source.appendText("a.log", "three\n");
             Thread.sleep(Duration.ofSeconds(30));
             writer.write("four\n");
+            lateWriter.write("late\n");
         }
 
+        gateway.expectSource(superseded, List.of("first", "successor", "late"));
         gateway.expectSource(source, List.of("one", "two", "three", "four"));
+    }
+
+    @Test
+    void reportsAShortStallOnlyIfItMayHaveHiddenRecords() throws Exception {
+        FollowedSource truncated = pool.takeSource("lines");
+        truncated.appendText("b.log", "");
+        truncated.appendText("a.log", "one\n");
+        gateway.expectSource(truncated, List.of("one"));
+        FollowedSource deleted = saveFile("lines", List.of("one"));
+        FollowedSource growing = saveFile("lines", List.of("one"));
+        int truncatedGapCount = gateway.readGapCauses(truncated.name()).size();
+        int deletedGapCount = gateway.readGapCauses(deleted.name()).size();
+        int growingGapCount = gateway.readGapCauses(growing.name()).size();
+
+        gateway.sendSignal("STOP");
+        try {
+            Thread.sleep(Duration.ofSeconds(3));
+            Files.delete(deleted.appendText("b.log", "lost\n"));
+            FollowedSource.truncateFile(truncated.appendText("b.log", "lost\n"), 0);
+            growing.appendText("a.log", "two\n");
+        } finally {
+            gateway.sendSignal("CONT");
+        }
+
+        waitUntil(
+                "the deletion's gap entry",
+                () -> gateway.readGapCauses(deleted.name()).size() > deletedGapCount);
+        waitUntil(
+                "the truncation's gap entry",
+                () -> gateway.readGapCauses(truncated.name()).size() > truncatedGapCount);
+        gateway.expectSource(growing, List.of("one", "two"));
+        assertThat(gateway.readGapCauses(growing.name())).hasSize(growingGapCount);
     }
 
     /** Returns a source whose file a.log has {@code records}, once they are saved. */

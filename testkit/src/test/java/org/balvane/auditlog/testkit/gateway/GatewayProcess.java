@@ -67,6 +67,13 @@ final class GatewayProcess implements AutoCloseable {
         return directory.resolve(name);
     }
 
+    void sendSignal(String name) throws IOException, InterruptedException {
+        assertThat(new ProcessBuilder("sh", "-c", "kill -" + name + " " + process.pid())
+                        .start()
+                        .waitFor())
+                .isZero();
+    }
+
     Path getSettingsFile() {
         return getFile(GatewaySetup.SETTINGS_FILE_NAME);
     }

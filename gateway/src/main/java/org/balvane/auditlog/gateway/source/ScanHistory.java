@@ -1,0 +1,50 @@
+package org.balvane.auditlog.gateway.source;
+
+import java.time.Duration;
+import java.util.Map;
+import java.util.stream.Collectors;
+import org.balvane.auditlog.format.json.GapNotice.Cause;
+import org.jspecify.annotations.Nullable;
+
+/** Compares consecutive scans of one directory, and appends a gap entry for a stall that may have hidden records. */
+final class ScanHistory {
+    private static final Duration MAX_SCAN_INTERVAL = Duration.ofSeconds(2);
+
+    private final SourceContext context;
+    private final String source;
+    private SourceDirectory.@Nullable Scan previous;
+
+    ScanHistory(SourceContext context, String source) {
+        this.context = context;
+        this.source = source;
+    }
+
+    /** {@code hasGapEntry} is true if a gap entry already covers the period before {@code scan}. */
+    void recordScan(SourceDirectory.Scan scan, boolean hasGapEntry) throws InterruptedException {
+        if (previous != null
+                && !hasGapEntry
+                && System.currentTimeMillis() - previous.startMillis() > MAX_SCAN_INTERVAL.toMillis()
+                && mayHideRecords(previous, scan)) {
+            new SourceBatch(context, source)
+                    .addGap(
+                            Cause.NOT_WATCHING,
+                            previous.startMillis(),
+                            "a stall in which files may have been deleted or truncated")
+                    .submit();
+        }
+        previous = scan;
+    }
+
+    /** Fingerprints show neither a file that was created and deleted, nor a truncation to the size of {@code before}. */
+    private static boolean mayHideRecords(SourceDirectory.Scan before, SourceDirectory.Scan after) {
+        Map<FileListing.Identity, FileListing> earlierListings =
+                before.files().stream().collect(Collectors.toMap(FileListing::identity, listing -> listing));
+        return !before.modifiedTime().equals(after.modifiedTime())
+                || after.files().stream().anyMatch(listing -> {
+                    FileListing earlier = earlierListings.get(listing.identity());
+                    return earlier == null
+                            || (earlier.changeNanos() != listing.changeNanos()
+                                    && (earlier.size() == 0 || earlier.size() == listing.size()));
+                });
+    }
+}
