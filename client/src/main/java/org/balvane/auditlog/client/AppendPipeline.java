@@ -64,7 +64,7 @@ final class AppendPipeline {
     private volatile @Nullable AppendException terminalError;
 
     private final Deque<PendingEntry> unsigned = new ArrayDeque<>();
-    private final SendWindow window = new SendWindow();
+    private final SendWindow window = new SendWindow(Futures::getTimeMillis);
     private final AppendLink link;
     private final StallDetector stallDetector;
     private @Nullable SignedSequence sequence;
@@ -223,7 +223,7 @@ final class AppendPipeline {
         }
         // Entries are signed as late as possible: until then, a timeout can say that they are not saved.
         while (window.hasRoom() && !unsigned.isEmpty()) {
-            sendBundle(connection, sequence, sequence.signNext(unsigned));
+            sendBundle(connection, sequence, sequence.signNext(unsigned, window.getMaxBundleBytes()));
         }
     }
 
@@ -266,7 +266,7 @@ final class AppendPipeline {
             current.drainSaved(
                     pending -> {
                         bufferBytes.release(pending.getBufferedBytes());
-                        stallDetector.recordSaved(pending.getBufferedBytes());
+                        stallDetector.recordSaved(pending.getBufferedBytes(), certified.checkpoint().treeSize());
                         pending.future.complete(Objects.requireNonNull(pending.saved));
                     },
                     window::removeSaved);

@@ -1,5 +1,6 @@
 package org.balvane.auditlog.client;
 
+import java.util.function.LongSupplier;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import org.balvane.auditlog.client.SignedSequence.SignedBundle;
@@ -10,23 +11,33 @@ import org.balvane.auditlog.client.SignedSequence.SignedBundle;
  */
 final class SendWindow {
     private static final long INITIAL_LIMIT_BYTES = 4 << 20;
-    private static final long MIN_LIMIT_BYTES = 256 << 10;
+    
+/** About what one of 45 members saves in a second on the narrowest links. */
+static final long MIN_LIMIT_BYTES = 16 << 10;
 
-    /** Below the stall timeout, so that a backlog waits in the client and is not taken for a failed node. */
-    private static final long TARGET_DELAY_MILLIS = 1400;
+    /** How long bundles may queue in the shard. The rest of a backlog waits unsigned, where it can still expire. */
+    private static final long MAX_QUEUE_MILLIS = 700;
 
     /** The estimate of the delay rises with time, but by no more than this per receipt, so that one outage does not raise it. */
     private static final long MAX_DELAY_STEP_MILLIS = 100;
 
     private final Deque<SignedBundle> sent = new ArrayDeque<>();
-    private long sentBytes;
+    private final LongSupplier clock;
+private long sentBytes;
     private long limitBytes = INITIAL_LIMIT_BYTES;
     private long steadyDelayMillis;
     private long savedMillis;
 
-    boolean hasRoom() {
-        return sentBytes < MIN_LIMIT_BYTES || (sentBytes < limitBytes && getWaitedMillis() <= TARGET_DELAY_MILLIS);
-    }
+/** The delay of a bundle that does not queue behind this producer's others. */
+private long baseDelayMillis = MAX_QUEUE_MILLIS;
+
+SendWindow(LongSupplier clock) { this.clock = clock; }
+
+boolean hasRoom() {
+        return sentBytes < MIN_LIMIT_BYTES || (sentBytes < limitBytes && getWaitedMillis() <= getTargetDelayMillis()); }
+
+/** Returns the entry bytes of the next bundle: a window of few bundles would move in bursts. */
+long getMaxBundleBytes() { return limitBytes / 4; }
 
     /** Returns the sequence number after the last bundle that was sent, or 0 if none is outstanding. */
     long getEndSequence() {
@@ -35,7 +46,7 @@ final class SendWindow {
 
     /** Returns how long the oldest outstanding bundle has waited, or 0 if there is none. */
     long getWaitedMillis() {
-        return sent.isEmpty() ? 0 : Futures.getTimeMillis() - sent.getFirst().sentMillis;
+        return sent.isEmpty() ? 0 : clock.getAsLong() - sent.getFirst().sentMillis;
     }
 
     /** Returns the time from sending to the receipt that recent bundles have all needed. */
@@ -44,8 +55,9 @@ final class SendWindow {
     }
 
     void add(SignedBundle signed) {
-        signed.sentMillis = Futures.getTimeMillis();
-        sent.addLast(signed);
+        signed.sentMillis = clock.getAsLong();
+        signed.precedingBytes = sentBytes;
+sent.addLast(signed);
         sentBytes += signed.bundle.getEncodedLength();
     }
 
@@ -53,15 +65,12 @@ final class SendWindow {
         if (signed.equals(sent.peekFirst())) {
             long delayMillis = getWaitedMillis();
             int length = sent.removeFirst().bundle.getEncodedLength();
-            long now = Futures.getTimeMillis();
+            long now = clock.getAsLong();
             steadyDelayMillis =
                     Math.min(delayMillis, steadyDelayMillis + Math.clamp(now - savedMillis, 0, MAX_DELAY_STEP_MILLIS));
             savedMillis = now;
-            if (delayMillis > TARGET_DELAY_MILLIS) {
-                limitBytes = Math.max(MIN_LIMIT_BYTES, limitBytes - length / 2);
-            } else if (2 * sentBytes > limitBytes) {
-                limitBytes += length / 4;
-            }
+            if (delayMillis < baseDelayMillis || (limitBytes <= 2 * MIN_LIMIT_BYTES && signed.precedingBytes < MIN_LIMIT_BYTES)) { baseDelayMillis = delayMillis; }
+adjustLimit(length, delayMillis);
             sentBytes -= length;
         }
     }
@@ -85,7 +94,14 @@ final class SendWindow {
     }
 
     void clear() {
-        sent.clear();
-        sentBytes = 0;
-    }
+        sent.clear(); sentBytes = 0; }
+
+private long getTargetDelayMillis() { return baseDelayMillis + MAX_QUEUE_MILLIS; }
+
+/** The receipts of one window scale the limit by the target delay over their delay, and at most double it. */
+private void adjustLimit(int savedBytes, long delayMillis) {
+long changeBytes = Math.min(savedBytes, savedBytes * getTargetDelayMillis() / Math.max(1, delayMillis) - savedBytes);
+if (changeBytes < 0) { limitBytes = Math.max(MIN_LIMIT_BYTES, Math.min(limitBytes, 2 * sentBytes) + changeBytes); }
+else if (limitBytes < Math.max(INITIAL_LIMIT_BYTES, 2 * sentBytes)) { limitBytes += changeBytes; }
+}
 }

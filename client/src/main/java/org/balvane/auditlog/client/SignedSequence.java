@@ -42,6 +42,9 @@ final class SignedSequence {
         /** When the latest transmission began. */
         long sentMillis;
 
+/** The bytes that were outstanding at that time. */
+long precedingBytes;
+
         private SignedBundle(Bundle bundle, List<PendingEntry> entries) {
             this.bundle = bundle;
             this.entries = entries;
@@ -81,14 +84,14 @@ final class SignedSequence {
         return Objects.requireNonNullElse(signed.bundle.findContinuation(savedEnd), signed.bundle);
     }
 
-    /** Moves as many entries from {@code unsigned}, which is not empty, as fit into one new bundle. */
-    SignedBundle signNext(Deque<PendingEntry> unsigned) {
+    /** Moves as many entries from {@code unsigned}, which is not empty, as fit into a bundle of {@code maxBytes}. */
+SignedBundle signNext(Deque<PendingEntry> unsigned, long maxBytes) {
         List<PendingEntry> pending = new ArrayList<>();
         List<Entry> entries = new ArrayList<>();
         int length = 0;
         while (!unsigned.isEmpty() && entries.size() < MAX_BUNDLE_ENTRY_COUNT) {
             length += unsigned.getFirst().entry.getEncodedLength();
-            if (length > MAX_BUNDLE_ENTRY_BYTES && !entries.isEmpty()) {
+            if (length > Math.min(maxBytes, MAX_BUNDLE_ENTRY_BYTES) && !entries.isEmpty()) {
                 break;
             }
             pending.add(unsigned.removeFirst());

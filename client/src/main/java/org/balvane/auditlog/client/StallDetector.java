@@ -17,14 +17,14 @@ final class StallDetector {
     /** A status is unproven, so it explains a wait only up to this length. */
     private static final long MAX_EXPLAINED_MILLIS = 6_500;
 
-    /** A node that saves this much is taken to be working through a backlog, and not to be trickling receipts. */
-    private static final long SIGNIFICANT_BYTES = 512 << 10;
+    
 
     private final ShardContext shard;
     private final AppendLink link;
+private final ProgressMeter progress;
     private long polledMillis = Futures.getTimeMillis();
     private long polledHeight = -1;
-    private long savedBytes;
+    
     private long significantProgressMillis = Long.MIN_VALUE;
 
     /** When the home node last reported a quorum and no new checkpoint. */
@@ -33,12 +33,10 @@ final class StallDetector {
     StallDetector(ShardContext shard, AppendLink link) {
         this.shard = shard;
         this.link = link;
+this.progress = new ProgressMeter(shard.getMemberCount());
     }
 
-    void recordSaved(long byteCount) {
-        savedBytes += byteCount;
-        if (savedBytes >= SIGNIFICANT_BYTES) {
-            savedBytes = 0;
+    void recordSaved(long byteCount, long treeSize) { if (progress.recordEntry(byteCount, treeSize)) {
             significantProgressMillis = Futures.getTimeMillis();
         }
     }
