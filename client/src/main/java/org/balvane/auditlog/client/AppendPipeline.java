@@ -266,7 +266,9 @@ final class AppendPipeline {
             current.drainSaved(
                     pending -> {
                         bufferBytes.release(pending.getBufferedBytes());
-                        stallDetector.recordSaved(pending.getBufferedBytes(), certified.checkpoint().treeSize());
+                        stallDetector.recordSaved(
+                                pending.getBufferedBytes(),
+                                certified.checkpoint().treeSize());
                         pending.future.complete(Objects.requireNonNull(pending.saved));
                     },
                     window::removeSaved);

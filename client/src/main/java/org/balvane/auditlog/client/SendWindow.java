@@ -1,8 +1,8 @@
 package org.balvane.auditlog.client;
 
-import java.util.function.LongSupplier;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.function.LongSupplier;
 import org.balvane.auditlog.client.SignedSequence.SignedBundle;
 
 /**
@@ -11,9 +11,9 @@ import org.balvane.auditlog.client.SignedSequence.SignedBundle;
  */
 final class SendWindow {
     private static final long INITIAL_LIMIT_BYTES = 4 << 20;
-    
-/** About what one of 45 members saves in a second on the narrowest links. */
-static final long MIN_LIMIT_BYTES = 16 << 10;
+
+    /** About what one of 45 members saves in a second on the narrowest links. */
+    static final long MIN_LIMIT_BYTES = 16 << 10;
 
     /** How long bundles may queue in the shard. The rest of a backlog waits unsigned, where it can still expire. */
     private static final long MAX_QUEUE_MILLIS = 700;
@@ -23,21 +23,26 @@ static final long MIN_LIMIT_BYTES = 16 << 10;
 
     private final Deque<SignedBundle> sent = new ArrayDeque<>();
     private final LongSupplier clock;
-private long sentBytes;
+    private long sentBytes;
     private long limitBytes = INITIAL_LIMIT_BYTES;
     private long steadyDelayMillis;
     private long savedMillis;
 
-/** The delay of a bundle that does not queue behind this producer's others. */
-private long baseDelayMillis = MAX_QUEUE_MILLIS;
+    /** The delay of a bundle that does not queue behind this producer's others. */
+    private long baseDelayMillis = MAX_QUEUE_MILLIS;
 
-SendWindow(LongSupplier clock) { this.clock = clock; }
+    SendWindow(LongSupplier clock) {
+        this.clock = clock;
+    }
 
-boolean hasRoom() {
-        return sentBytes < MIN_LIMIT_BYTES || (sentBytes < limitBytes && getWaitedMillis() <= getTargetDelayMillis()); }
+    boolean hasRoom() {
+        return sentBytes < MIN_LIMIT_BYTES || (sentBytes < limitBytes && getWaitedMillis() <= getTargetDelayMillis());
+    }
 
-/** Returns the entry bytes of the next bundle: a window of few bundles would move in bursts. */
-long getMaxBundleBytes() { return limitBytes / 4; }
+    /** Returns the entry bytes of the next bundle: a window of few bundles would move in bursts. */
+    long getMaxBundleBytes() {
+        return limitBytes / 4;
+    }
 
     /** Returns the sequence number after the last bundle that was sent, or 0 if none is outstanding. */
     long getEndSequence() {
@@ -57,7 +62,7 @@ long getMaxBundleBytes() { return limitBytes / 4; }
     void add(SignedBundle signed) {
         signed.sentMillis = clock.getAsLong();
         signed.precedingBytes = sentBytes;
-sent.addLast(signed);
+        sent.addLast(signed);
         sentBytes += signed.bundle.getEncodedLength();
     }
 
@@ -69,8 +74,11 @@ sent.addLast(signed);
             steadyDelayMillis =
                     Math.min(delayMillis, steadyDelayMillis + Math.clamp(now - savedMillis, 0, MAX_DELAY_STEP_MILLIS));
             savedMillis = now;
-            if (delayMillis < baseDelayMillis || (limitBytes <= 2 * MIN_LIMIT_BYTES && signed.precedingBytes < MIN_LIMIT_BYTES)) { baseDelayMillis = delayMillis; }
-adjustLimit(length, delayMillis);
+            if (delayMillis < baseDelayMillis
+                    || (limitBytes <= 2 * MIN_LIMIT_BYTES && signed.precedingBytes < MIN_LIMIT_BYTES)) {
+                baseDelayMillis = delayMillis;
+            }
+            adjustLimit(length, delayMillis);
             sentBytes -= length;
         }
     }
@@ -94,14 +102,22 @@ adjustLimit(length, delayMillis);
     }
 
     void clear() {
-        sent.clear(); sentBytes = 0; }
+        sent.clear();
+        sentBytes = 0;
+    }
 
-private long getTargetDelayMillis() { return baseDelayMillis + MAX_QUEUE_MILLIS; }
+    private long getTargetDelayMillis() {
+        return baseDelayMillis + MAX_QUEUE_MILLIS;
+    }
 
-/** The receipts of one window scale the limit by the target delay over their delay, and at most double it. */
-private void adjustLimit(int savedBytes, long delayMillis) {
-long changeBytes = Math.min(savedBytes, savedBytes * getTargetDelayMillis() / Math.max(1, delayMillis) - savedBytes);
-if (changeBytes < 0) { limitBytes = Math.max(MIN_LIMIT_BYTES, Math.min(limitBytes, 2 * sentBytes) + changeBytes); }
-else if (limitBytes < Math.max(INITIAL_LIMIT_BYTES, 2 * sentBytes)) { limitBytes += changeBytes; }
-}
+    /** The receipts of one window scale the limit by the target delay over their delay, and at most double it. */
+    private void adjustLimit(int savedBytes, long delayMillis) {
+        long changeBytes =
+                Math.min(savedBytes, savedBytes * getTargetDelayMillis() / Math.max(1, delayMillis) - savedBytes);
+        if (changeBytes < 0) {
+            limitBytes = Math.max(MIN_LIMIT_BYTES, Math.min(limitBytes, 2 * sentBytes) + changeBytes);
+        } else if (limitBytes < Math.max(INITIAL_LIMIT_BYTES, 2 * sentBytes)) {
+            limitBytes += changeBytes;
+        }
+    }
 }

@@ -42,8 +42,8 @@ final class SignedSequence {
         /** When the latest transmission began. */
         long sentMillis;
 
-/** The bytes that were outstanding at that time. */
-long precedingBytes;
+        /** The bytes that were outstanding at that time. */
+        long precedingBytes;
 
         private SignedBundle(Bundle bundle, List<PendingEntry> entries) {
             this.bundle = bundle;
@@ -85,7 +85,7 @@ long precedingBytes;
     }
 
     /** Moves as many entries from {@code unsigned}, which is not empty, as fit into a bundle of {@code maxBytes}. */
-SignedBundle signNext(Deque<PendingEntry> unsigned, long maxBytes) {
+    SignedBundle signNext(Deque<PendingEntry> unsigned, long maxBytes) {
         List<PendingEntry> pending = new ArrayList<>();
         List<Entry> entries = new ArrayList<>();
         int length = 0;

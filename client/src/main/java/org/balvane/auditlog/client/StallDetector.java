@@ -17,14 +17,12 @@ final class StallDetector {
     /** A status is unproven, so it explains a wait only up to this length. */
     private static final long MAX_EXPLAINED_MILLIS = 6_500;
 
-    
-
     private final ShardContext shard;
     private final AppendLink link;
-private final ProgressMeter progress;
+    private final ProgressMeter progress;
     private long polledMillis = Futures.getTimeMillis();
     private long polledHeight = -1;
-    
+
     private long significantProgressMillis = Long.MIN_VALUE;
 
     /** When the home node last reported a quorum and no new checkpoint. */
@@ -33,10 +31,11 @@ private final ProgressMeter progress;
     StallDetector(ShardContext shard, AppendLink link) {
         this.shard = shard;
         this.link = link;
-this.progress = new ProgressMeter(shard.getMemberCount());
+        this.progress = new ProgressMeter(shard.getMemberCount());
     }
 
-    void recordSaved(long byteCount, long treeSize) { if (progress.recordEntry(byteCount, treeSize)) {
+    void recordSaved(long byteCount, long treeSize) {
+        if (progress.recordEntry(byteCount, treeSize)) {
             significantProgressMillis = Futures.getTimeMillis();
         }
     }

@@ -177,7 +177,7 @@ public final class Replica {
         health = new HealthClock(context, progress);
         votes = new VoteJournal(context, stored);
         head = new CertifiedHead(context, tree, votes, health::getMillis);
-        window = new BlockWindow(context, tree, estimator);
+        window = new BlockWindow(context, estimator);
         peers = new Peers(context, progress, head, window);
         uplink = new Uplink(context, host, tree, peers, estimator);
         context.setOutlet(uplink::send);
@@ -429,6 +429,15 @@ public final class Replica {
     /** Returns whether lost votes have recently delayed blocks, so that votes are worth their parity. */
     public boolean isLosingVotes() {
         return redundancy.needsVoteParity();
+    }
+
+    public boolean isLinkSaturated() {
+        return uplink.isSaturated();
+    }
+
+    /** Returns the most that this node should send at once, for the buffers on the way to the quorum. */
+    public long getMaxBurstBytes() {
+        return uplink.getMaxBurstBytes();
     }
 
     /** Returns whether blocks are so slow that other work should yield processor time and bandwidth. */

@@ -55,6 +55,7 @@ final class EventLoopHost implements ReplicaHost, Executor {
             case CONTROL -> TrafficClass.CONTROL;
             case BULK -> TrafficClass.BULK;
             case VOTE -> TrafficClass.VOTE;
+            case PROBE -> TrafficClass.PROBE;
             case CHUNK -> TrafficClass.CHUNK;
             case FORWARD -> TrafficClass.FORWARD;
         };

@@ -34,6 +34,7 @@ import org.balvane.auditlog.storage.LogStore;
 import org.balvane.auditlog.storage.StoreListener;
 import org.balvane.auditlog.transport.Connection;
 import org.balvane.auditlog.transport.ConnectionHandler;
+import org.balvane.auditlog.transport.mesh.SendConditions;
 import org.balvane.auditlog.transport.tls.Identity;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -229,7 +230,10 @@ final class ReplicaSession implements AutoCloseable {
             health.recordCheckpoint();
             service.onCheckpoint(blocks, certified);
             dispatcher.getMesh().setVotingPeers(replica.getVotingPeers());
-            dispatcher.getMesh().setLosingVotes(replica.isLosingVotes());
+            dispatcher
+                    .getMesh()
+                    .setConditions(new SendConditions(
+                            replica.isLosingVotes(), replica.isLinkSaturated(), replica.getMaxBurstBytes()));
             dispatcher.getRelay().onCheckpoint(blocks, certified);
             context.metrics().recordCheckpoint(blocks);
             if (certified.header().leader() != leader) {

@@ -5,7 +5,7 @@ import org.balvane.auditlog.consensus.progress.NetworkEstimator;
 import org.balvane.auditlog.consensus.progress.ProgressTracker;
 import org.balvane.auditlog.consensus.runtime.Context;
 import org.balvane.auditlog.consensus.runtime.PeakAverage;
-import org.balvane.auditlog.consensus.safety.BlockTree;
+import org.balvane.auditlog.consensus.runtime.SlidingSum;
 import org.balvane.auditlog.consensus.safety.PendingBlock;
 
 /** The shard's window of blocks in flight. Every node keeps it, so that a new leader goes on at the same pace. */
@@ -17,45 +17,69 @@ public final class BlockWindow {
     private static final double MAX_BATCHING_MILLIS_PER_MEMBER = 125.0 / 45;
 
     private final Context context;
+
     private final NetworkEstimator estimator;
-    private final BlockTree tree;
+    private final SlidingSum committedBytes = new SlidingSum();
+    private final PeakAverage blockBytes = new PeakAverage();
     private final DeliveryWindow window = new DeliveryWindow();
     private final PeakAverage blockMillis = new PeakAverage();
 
     /** The time that a block takes when nothing queues. */
     private long baseMillis;
 
-    public BlockWindow(Context context, BlockTree tree, NetworkEstimator estimator) {
+    public BlockWindow(Context context, NetworkEstimator estimator) {
         this.context = context;
-        this.tree = tree;
+
         this.estimator = estimator;
     }
 
-    /** Takes the blocks that one checkpoint commits, before they leave the tree. */
+    /** Takes the blocks that one checkpoint commits. */
     public void recordCommit(List<PendingBlock> chain) {
         long now = context.getTimeMillis();
-        if (chain.getLast().isProposed()) {
-            blockMillis.add(Math.min(now - chain.getLast().getFirstSeenMillis(), ProgressTracker.MAX_LAG_MILLIS));
+        long byteCount = chain.stream()
+                .filter(PendingBlock::isProposed)
+                .mapToLong(PendingBlock::getPayloadLength)
+                .sum();
+        committedBytes.add(now, byteCount);
+        PendingBlock newest = chain.getLast();
+        if (newest.isProposed()) {
+            long elapsedMillis = Math.min(now - newest.getFirstSeenMillis(), ProgressTracker.MAX_LAG_MILLIS);
+            blockMillis.add(elapsedMillis);
+            blockBytes.add(newest.getPayloadLength());
             // If blocks become slower for another reason than load, the window shrinks until this measures them again.
-            boolean isUnloaded = tree.sumPayloadBytes(PendingBlock::isProposed) <= 2 * DeliveryWindow.MIN_BYTES;
-            baseMillis = isUnloaded || baseMillis == 0 ? blockMillis.get() : Math.min(baseMillis, blockMillis.get());
+            boolean wasUnloaded = committedBytes.getSince(newest.getFirstSeenMillis()) <= getMinBytes();
+            if (baseMillis == 0 || elapsedMillis < baseMillis) {
+                baseMillis = elapsedMillis;
+            } else if (wasUnloaded) {
+                baseMillis += (elapsedMillis - baseMillis) / 4;
+            }
         }
-        window.recordDelivery(
-                now,
-                chain.stream()
-                        .filter(PendingBlock::isProposed)
-                        .mapToLong(PendingBlock::getPayloadLength)
-                        .sum(),
-                getPeriodMillis());
+        window.recordDelivery(now, byteCount, getPeriodMillis());
     }
 
+    /** Returns what the shard moves in one period, and one bundle of the largest size. */
     public long getBytes() {
-        return window.getBytes(DeliveryWindow.MIN_BYTES);
+        return window.getBytes(DeliveryWindow.MIN_BYTES, getPeriodMillis());
+    }
+
+    /** Returns the payload bytes that may be in flight. */
+    public long getLimitBytes() {
+        return window.getBytes(getMinBytes(), getPeriodMillis());
+    }
+
+    /** One bundle of the largest size would be a long queue on a narrow link. */
+    private long getMinBytes() {
+        return Math.min(DeliveryWindow.MIN_BYTES, estimator.getQuorumRate() * Context.TICK_MILLIS);
+    }
+
+    /** Returns how long the leader, and then the relays, take to send a block at about two bytes per payload byte. */
+    private long getTransmissionMillis() {
+        return 4 * blockBytes.get() / estimator.getQuorumRate();
     }
 
     /** Returns how long a block takes when the window is full. */
     public long getPeriodMillis() {
-        return Math.max(3 * (baseMillis + Context.TICK_MILLIS), 4 * getBatchingMillis());
+        return Math.max(3 * (baseMillis + Context.TICK_MILLIS), 4 * getBatchingMillis()) + getTransmissionMillis();
     }
 
     /**

@@ -9,28 +9,28 @@ import org.balvane.auditlog.consensus.runtime.Context;
 /**
  * Sets the rate at which this node sends (journal/congestion-control.md). It acts once per round, the time that the
  * quorum takes to report on a change. There is no limit until delay or loss shows congestion. The rate then falls below
- * the measured delivery rate until the queue has drained, returns to just below it, and probes upwards in growing steps.
+ * the measured delivery rate until the queue has drained, crosses it in small steps, and probes beyond in growing ones.
  */
 public final class CongestionController {
     /** The rate, in bytes per millisecond, of a node that has met no congestion. */
     public static final long UNLIMITED_RATE = Integer.MAX_VALUE;
 
-    /** More than the jitter of a path and a host that have capacity to spare. */
+    /** More than the jitter of a path and a host that have capacity to spare. A known bottleneck gets two thirds of it. */
     private static final double QUEUE_THRESHOLD_MILLIS = 25;
 
     /** The highest rate of random loss for which the shard is designed. */
     private static final double LOSS_THRESHOLD = 0.05;
 
-    /** The share of the capacity that is left unused after congestion. */
-    private static final double HEADROOM = 0.05;
+    /** The share by which the rate stays below the capacity after congestion, and by which a probe may exceed it. */
+    private static final double HEADROOM = 0.1;
 
-    /** The factor by which a step exceeds the previous one, and by which a probe may exceed the known capacity. */
+    /** The factor by which a step beyond the known capacity exceeds the previous one. */
     private static final double PROBE_GAIN = 1.25;
 
     /** A node may always send this many packets per round trip, as a few new TCP connections would. */
     private static final int MIN_WINDOW_PACKET_COUNT = 32;
 
-    /** After this many rounds without a sign of saturation, the known capacity is out of date. */
+    /** After this many rounds without congestion, the known capacity is out of date. */
     private static final int MEMORY_ROUND_COUNT = 32;
 
     private final CongestionSignal queueSignal = new CongestionSignal(QUEUE_THRESHOLD_MILLIS);
@@ -39,26 +39,26 @@ public final class CongestionController {
     private double rateBeforeCongestion = UNLIMITED_RATE;
     private double sendRate;
 
-    /** The delivery rate in recent rounds that used the pacing rate. */
+    /** The delivery rate at the last congestion, or a higher one since then. */
     private double capacity;
+
+    /** Above this rate, the limit that caused the last congestion has moved. */
+    private double plateauRate;
 
     private double step;
     private boolean isCongested;
 
-    /** Whether the last congestion came while the one before it was still remembered. */
-    private boolean isRecurring;
-
-    /** The rounds since the last congestion. Those in which the leader limits this node count for little. */
-    private double age = MEMORY_ROUND_COUNT;
+    /** The rounds since the last congestion. Those in which its peers limit this node count for less. */
+    private double clearRoundCount = MEMORY_ROUND_COUNT;
 
     /** Returns the pacing rate in bytes per millisecond. */
     public long getRate() {
         return (long) Math.ceil(rate);
     }
 
-    /** Returns whether probing has led to congestion again, and the last round used most of the pacing rate. */
+    /** Returns whether there was congestion recently, and the last round used most of the pacing rate. */
     public boolean isSaturated() {
-        return isRecurring && age < MEMORY_ROUND_COUNT && 2 * sendRate > rate;
+        return isCapacityKnown() && 2 * sendRate > rate;
     }
 
     /** Returns whether one path with these figures would count as congested. */
@@ -67,27 +67,24 @@ public final class CongestionController {
                 || getSignificantLossRate(sample) > lossSignal.getThreshold();
     }
 
-    /** Ends a round of {@code roundMillis} in which this node sent {@code sentBytes}. Returns whether the rate fell. */
-    public boolean finishRound(long roundMillis, long sentBytes, PathSample sample, boolean isLeaderSaturated) {
+    /**
+     * Ends a round of {@code roundMillis} in which this node sent {@code sentBytes}, at up to {@code peakRate}. Returns
+     * whether the rate fell.
+     */
+    public boolean finishRound(
+            long roundMillis, long sentBytes, double peakRate, PathSample sample, boolean arePeersSaturated) {
         double packetRate = (double) Message.PACKET_BYTES / (double) (sample.roundTripMillis() + Context.TICK_MILLIS);
         double previousSendRate = sendRate;
         sendRate = (double) sentBytes / roundMillis;
-        double lossRate = getSignificantLossRate(sample);
-        if (lossRate > lossSignal.getThreshold()) {
-            // A buffer that overflows at this delay must be seen to fill before that.
-            queueSignal.setMinThreshold(
-                    Math.clamp(sample.queueMillis() / 2.0, 2.0 * Uplink.BURST_MILLIS, QUEUE_THRESHOLD_MILLIS));
-        } else if (age >= MEMORY_ROUND_COUNT) {
-            queueSignal.setMinThreshold(QUEUE_THRESHOLD_MILLIS);
-        }
-        Set<CongestionSignal.Verdict> verdicts =
-                EnumSet.of(queueSignal.update((double) sample.queueMillis()), lossSignal.update(lossRate));
+        queueSignal.setMinThreshold(isCapacityKnown() ? QUEUE_THRESHOLD_MILLIS * 2 / 3 : QUEUE_THRESHOLD_MILLIS);
+        Set<CongestionSignal.Verdict> verdicts = EnumSet.of(
+                queueSignal.update((double) sample.queueMillis()), lossSignal.update(getSignificantLossRate(sample)));
         if (verdicts.contains(CongestionSignal.Verdict.CONGESTED)
                 && Math.max(sendRate, previousSendRate) > MIN_WINDOW_PACKET_COUNT * packetRate) {
             decreaseRate(roundMillis, sample, packetRate);
             return true;
         }
-        age += isLeaderSaturated ? 1.0 / MEMORY_ROUND_COUNT : 1;
+        clearRoundCount += arePeersSaturated ? 0.25 : 1;
         if (isCongested) {
             isCongested = false;
             rate = Math.max(
@@ -96,9 +93,13 @@ public final class CongestionController {
                             ? rateBeforeCongestion
                             : capacity * (1 - HEADROOM));
         } else {
-            increaseRate(sample.deliveryRate(), Math.min(sendRate, previousSendRate) * PROBE_GAIN > rate);
+            increaseRate(peakRate, sample, packetRate);
         }
         return false;
+    }
+
+    private boolean isCapacityKnown() {
+        return clearRoundCount < MEMORY_ROUND_COUNT;
     }
 
     /** Three standard deviations keep a few random losses among few packets from counting. */
@@ -106,21 +107,30 @@ public final class CongestionController {
         return Math.max(0, sample.lossRate() - 3 * Math.sqrt(LOSS_THRESHOLD / Math.max(1, sample.packetCount())));
     }
 
-    private void increaseRate(double deliveryRate, boolean wasRateUsed) {
-        if (wasRateUsed || deliveryRate > capacity) {
-            capacity += (Math.min(deliveryRate, rate) - capacity) / 2;
+    /** The smaller of two senders on one link takes the relatively larger step, so their rates converge. */
+    private double computeSmallStep(double packetRate) {
+        return Math.sqrt(rate * packetRate) / 3;
+    }
+
+    private void increaseRate(double peakRate, PathSample sample, double packetRate) {
+        capacity = Math.max(capacity, (capacity + Math.min(sample.deliveryRate(), rate)) / 2);
+        if (isCapacityKnown() && 3 * sample.queueMillis() > queueSignal.getThreshold()) {
+            step = computeSmallStep(packetRate);
         }
-        double maxRate = age < MEMORY_ROUND_COUNT ? capacity * PROBE_GAIN : UNLIMITED_RATE;
+        // A rate that no burst has used is untested, and would overflow the buffer when the load returns.
+        double maxRate = isCapacityKnown() ? Math.max(capacity, peakRate) * (1 + HEADROOM) : UNLIMITED_RATE;
         if (rate < maxRate) {
             rate = Math.min(rate + step, Math.min(maxRate, UNLIMITED_RATE));
-            step = Math.min(step * PROBE_GAIN, rate * (PROBE_GAIN - 1));
+            if (rate >= plateauRate) {
+                step = Math.min(step * PROBE_GAIN, rate * (PROBE_GAIN - 1));
+            }
         }
     }
 
     private void decreaseRate(long roundMillis, PathSample sample, double packetRate) {
         // A sample understates the capacity if this node had little to send. Most congestion follows a probe, and the
         // capacity from before it still holds, unless the congestion persists or much is lost.
-        double knownCapacity = age >= MEMORY_ROUND_COUNT
+        double knownCapacity = !isCapacityKnown()
                 ? 0
                 : queueSignal.isPersistent()
                         ? capacity / 2
@@ -128,14 +138,14 @@ public final class CongestionController {
         capacity = Math.min(isCongested ? capacity : rate, Math.max(sample.deliveryRate(), knownCapacity));
         if (!isCongested) {
             isCongested = true;
-            isRecurring = age < MEMORY_ROUND_COUNT;
             rateBeforeCongestion = rate;
         }
-        age = 0;
         rate = Math.max(
                 MIN_WINDOW_PACKET_COUNT * packetRate,
                 capacity * (1 - Math.clamp(sample.queueMillis() / (2.0 * roundMillis), HEADROOM, 0.5)));
-        // The smaller of two senders on one link takes the relatively larger step, so their rates converge.
-        step = Math.sqrt(rate * packetRate) / 3;
+        // A single congestion may be a pause or a burst, so its capacity is crossed in large steps.
+        step = isCapacityKnown() ? computeSmallStep(packetRate) : rate * HEADROOM;
+        plateauRate = capacity * (1 + HEADROOM);
+        clearRoundCount = 0;
     }
 }

@@ -18,22 +18,27 @@ public final class DeliveryWindow {
     private static final int RETAINED_PERIOD_COUNT = 6;
 
     private final SlidingSum deliveredBytes = new SlidingSum();
-    private long maxBytes;
-    private long previousMaxBytes;
+    private double maxRate;
+    private double previousMaxRate;
     private long rotatedMillis;
 
     public void recordDelivery(long nowMillis, long byteCount, long periodMillis) {
         deliveredBytes.add(nowMillis, byteCount);
         if (nowMillis - rotatedMillis >= RETAINED_PERIOD_COUNT * periodMillis) {
             rotatedMillis = nowMillis;
-            previousMaxBytes = maxBytes;
-            maxBytes = 0;
+            previousMaxRate = maxRate;
+            maxRate = 0;
         }
-        maxBytes = Math.max(maxBytes, deliveredBytes.getSince(nowMillis - periodMillis));
+        maxRate = Math.max(maxRate, (double) deliveredBytes.getSince(nowMillis - periodMillis) / (double) periodMillis);
+    }
+
+    /** Returns the highest recent throughput, in bytes per millisecond. */
+    public double getRate() {
+        return Math.max(maxRate, previousMaxRate);
     }
 
     /** Returns the window. It exceeds the deliveries by {@code initialBytes}, so it at least doubles while nothing queues. */
-    public long getBytes(long initialBytes) {
-        return Math.min(MAX_BYTES, initialBytes + Math.max(maxBytes, previousMaxBytes));
+    public long getBytes(long initialBytes, long periodMillis) {
+        return Math.min(MAX_BYTES, initialBytes + Math.round(getRate() * (double) periodMillis));
     }
 }

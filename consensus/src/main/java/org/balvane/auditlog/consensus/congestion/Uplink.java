@@ -1,7 +1,9 @@
 package org.balvane.auditlog.consensus.congestion;
 
+import java.util.Arrays;
 import org.balvane.auditlog.consensus.ReplicaHost;
 import org.balvane.auditlog.consensus.message.Commit;
+import org.balvane.auditlog.consensus.message.Heartbeat;
 import org.balvane.auditlog.consensus.message.Message;
 import org.balvane.auditlog.consensus.message.Priority;
 import org.balvane.auditlog.consensus.progress.NetworkEstimator;
@@ -35,9 +37,16 @@ public final class Uplink {
     private double unpaidControlBytes;
     private long creditedMillis = Context.NEVER;
     private boolean isDrainScheduled;
+    private boolean arePeersSaturated;
+    private boolean isAnyPathCongested;
     private long heartbeatMillis = Context.NEVER;
     private long roundStartMillis;
     private long roundBytes;
+    private long tickStartMillis;
+    private long tickBytes;
+
+    /** The highest send rate of any tick in this round. */
+    private double peakRate;
 
     /** The part of {@link #roundBytes} that had the lowest priority, and so took only what the shard left unused. */
     private long roundSpareBytes;
@@ -102,6 +111,10 @@ public final class Uplink {
 
     public void tick() {
         long now = context.getTimeMillis();
+        peakRate =
+                Math.max(peakRate, (double) tickBytes / (double) Math.max(Context.TICK_MILLIS, now - tickStartMillis));
+        tickStartMillis = now;
+        tickBytes = 0;
         PathSample sample = estimator.findSample(roundStartMillis, now);
         if (sample != null && now > roundStartMillis) {
             if (controller.isCongested(sample)) {
@@ -109,18 +122,18 @@ public final class Uplink {
             }
             // The next sample must show the effect of a decrease, and not its cause again.
             estimator.startSample(
-                    controller.finishRound(
-                                    now - roundStartMillis,
-                                    roundBytes,
-                                    sample,
-                                    estimator.isSaturated(
-                                            tree.getRoot().getHeader().leader()))
+                    controller.finishRound(now - roundStartMillis, roundBytes, peakRate, sample, arePeersSaturated)
                             ? now
                             : 0);
             roundStartMillis = now;
             isMostlySpare = 2 * roundSpareBytes > roundBytes;
             roundBytes = 0;
             roundSpareBytes = 0;
+            peakRate = 0;
+            isAnyPathCongested = Arrays.stream(context.others.toArray()).anyMatch(this::isPathCongested);
+            arePeersSaturated = estimator.countPeers(Heartbeat::isSaturated)
+                    > context.getCommittee().getFaultLimit();
+            estimator.setOwnPacingRate(controller.getRate());
         }
         sendHeartbeats(tree.getBlocks().isEmpty() ? IDLE_HEARTBEAT_MILLIS : 2 * Context.TICK_MILLIS);
     }
@@ -130,14 +143,33 @@ public final class Uplink {
         return controller.getRate();
     }
 
-    /** Returns whether the shard's load needs about as much as the paths to the quorum carry. */
+    /** Returns whether this node, or a part of every quorum, sends about as much as the paths to the quorum carry. */
     public boolean isSaturated() {
-        return controller.isSaturated() && !isMostlySpare;
+        return isOwnLinkSaturated() || arePeersSaturated;
+    }
+
+    public boolean isAnyPathCongested() {
+        return isAnyPathCongested;
     }
 
     /** Returns whether the path to {@code member}, which need not belong to the quorum, is congested. */
     public boolean isPathCongested(int member) {
         return controller.isCongested(estimator.getSample(member));
+    }
+
+    /** Returns whether the quorum's links or that of {@code member} are saturated, which {@code member} can pretend. */
+    public boolean isLimited(int member) {
+        return isSaturated() || estimator.isSaturated(member) || isPathCongested(member);
+    }
+
+    /** Returns the lesser of {@link #getQuorumRate} and the rate that {@code member} claims for its own link. */
+    public long getRateTo(int member) {
+        return Math.min(getQuorumRate(), estimator.getPacingRate(member));
+    }
+
+    /** Returns the bytes that may leave at once. The buffers of a path are usually in proportion to its delay. */
+    public long getMaxBurstBytes() {
+        return Math.max(2 * BURST_MILLIS, estimator.getHopMillis() / 3) * getQuorumRate();
     }
 
     /** Returns how long the waiting messages of {@code priority} take at the pacing rate. */
@@ -152,7 +184,7 @@ public final class Uplink {
 
     /** Returns whether this link is saturated, while a whole quorum without this node has met no limit near its rate. */
     public boolean isNarrow() {
-        return isSaturated()
+        return isOwnLinkSaturated()
                 && isCongestionLocal
                 && estimator.countPeers(heartbeat -> heartbeat.pacingRate() > NARROW_LINK_FACTOR * getRate())
                         >= context.getQuorum();
@@ -160,7 +192,7 @@ public final class Uplink {
 
     /** Returns the bytes per millisecond that every node of the quorum can send. */
     public long getQuorumRate() {
-        return Math.max(1, Math.min(getRate(), estimator.getPeerPacingRate()));
+        return estimator.getQuorumRate();
     }
 
     /** Returns false if {@code message} is a reply beyond the share of {@code peer}. */
@@ -176,6 +208,10 @@ public final class Uplink {
         }
         replyShares.chargeReply(peer, message, getRate(), now);
         return true;
+    }
+
+    private boolean isOwnLinkSaturated() {
+        return controller.isSaturated() && !isMostlySpare;
     }
 
     private void drainQueue() {
@@ -217,6 +253,7 @@ public final class Uplink {
     private void transmit(MemberSet recipients, Message message) {
         long byteCount = (long) message.estimateWireBytes() * recipients.size();
         roundBytes += byteCount;
+        tickBytes += byteCount;
         if (message.getPriority() == Priority.CONTROL) {
             unpaidControlBytes += (double) byteCount;
         } else {
@@ -236,7 +273,12 @@ public final class Uplink {
                 transmit(
                         MemberSet.of(member),
                         estimator.createHeartbeat(
-                                member, now, tree.getRootHeight(), workMillis, controller.getRate(), isSaturated()));
+                                member,
+                                now,
+                                tree.getRootHeight(),
+                                workMillis,
+                                controller.getRate(),
+                                isOwnLinkSaturated()));
             }
         }
     }

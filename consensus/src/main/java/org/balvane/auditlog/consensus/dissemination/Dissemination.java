@@ -28,6 +28,9 @@ public interface Dissemination {
     /** Returns the largest payload that the leader should send at present. */
     long getMaxPayloadBytes();
 
+    /** Returns the time between blocks below which their fixed costs would saturate limited links. */
+    long getMinIntervalMillis();
+
     void onMessage(int sender, DisseminationMessage message);
 
     /** Returns whether parts of {@code block} are still expected or being repaired. */

@@ -4,13 +4,17 @@ import org.balvane.auditlog.consensus.congestion.BlockWindow;
 import org.balvane.auditlog.consensus.congestion.DeliveryWindow;
 import org.balvane.auditlog.consensus.congestion.Uplink;
 import org.balvane.auditlog.consensus.dissemination.Dissemination;
+import org.balvane.auditlog.consensus.message.Message;
 import org.balvane.auditlog.consensus.message.Priority;
+import org.balvane.auditlog.consensus.pacemaker.Timeouts;
 import org.balvane.auditlog.consensus.progress.PeerState;
 import org.balvane.auditlog.consensus.progress.ProgressTracker;
 import org.balvane.auditlog.consensus.runtime.Context;
 import org.balvane.auditlog.consensus.safety.BlockTree;
 import org.balvane.auditlog.consensus.safety.PendingBlock;
 import org.balvane.auditlog.format.BlockHeader;
+import org.balvane.auditlog.format.MemberSet;
+import org.balvane.auditlog.format.PayloadDescriptor;
 import org.balvane.auditlog.ledger.LedgerState;
 
 /** Decides when the leader cuts a block, and how large it may be. */
@@ -51,10 +55,7 @@ public final class BlockSchedule {
         int configuredMillis = context.config.tuning().blockIntervalMillis();
         long minMillis =
                 configuredMillis > 0 ? configuredMillis : context.getCommittee().getMemberCount() * 5 / 9;
-        boolean hasStragglers = progress.getPeers(PeerState.LAGGING)
-                        .union(progress.getPeers(PeerState.CATCHING_UP))
-                        .size()
-                > context.getStragglerLimit();
+        boolean hasStragglers = getStragglers().size() > context.getStragglerLimit();
         // A longer wait cannot enlarge a full block. The queue alone does not show one: it includes bundles behind
         // gaps.
         boolean areBlocksFull =
@@ -63,22 +64,37 @@ public final class BlockSchedule {
         long efficientMillis = Math.max(
                 hasStragglers ? MIN_WINDOW_BLOCK_COUNT * minMillis : 0,
                 Math.max(batchingMillis, window.getQueueMillis() / MIN_WINDOW_BLOCK_COUNT));
-        long evenMillis = window.getBlockMillis() / MAX_WINDOW_BLOCK_COUNT;
+        long evenMillis =
+                Math.max(window.getBlockMillis() / MAX_WINDOW_BLOCK_COUNT, dissemination.getMinIntervalMillis());
         return Math.max(
                 minMillis,
                 Math.min(Math.max(evenMillis, efficientMillis), window.getPeriodMillis() / MIN_WINDOW_BLOCK_COUNT));
     }
 
-    /** Returns how long the previous block's chunks still wait for the uplink. */
-    long getUplinkWaitMillis() {
-        return uplink.getBacklogMillis(Priority.LIVE);
+    /**
+     * Returns when the quorum's links are free of the {@code previous} block, which was cut at {@code cutMillis}. Peers that
+     * lag or are congested get a fifth of the time, and repairs up to half, which bounds what faulty peers can take from limited links.
+     */
+    long getSendableMillis(long cutMillis, PayloadDescriptor previous) {
+        long sendMillis = (context.others.size() - 1L)
+                * (previous.length() / Math.max(1, previous.dataChunkCount()) + (long) Message.PACKET_BYTES)
+                / uplink.getQuorumRate();
+        long now = context.getTimeMillis();
+        boolean hasStraggler = sendMillis > 0 && (!getStragglers().isEmpty() || uplink.isAnyPathCongested());
+        long liveMillis = now + uplink.getBacklogMillis(Priority.LIVE);
+        long freeMillis = Math.clamp(
+                liveMillis + uplink.getBacklogMillis(Priority.REPAIR),
+                cutMillis + sendMillis + (hasStraggler ? sendMillis / 4 : 0),
+                cutMillis + 2 * sendMillis);
+        // Followers would take a longer gap for a failure.
+        return Math.max(liveMillis, Math.min(freeMillis, cutMillis + Timeouts.IDLE_INTERVAL_MILLIS));
     }
 
     /** Returns the bundle bytes that the block after {@code tip} may carry, or 0 if the window is full. */
     long getByteLimit(LedgerState tip, long termStartHeight) {
         boolean isFull = hasOverdueBlock(tip.getHeader())
                 || tip.getHeader().height() - Math.max(tree.getRootHeight(), termStartHeight) >= MAX_WINDOW_BLOCK_COUNT
-                || tree.sumPayloadBytes(PendingBlock::isProposed) >= window.getBytes()
+                || tree.sumPayloadBytes(PendingBlock::isProposed) >= window.getLimitBytes()
                 || tree.getBlocks().stream()
                                 .filter(PendingBlock::isProposed)
                                 .mapToLong(PendingBlock::getRetainedBytes)
@@ -90,9 +106,13 @@ public final class BlockSchedule {
     private long getMaxBlockBytes() {
         return Math.min(
                 Math.min(
-                        window.getBytes() / (MIN_WINDOW_BLOCK_COUNT - 1),
+                        window.getLimitBytes() / (MIN_WINDOW_BLOCK_COUNT - 1),
                         DeliveryWindow.MAX_BYTES / MIN_WINDOW_BLOCK_COUNT),
                 dissemination.getMaxPayloadBytes());
+    }
+
+    private MemberSet getStragglers() {
+        return progress.getPeers(PeerState.LAGGING).union(progress.getPeers(PeerState.CATCHING_UP));
     }
 
     /** No later block can commit before it, so new ones would only delay its repair. */

@@ -148,7 +148,9 @@ public final class Proposer {
                         ? schedule.getIntervalMillis(parent.getHeader(), pool.getQueuedBytes())
                         : getIdleIntervalMillis());
         if (!isRequired) {
-            dueMillis = Math.max(dueMillis, context.getTimeMillis() + schedule.getUplinkWaitMillis());
+            dueMillis = Math.max(
+                    dueMillis,
+                    schedule.getSendableMillis(cutMillis, parent.getHeader().payload()));
         }
         if (context.getTimeMillis() < dueMillis) {
             alarm.setNoLaterThan(dueMillis);

@@ -13,6 +13,7 @@ import org.balvane.auditlog.consensus.congestion.DeliveryWindow;
 import org.balvane.auditlog.consensus.congestion.Uplink;
 import org.balvane.auditlog.consensus.message.Forward;
 import org.balvane.auditlog.consensus.message.ForwardRequest;
+import org.balvane.auditlog.consensus.message.Message;
 import org.balvane.auditlog.consensus.pacemaker.Timeouts;
 import org.balvane.auditlog.consensus.runtime.Alarm;
 import org.balvane.auditlog.consensus.runtime.Context;
@@ -37,6 +38,8 @@ public final class Forwarder {
     private static final long INITIAL_WINDOWS_BYTES = 6 * 1024 * 1024;
 
     private static final long EXPIRY_MILLIS = 30_000;
+    private static final long BATCH_MILLIS = Context.TICK_MILLIS / 2;
+    private static final long MAX_PACING_MILLIS = 2 * Timeouts.IDLE_INTERVAL_MILLIS;
 
     /** The oldest bundles that the log could take next, and how long ago the first was first sent to a leader. */
     public record Backlog(ClientCertificate certificate, List<Bundle> run, long waitedMillis) {}
@@ -46,10 +49,7 @@ public final class Forwarder {
         final SequencedSet<QueuedBundle> unsent = new LinkedHashSet<>();
         final DeliveryWindow limit = new DeliveryWindow();
         long outstandingBytes;
-        /** The bytes sent beyond the pacing rate, as of {@link #pacedMillis}. */
-        double excessBytes;
-
-        long pacedMillis;
+        long pacedUntilMillis;
     }
 
     private final Context context;
@@ -126,6 +126,7 @@ public final class Forwarder {
                     .toList();
             for (Window window : windows) {
                 window.unsent.clear();
+                window.pacedUntilMillis = 0;
                 window.outstandingBytes = 0;
             }
             for (QueuedBundle queued : all) {
@@ -134,19 +135,26 @@ public final class Forwarder {
             }
         }
 
+        long now = context.getTimeMillis();
         for (Window window : windows) {
+            if (!window.unsent.isEmpty() && window.pacedUntilMillis > now && isPaced()) {
+                alarm.setNoLaterThan(window.pacedUntilMillis);
+                continue;
+            }
+            long batchBytes = 0;
             while (election != null
                     && !window.unsent.isEmpty()
-                    && window.outstandingBytes < window.limit.getBytes(getInitialWindowBytes())) {
-                double rate = getPacingRate(window);
-                window.excessBytes = Math.max(
-                        0, window.excessBytes - rate * (double) (context.getTimeMillis() - window.pacedMillis));
-                window.pacedMillis = context.getTimeMillis();
-                if (window.excessBytes > rate * Uplink.BURST_MILLIS && votes.getLeader() != context.self) {
-                    alarm.setNoLaterThan(window.pacedMillis + (long) (window.excessBytes / rate));
-                    break;
-                }
+                    && window.outstandingBytes < window.limit.getBytes(getInitialWindowBytes(), getPeriodMillis())
+                    && !(isPaced() && batchBytes > getPacingRate(window) * BATCH_MILLIS)) {
+                batchBytes += window.unsent.getFirst().bundle.getEncodedLength();
                 send(window.unsent.getFirst());
+            }
+            if (batchBytes > 0 && isPaced()) {
+                // Short bundles that leave together share their parity.
+                window.pacedUntilMillis = now
+                        + Math.clamp(
+                                (long) ((double) batchBytes / getPacingRate(window)), BATCH_MILLIS, MAX_PACING_MILLIS);
+                alarm.setNoLaterThan(window.pacedUntilMillis);
             }
         }
     }
@@ -199,7 +207,7 @@ public final class Forwarder {
                     queue,
                     request.firstSequence(),
                     request.endSequence(),
-                    context.getTimeMillis() - BundlePool.GAP_MILLIS);
+                    context.getTimeMillis() - (isPaced() ? MAX_PACING_MILLIS : BundlePool.GAP_MILLIS));
         }
     }
 
@@ -210,7 +218,7 @@ public final class Forwarder {
             long bytesBefore = window.outstandingBytes;
             queue.removeThrough(tree.getRoot().getProducerState(producer).nextSequence());
             window.limit.recordDelivery(
-                    context.getTimeMillis(), bytesBefore - window.outstandingBytes, 2 * blockWindow.getPeriodMillis());
+                    context.getTimeMillis(), bytesBefore - window.outstandingBytes, getPeriodMillis());
             if (isNewEpoch
                     ? !isAppendable(producer, certificate)
                     : !tree.getRoot().canAppend(producer, certificate)) {
@@ -260,11 +268,22 @@ public final class Forwarder {
                 && (root.findClientKey(certificate.client()) != null || root.isAuthentic(certificate));
     }
 
-    /** All home nodes share the leader's link, each in proportion to its window. */
+    /** A bundle may wait at the leader for as long as its block then takes. */
+    private long getPeriodMillis() {
+        return 2 * blockWindow.getPeriodMillis();
+    }
+
+    /** Each checkpoint opens the windows of all home nodes at once, which would overflow a saturated leader's link. */
+    private boolean isPaced() {
+        return votes.getLeader() >= 0 && votes.getLeader() != context.self && uplink.isLimited(votes.getLeader());
+    }
+
+    /** It exceeds this node's throughput, so a leader that pretends to be saturated cannot hold that down. */
     private double getPacingRate(Window window) {
-        double share = (double) window.limit.getBytes(0)
-                / (double) (1 + 2 * (blockWindow.getBytes() - DeliveryWindow.MIN_BYTES));
-        return (double) uplink.getQuorumRate() * (Math.min(share, 1) * 3 / 4 + 0.5 / weightByMember.length);
+        return window.limit.getRate() * 5 / 4
+                + Math.max(
+                        (double) Message.PACKET_BYTES / Context.TICK_MILLIS,
+                        (double) uplink.getRateTo(votes.getLeader()) / 4 / weightByMember.length);
     }
 
     /** All home nodes together may begin with what the quorum can move in one period of the block window. */
@@ -354,7 +373,7 @@ public final class Forwarder {
             window.outstandingBytes += queued.bundle.getEncodedLength();
         }
         queued.sentMillis = context.getTimeMillis();
-        window.excessBytes = Math.min(window.excessBytes + queued.bundle.getEncodedLength(), DeliveryWindow.MIN_BYTES);
+
         queued.firstSentMillis = Math.min(queued.firstSentMillis, queued.sentMillis);
         sendToLeader(
                 Objects.requireNonNull(Objects.requireNonNull(queues.get(queued.bundle.getProducer())).certificate),

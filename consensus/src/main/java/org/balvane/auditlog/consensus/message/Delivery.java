@@ -8,6 +8,9 @@ public enum Delivery {
     BULK,
     /** Tiny and latency-critical; a later vote usually replaces a lost one. */
     VOTE,
+
+    /** Tiny, and may be lost. It waits in the same queues as the chunks, in order to measure them. */
+    PROBE,
     /** Latency-critical; the erasure code absorbs a few percent of loss. */
     CHUNK,
     /** Latency-critical; a loss costs a round trip. */

@@ -59,7 +59,7 @@ public record Heartbeat(
 
     @Override
     public Delivery getDelivery() {
-        return Delivery.VOTE;
+        return Delivery.PROBE;
     }
 
     @Override

@@ -41,6 +41,7 @@ public final class NetworkEstimator {
     private long peerHopMillis;
     private long quorumWorkMillis;
     private long quorumLoopDelayMicros;
+    private long ownPacingRate = Integer.MAX_VALUE;
     private long peerPacingRate = Integer.MAX_VALUE;
 
     public NetworkEstimator(int memberCount, int quorum, long bootId) {
@@ -165,14 +166,22 @@ public final class NetworkEstimator {
         return paths[member].getLastSample();
     }
 
+    public long getPacingRate(int member) {
+        return getClaim(paths[member], Heartbeat::pacingRate, Integer.MAX_VALUE);
+    }
+
     public boolean isSaturated(int member) {
         Heartbeat heartbeat = paths[member].findNewest();
         return heartbeat != null && heartbeat.isSaturated();
     }
 
-    /** Returns the bytes per millisecond that the quorum's other nodes say they can send. */
-    public long getPeerPacingRate() {
-        return peerPacingRate;
+    /** Returns the bytes per millisecond that every node of the quorum, this one included, can send. */
+    public long getQuorumRate() {
+        return Math.max(1, Math.min(ownPacingRate, peerPacingRate));
+    }
+
+    public void setOwnPacingRate(long rate) {
+        ownPacingRate = rate;
     }
 
     /** Returns how many peers' newest heartbeats satisfy {@code condition}. */
@@ -185,24 +194,35 @@ public final class NetworkEstimator {
 
     /** Returns a sample once the quorum has reported on messages sent at {@code sinceMillis} or later, or else null. */
     public @Nullable PathSample findSample(long sinceMillis, long nowMillis) {
-        if (peers.isEmpty() || -selectQuorumValue(path -> -path.getMeasuredMillis()) < sinceMillis) {
-            return null;
-        }
         List<PeerPath> best = Arrays.stream(peers.toArray())
                 .mapToObj(member -> paths[member])
-                .filter(path -> path.getMeasuredMillis() >= sinceMillis)
                 .sorted(Comparator.comparingDouble(PeerPath::getLossRate))
                 .limit(quorum - 1)
                 .toList();
+        // A full buffer drops the heartbeats to the same peers each time, so a late round needs fewer reports.
+        boolean isLate = nowMillis - sinceMillis > 2 * (hopMillis + 3 * Context.TICK_MILLIS);
+        long reportCount = Arrays.stream(peers.toArray())
+                .filter(member -> paths[member].getMeasuredMillis() >= sinceMillis)
+                .count();
+        if (best.isEmpty() || reportCount * (isLate ? 2L : 1L) < best.size()) {
+            return null;
+        }
+        long packetCount = best.stream().mapToLong(PeerPath::getPacketCount).sum();
         return new PathSample(
                 Math.clamp(
                         selectQuorumValue(PeerPath::getQueueMillis)
                                 - Math.round(LOOP_DELAYS_PER_MESSAGE * getLoopDelayMillis()),
                         0,
                         MAX_HOP_MILLIS),
-                best.stream().mapToDouble(PeerPath::getLossRate).average().orElseThrow(),
-                selectQuorumValue(PeerPath::getPacketCount) * best.size(),
-                delivery.sumRates(peers, member -> paths[member].getDeliveryRate(), nowMillis - sinceMillis),
+                best.stream()
+                                .mapToDouble(path -> path.getLossRate() * (double) path.getPacketCount())
+                                .sum()
+                        / (double) Math.max(1, packetCount),
+                packetCount,
+                Math.max(
+                        delivery.sumRates(peers, member -> paths[member].getDeliveryRate(), nowMillis - sinceMillis),
+                        delivery.sumRates(
+                                peers, member -> paths[member].getRecentDeliveryRate(), nowMillis - sinceMillis)),
                 selectQuorumValue(PeerPath::getRoundTripMillis));
     }
 

@@ -107,10 +107,19 @@ final class PeerPath {
 
     /** Returns the bytes per millisecond that the peer has received since {@link #startSample}. */
     double getDeliveryRate() {
-        return newestEcho == null || sampledEcho == null
+        return getDeliveryRateSince(sampledEcho);
+    }
+
+    /** Like {@link #getDeliveryRate}, between the two heartbeats that measure the queue. If both waited, the link was busy. */
+    double getRecentDeliveryRate() {
+        return getDeliveryRateSince(previousEcho);
+    }
+
+    private double getDeliveryRateSince(Heartbeat.@Nullable Echo start) {
+        return newestEcho == null || start == null
                 ? 0
-                : (double) ((newestEcho.receivedBytes() - sampledEcho.receivedBytes()) & Integer.MAX_VALUE)
-                        / (double) Math.max(1, newestEcho.receivedMillis() - sampledEcho.receivedMillis());
+                : (double) ((newestEcho.receivedBytes() - start.receivedBytes()) & Integer.MAX_VALUE)
+                        / (double) Math.max(Context.TICK_MILLIS, newestEcho.receivedMillis() - start.receivedMillis());
     }
 
     /** Begins the next sample where this one ends, but leaves out what was sent before {@code startMillis}. */

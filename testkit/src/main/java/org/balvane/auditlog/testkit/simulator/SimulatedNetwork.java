@@ -183,7 +183,10 @@ public final class SimulatedNetwork {
         }
         while (draw(profile.lossRate())) {
             Delivery delivery = message.getDelivery();
-            if (!profile.retransmits() || delivery == Delivery.VOTE || delivery == Delivery.CHUNK) {
+            if (!profile.retransmits()
+                    || delivery == Delivery.VOTE
+                    || delivery == Delivery.PROBE
+                    || delivery == Delivery.CHUNK) {
                 return;
             }
             delayMillis += 2L * linkMillis + MIN_RETRANSMIT_MILLIS;

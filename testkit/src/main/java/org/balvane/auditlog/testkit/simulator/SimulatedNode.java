@@ -32,6 +32,7 @@ import org.balvane.auditlog.testkit.simulator.resources.MeshModel;
 import org.balvane.auditlog.testkit.simulator.resources.Processor;
 import org.balvane.auditlog.testkit.simulator.resources.ResourceModel;
 import org.balvane.auditlog.transport.datagram.PathMonitor;
+import org.balvane.auditlog.transport.mesh.SendConditions;
 import org.jspecify.annotations.Nullable;
 
 /** One process: a production {@link Replica} with a simulated clock, processor, network and disk. */
@@ -302,7 +303,10 @@ public final class SimulatedNode implements ReplicaHost, MeshModel.Host {
         @Override
         public void onCheckpoint(List<Block> blocks, CertifiedHeader certified, LedgerState state) {
             if (mesh != null) {
-                mesh.setVotingState(replica.getVotingPeers(), replica.isLosingVotes());
+                mesh.setVotingState(
+                        replica.getVotingPeers(),
+                        new SendConditions(
+                                replica.isLosingVotes(), replica.isLinkSaturated(), replica.getMaxBurstBytes()));
             }
             relay.onCheckpoint(blocks, certified, state);
             shard.onCheckpoint(SimulatedNode.this, blocks, certified, state);

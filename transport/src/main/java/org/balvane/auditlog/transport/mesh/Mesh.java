@@ -52,7 +52,7 @@ public final class Mesh {
 
     private MemberSet votingPeers = MemberSet.ofAll(Limits.MAX_MEMBER_COUNT);
     private int livePeerCount;
-    private boolean isLosingVotes;
+    private SendConditions conditions = SendConditions.NORMAL;
 
     /** Creates the mesh of the node that the endpoint's certificate names; nothing happens until {@link #start}. */
     public Mesh(Endpoint endpoint, MeshSettings settings, MeshListener listener) throws CertificateException {
@@ -107,7 +107,8 @@ public final class Mesh {
     /** Sends {@code message}, which must not change afterwards, to each of {@code recipients} but this node. */
     public void send(MemberSet recipients, TrafficClass trafficClass, int channel, Bytes message) {
         Objects.checkIndex(channel, CHANNEL_COUNT);
-        Protection protection = TrafficPolicy.selectProtection(trafficClass, livePeerCount, quorum, isLosingVotes);
+        Protection protection =
+                TrafficPolicy.selectProtection(trafficClass, message.length(), livePeerCount, quorum, conditions);
         DatagramMessage datagramMessage = protection == null ? null : new DatagramMessage(channel, message, protection);
         for (int member : recipients.without(self.member()).toArray()) {
             if (datagramMessage == null) {
@@ -129,9 +130,8 @@ public final class Mesh {
         votingPeers = members;
     }
 
-    /** While {@code isLosing}, votes get parity however many peers vote. */
-    public void setLosingVotes(boolean isLosing) {
-        isLosingVotes = isLosing;
+    public void setConditions(SendConditions newConditions) {
+        conditions = newConditions;
     }
 
     /** Returns the peers whose connections are open and not silent. */

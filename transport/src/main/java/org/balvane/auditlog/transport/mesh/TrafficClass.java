@@ -8,6 +8,9 @@ public enum TrafficClass {
     BULK,
     /** Small, latency-critical, and covered by later messages if lost. */
     VOTE,
+
+    /** Small, and may be lost. It takes the path of a chunk, whose delay it measures. */
+    PROBE,
     /** Large and latency-critical; the receiver tolerates the loss of 1 to 2%. */
     CHUNK,
     /** Large and latency-critical; a loss costs a timeout. */

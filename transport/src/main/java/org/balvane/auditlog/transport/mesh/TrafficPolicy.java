@@ -30,17 +30,23 @@ public final class TrafficPolicy {
 
     private TrafficPolicy() {}
 
-    /** Returns null for the classes that always use TCP. */
+    /** Returns null for a message that uses TCP. */
     public static @Nullable Protection selectProtection(
-            TrafficClass trafficClass, int livePeerCount, int quorum, boolean isLosingVotes) {
+            TrafficClass trafficClass, int length, int livePeerCount, int quorum, SendConditions conditions) {
+        if (length > conditions.maxBurstBytes()) {
+            return null;
+        }
         return switch (trafficClass) {
             case CONTROL, BULK -> null;
             case VOTE ->
-                isLosingVotes || livePeerCount + 1 - quorum < MIN_SPARE_NODE_COUNT
+                conditions.isLosingVotes() || livePeerCount + 1 - quorum < MIN_SPARE_NODE_COUNT
                         ? Protection.STRONG
                         : Protection.NONE;
-            case CHUNK -> livePeerCount < MIN_RELAY_COUNT ? Protection.STRONG : Protection.LIGHT;
-            case FORWARD -> Protection.RELIABLE;
+            case PROBE -> Protection.NONE;
+            case CHUNK ->
+                livePeerCount < MIN_RELAY_COUNT && !conditions.isSaturated() ? Protection.STRONG : Protection.LIGHT;
+            // With parity, short forwards would need three times their bytes of the leader's link.
+            case FORWARD -> conditions.isSaturated() ? null : Protection.RELIABLE;
         };
     }
 
@@ -52,7 +58,7 @@ public final class TrafficPolicy {
     public static Purpose getPurpose(TrafficClass trafficClass) {
         return switch (trafficClass) {
             case CONTROL, VOTE -> Purpose.CONTROL;
-            case CHUNK, BULK, FORWARD -> Purpose.BULK;
+            case PROBE, CHUNK, BULK, FORWARD -> Purpose.BULK;
         };
     }
 
@@ -62,7 +68,7 @@ public final class TrafficPolicy {
         return switch (trafficClass) {
             case CONTROL -> CONTROL_QUEUE_BYTES;
             case VOTE -> VOTE_QUEUE_BYTES;
-            case CHUNK -> chunkQueueBytes;
+            case PROBE, CHUNK -> chunkQueueBytes;
             case BULK -> 2 * chunkQueueBytes;
             case FORWARD -> Math.max(FORWARD_QUEUE_BYTES, chunkQueueBytes);
         };
@@ -71,7 +77,7 @@ public final class TrafficPolicy {
     public static Scheduling getScheduling(TrafficClass trafficClass) {
         return switch (trafficClass) {
             case CONTROL -> Scheduling.RELIABLE;
-            case VOTE, CHUNK -> URGENT;
+            case VOTE, PROBE, CHUNK -> URGENT;
             case BULK -> BACKGROUND;
             case FORWARD -> ORDERED;
         };

@@ -11,6 +11,7 @@ import org.balvane.auditlog.transport.Endpoint;
 import org.balvane.auditlog.transport.Purpose;
 import org.balvane.auditlog.transport.datagram.PathMonitor;
 import org.balvane.auditlog.transport.datagram.Protection;
+import org.balvane.auditlog.transport.mesh.SendConditions;
 import org.balvane.auditlog.transport.mesh.TrafficClass;
 import org.balvane.auditlog.transport.mesh.TrafficPolicy;
 
@@ -53,7 +54,7 @@ public final class MeshModel {
     private final List<Flush> flushes = new ArrayList<>();
     private MemberSet votingPeers;
     private int livePeerCount;
-    private boolean isLosingVotes;
+    private SendConditions conditions = SendConditions.NORMAL;
     private long unreadDatagramBytes;
 
     public MeshModel(ResourceModel model, Host host, Processor processor, int quorum) {
@@ -70,15 +71,16 @@ public final class MeshModel {
     }
 
     /** Takes what a node tells its mesh after each checkpoint. */
-    public void setVotingState(MemberSet newVotingPeers, boolean isLosing) {
+    public void setVotingState(MemberSet newVotingPeers, SendConditions newConditions) {
         votingPeers = newVotingPeers;
-        isLosingVotes = isLosing;
+        conditions = newConditions;
     }
 
     public void send(MeshModel recipient, EncodedMessage message) {
         TrafficClass trafficClass =
                 TrafficClass.valueOf(message.message().getDelivery().name());
-        Protection protection = TrafficPolicy.selectProtection(trafficClass, livePeerCount, quorum, isLosingVotes);
+        Protection protection = TrafficPolicy.selectProtection(
+                trafficClass, message.body().length(), livePeerCount, quorum, conditions);
         if (protection == null || !getPeer(recipient).datagrams().trySend(message, protection)) {
             sendOnStream(recipient, trafficClass, message);
         }
