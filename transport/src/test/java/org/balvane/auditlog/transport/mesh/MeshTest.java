@@ -52,7 +52,7 @@ class MeshTest {
         assertThat(nodes.get(1).messages).isEmpty();
         assertThat(nodes.get(1).getCount(Counter.DROPPED_MESSAGES))
                 .as("messages to the absent member")
-                .isEqualTo(25);
+                .isEqualTo(5L * TrafficClass.values().length);
     }
 
     @Test

@@ -1,0 +1,160 @@
+package org.balvane.auditlog.consensus.congestion;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.balvane.auditlog.consensus.progress.PathSample;
+import org.junit.jupiter.api.Test;
+
+/** Rates are bytes per millisecond. Rounds take 200 ms and round trips 50 ms. */
+class CongestionControllerTest {
+    private static final long CAPACITY = 10_000;
+    private final CongestionController controller = new CongestionController();
+
+    @Test
+    void jitterAndRandomLossSetNoLimit() {
+        finishRound(CAPACITY, new PathSample(25, 0.05, 10_000, CAPACITY, 50));
+        finishRound(CAPACITY, new PathSample(0, 0.15, 20, CAPACITY, 50));
+        assertThat(controller.getRate()).isEqualTo(CongestionController.UNLIMITED_RATE);
+        assertThat(controller.isSaturated()).isFalse();
+    }
+
+    @Test
+    void queueSetsTheRateBelowTheDeliveryRate() {
+        assertThat(finishRound(3 * CAPACITY, createSample(30, CAPACITY))).isTrue();
+        assertThat(controller.getRate()).isEqualTo(9000);
+        assertThat(controller.isSaturated()).isTrue();
+        finishRound(1000, createSample(0, 1000));
+        assertThat(controller.isSaturated()).isFalse();
+    }
+
+    @Test
+    void lossWithoutDelayIsCongestion() {
+        PathSample sample = new PathSample(0, 0.2, 1000, CAPACITY, 50);
+        assertThat(controller.isCongested(sample)).isTrue();
+        finishRound(2 * CAPACITY, sample);
+        assertThat(controller.getRate()).isEqualTo(9000);
+    }
+
+    @Test
+    void longQueueIsDrainedBeforeTheRateReturns() {
+        finishRound(3 * CAPACITY, createSample(1000, CAPACITY));
+        assertThat(controller.getRate()).isEqualTo(5000);
+        finishClearRounds(1, 0);
+        assertThat(controller.getRate()).isEqualTo(9000);
+    }
+
+    @Test
+    void nodeThatSendsLittleIgnoresCongestion() {
+        assertThat(finishRound(400, createSample(100, 400))).isFalse();
+    }
+
+    @Test
+    void rateNeverFallsBelow32PacketsPerRoundTrip() {
+        finishRound(CAPACITY, createSample(100, 1));
+        assertThat(controller.getRate()).isEqualTo(480);
+    }
+
+    @Test
+    void stepsAreLargeAfterOneCongestionAndSmallAfterTwo() {
+        congest();
+        finishClearRounds(2, 0);
+        assertThat(controller.getRate()).isEqualTo(9900);
+        congest();
+        finishClearRounds(11, 0);
+        assertThat(controller.getRate()).isBetween(10_000L, 10_400L);
+    }
+
+    @Test
+    void growingQueueShortensTheStep() {
+        congest();
+        finishClearRounds(2, 10);
+        assertThat(controller.getRate()).isBetween(9050L, 9200L);
+    }
+
+    @Test
+    void knownBottleneckHasALowerThreshold() {
+        congest();
+        finishClearRounds(1, 0);
+        assertThat(finishRound(CAPACITY, createSample(20, CAPACITY))).isTrue();
+    }
+
+    @Test
+    void stepsGrowBeyondTheKnownCapacity() {
+        congest();
+        congest();
+        finishClearRounds(45, 0);
+        assertThat(controller.getRate()).isGreaterThan(10 * CAPACITY);
+    }
+
+    @Test
+    void unusedRateStaysNearTheCapacityUntilThatIsOutOfDate() {
+        congest();
+        finishIdleRounds(30, false);
+        assertThat(controller.getRate()).isBetween(11_000L, 11_001L);
+        finishIdleRounds(10, false);
+        assertThat(controller.getRate()).isGreaterThan(2 * CAPACITY);
+    }
+
+    @Test
+    void capacityStaysKnownLongerWhilePeersAreSaturated() {
+        congest();
+        finishIdleRounds(100, true);
+        assertThat(controller.getRate()).isBetween(11_000L, 11_001L);
+    }
+
+    @Test
+    void lowSampleDoesNotReplaceTheKnownCapacityUnlessTheQueuePersists() {
+        congest();
+        finishRound(2000, createSample(30, 2000));
+        assertThat(controller.getRate()).isEqualTo(9000);
+        finishRound(2000, createSample(30, 2000));
+        assertThat(controller.getRate()).isEqualTo(4500);
+    }
+
+    @Test
+    void heavyLossLowersTheKnownCapacity() {
+        congest();
+        finishRound(CAPACITY, new PathSample(0, 0.3, 1000, 2000, 50));
+        assertThat(controller.getRate()).isBetween(4000L, 7000L);
+    }
+
+    @Test
+    void higherDeliveriesRaiseTheKnownCapacity() {
+        congest();
+        finishClearRounds(15, 0);
+        finishRound(2000, createSample(30, 2000));
+        assertThat(controller.getRate()).isGreaterThan(15_000);
+    }
+
+    @Test
+    void queueThatIgnoresTheDecreaseRestoresTheRate() {
+        for (int round = 0; round < 4; round++) {
+            congest();
+        }
+        assertThat(controller.getRate()).isEqualTo(CongestionController.UNLIMITED_RATE);
+    }
+
+    private void congest() {
+        finishRound(CAPACITY, createSample(30, CAPACITY));
+    }
+
+    private void finishClearRounds(int roundCount, long queueMillis) {
+        for (int round = 0; round < roundCount; round++) {
+            finishRound(controller.getRate(), createSample(queueMillis, controller.getRate()));
+        }
+    }
+
+    private void finishIdleRounds(int roundCount, boolean arePeersSaturated) {
+        for (int round = 0; round < roundCount; round++) {
+            controller.finishRound(200, 20_000, 100, createSample(0, 100), arePeersSaturated);
+        }
+    }
+
+    private boolean finishRound(long sendRate, PathSample sample) {
+        return controller.finishRound(200, 200 * sendRate, (double) sendRate, sample, false);
+    }
+
+    private static PathSample createSample(long queueMillis, long deliveryRate) {
+        return new PathSample(queueMillis, 0.02, 1000, (double) deliveryRate, 50);
+    }
+}

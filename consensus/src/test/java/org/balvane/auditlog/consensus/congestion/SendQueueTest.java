@@ -1,0 +1,53 @@
+package org.balvane.auditlog.consensus.congestion;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.balvane.auditlog.consensus.message.ChunkReply;
+import org.balvane.auditlog.consensus.message.Message;
+import org.balvane.auditlog.consensus.message.Priority;
+import org.balvane.auditlog.consensus.message.VoteRequest;
+import org.balvane.auditlog.format.Bytes;
+import org.balvane.auditlog.format.Hash;
+import org.balvane.auditlog.format.Limits;
+import org.junit.jupiter.api.Test;
+
+class SendQueueTest {
+    private final SendQueue queue = new SendQueue();
+
+    @Test
+    void higherPriorityLeavesFirstAndPeersTakeTurns() {
+        queue.add(1, createRepair(0, 10));
+        queue.add(1, createRepair(1, 10));
+        queue.add(2, createRepair(2, 10));
+        queue.add(3, new VoteRequest());
+        assertThat(queue.poll()).isEqualTo(new SendQueue.Item(3, new VoteRequest()));
+        assertThat(queue.poll()).isEqualTo(new SendQueue.Item(1, createRepair(0, 10)));
+        assertThat(queue.poll()).isEqualTo(new SendQueue.Item(2, createRepair(2, 10)));
+        assertThat(queue.getByteCount(Priority.REPAIR))
+                .isEqualTo(createRepair(1, 10).estimateWireBytes());
+        assertThat(queue.poll()).isEqualTo(new SendQueue.Item(1, createRepair(1, 10)));
+        assertThat(queue.isEmpty()).isTrue();
+    }
+
+    @Test
+    void duplicateIsDropped() {
+        queue.add(1, createRepair(0, 10));
+        queue.add(1, createRepair(0, 10));
+        assertThat(queue.poll()).isNotNull();
+        assertThat(queue.poll()).isNull();
+    }
+
+    @Test
+    void eachPeerHasItsOwnLimit() {
+        Message large = createRepair(0, Limits.MAX_PAYLOAD_BYTES);
+        queue.add(1, large);
+        queue.add(1, createRepair(1, 10));
+        queue.add(2, createRepair(1, 10));
+        assertThat(queue.getByteCount(Priority.REPAIR, 1)).isEqualTo(large.estimateWireBytes());
+        assertThat(queue.getByteCount(Priority.REPAIR, 2)).isPositive();
+    }
+
+    private static Message createRepair(int index, int length) {
+        return new ChunkReply(1, Hash.ZERO, index, Bytes.wrap(new byte[length]));
+    }
+}

@@ -1,0 +1,97 @@
+package org.balvane.auditlog.consensus.progress;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Objects;
+import org.balvane.auditlog.consensus.PacketCounts;
+import org.balvane.auditlog.consensus.message.Heartbeat;
+import org.balvane.auditlog.format.MemberSet;
+import org.junit.jupiter.api.Test;
+
+/** Member 0 of seven measures its six peers, of which a quorum needs four. */
+class PathSamplingTest {
+    private static final long BOOT_ID = 1;
+    private static final long CLOCK_OFFSET_MILLIS = 5000;
+    private final NetworkEstimator estimator = new NetworkEstimator(7, 5, BOOT_ID);
+
+    @Test
+    void twoBadPathsDoNotCount() {
+        reportRounds(2);
+        PathSample sample = getSample();
+        assertThat(sample.queueMillis()).isZero();
+        assertThat(sample.lossRate()).isZero();
+        assertThat(sample.roundTripMillis()).isEqualTo(20);
+        assertThat(estimator.getHopMillis()).isEqualTo(10);
+        assertThat(estimator.getQuorumRate()).isEqualTo(9000);
+    }
+
+    @Test
+    void thirdBadPathSetsTheFigures() {
+        reportRounds(3);
+        PathSample sample = getSample();
+        assertThat(sample.queueMillis()).isBetween(59L, 60L);
+        assertThat(sample.lossRate()).isEqualTo(0.125);
+        assertThat(sample.packetCount()).isEqualTo(800);
+        assertThat(estimator.getHopMillis()).isEqualTo(40);
+        assertThat(estimator.getQuorumRate()).isEqualTo(100);
+        estimator.setOwnPacingRate(50);
+        assertThat(estimator.getQuorumRate()).isEqualTo(50);
+    }
+
+    @Test
+    void deliveryRateCoversOnlyTheTimeInWhichTheLinkWasBusy() {
+        reportRounds(6);
+        assertThat(getSample().deliveryRate()).isEqualTo(6 * 100);
+    }
+
+    @Test
+    void oneDelayedHeartbeatIsNoQueue() {
+        reportRounds(0);
+        for (int peer = 1; peer <= 6; peer++) {
+            report(peer, 300, true);
+        }
+        assertThat(getSample().queueMillis()).isZero();
+    }
+
+    @Test
+    void lateRoundEndsWithHalfOfTheReports() {
+        reportRounds(0);
+        report(1, 300, false);
+        assertThat(estimator.findSample(300, 1000)).isNull();
+        report(2, 300, false);
+        assertThat(estimator.findSample(300, 400)).isNull();
+        assertThat(estimator.findSample(300, 1000)).isNotNull();
+    }
+
+    @Test
+    void sampleAfterADecreaseLeavesOutEarlierLosses() {
+        reportRounds(6);
+        estimator.startSample(250);
+        assertThat(estimator.findSample(0, 300)).isNull();
+    }
+
+    private PathSample getSample() {
+        return Objects.requireNonNull(estimator.findSample(200, 300));
+    }
+
+    private void reportRounds(int badPathCount) {
+        for (int sentMillis = 0; sentMillis <= 200; sentMillis += 100) {
+            for (int peer = 1; peer <= 6; peer++) {
+                report(peer, sentMillis, sentMillis > 0 && peer <= badPathCount);
+            }
+        }
+        estimator.update(MemberSet.ofAll(7).without(0), 0);
+    }
+
+    /** Echoes the heartbeat of {@code sentMillis}. A bad path adds 60 ms and loses half of its packets. */
+    private void report(int peer, int sentMillis, boolean isBad) {
+        long arrivedMillis = sentMillis + (isBad ? 70L : 10L);
+        long peerMillis = arrivedMillis + CLOCK_OFFSET_MILLIS;
+        Heartbeat.Echo echo = new Heartbeat.Echo(BOOT_ID, sentMillis, peerMillis, 100 * sentMillis);
+        estimator.recordHeartbeat(
+                peer,
+                new Heartbeat(2, peerMillis, echo, 0, 0, 0, 0, isBad ? 100 : 9000, false),
+                new PacketCounts(sentMillis, isBad ? sentMillis / 2 : 0),
+                arrivedMillis + 10);
+    }
+}
