@@ -189,7 +189,7 @@ public final class Replica {
         equivocations.loadHeaders(stored.retainedHeaders());
         headers = new HeaderRegistry(context, convictions, equivocations);
         server = new BlockServer(context, peers, tree, headers, uplink::hasRoom, timeouts::getTransferMillis);
-        status = new StatusExchange(context, peers, tree, votes, head, server);
+        status = new StatusExchange(context, timeouts, peers, tree, votes, head, server);
         validator = new BlockValidator(context, tree);
         BlockTable<ChunkState> chunkStates = tree.createTable(ChunkState::new);
         receiver = new BlockReceiver(
@@ -215,7 +215,7 @@ public final class Replica {
         checkpointTally = new CheckpointTally(context, peers, tree, votes, head, headers, status::probe);
         checkpointVoter = new CheckpointVoter(context, tree, votes, head, commitVoter, checkpointTally);
         terms = new TermKeeper(context, peers, tree, votes, head, health::getMillis, status::probe, this::onTermChange);
-        recovery = new Recovery(context, peers, tree, votes, head, health, terms, prepareVoter, status);
+        recovery = new Recovery(context, timeouts, peers, tree, votes, head, health, terms, prepareVoter, status);
         elector = new Elector(
                 context,
                 peers,
@@ -227,7 +227,7 @@ public final class Replica {
                 convictions,
                 recovery::isInRecoveredTerm);
 
-        pool = new BundlePool(context, tree, votes);
+        pool = new BundlePool(context, estimator, tree, votes);
         forwarder = new Forwarder(context, uplink, window, tree, votes, timeouts, pool);
         proposer = new Proposer(
                 context,
@@ -284,7 +284,7 @@ public final class Replica {
                 commitVoter,
                 checkpointVoter,
                 checkpointTally);
-        freshness = new FreshnessCheck(context, tree, votes);
+        freshness = new FreshnessCheck(context, timeouts, tree, votes);
     }
 
     /** Loads the stored blocks and begins recovery. Call it once, before any other method that takes an event. */

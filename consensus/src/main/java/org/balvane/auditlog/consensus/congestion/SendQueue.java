@@ -14,8 +14,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The messages that wait for the pacing rate, in strict {@link Priority}. Within one priority the peers take turns. */
 final class SendQueue {
-    /** For one peer and priority. The windows keep honest traffic below it. */
-    private static final long MAX_QUEUE_BYTES = Limits.MAX_PAYLOAD_BYTES;
 
     record Item(int recipient, Message message, Priority priority) {}
 
@@ -38,7 +36,7 @@ final class SendQueue {
     void add(int recipient, Message message, Priority priority) {
         PeerQueue queue = getQueues(priority).computeIfAbsent(recipient, _ -> new PeerQueue());
         Item item = new Item(recipient, message, priority);
-        if (queue.byteCount < MAX_QUEUE_BYTES && !queue.items.contains(item)) {
+        if (queue.byteCount < Limits.MAX_PAYLOAD_BYTES && !queue.items.contains(item)) {
             queue.items.add(item);
             queue.byteCount += message.estimateWireBytes();
         }

@@ -26,6 +26,7 @@ import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.Election;
 import org.balvane.auditlog.format.MemberSet;
 import org.balvane.auditlog.format.SignedHeader;
+import org.balvane.auditlog.format.TaggedCodec;
 import org.jspecify.annotations.Nullable;
 
 /** Takes in headers, chunks and payloads: relays this node's chunk and rebuilds each block. */
@@ -34,7 +35,7 @@ public final class BlockReceiver implements BlockTree.Observer {
     private static final long MAX_PROPOSED_BYTES = 2 * DeliveryWindow.MAX_BYTES;
 
     /** A term-start block up to this size is always accepted: its checkpoint frees what failed terms left behind. */
-    private static final int MAX_EXEMPT_TERM_START_BYTES = 64 * 1024;
+    private static final int MAX_EXEMPT_TERM_START_BYTES = TaggedCodec.SHORT_MESSAGE_BYTES;
 
     private final Context context;
     private final ProgressTracker progress;

@@ -3,6 +3,7 @@ package org.balvane.auditlog.consensus.dissemination;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import org.balvane.auditlog.consensus.congestion.DeliveryWindow;
 import org.balvane.auditlog.consensus.message.Chunk;
 import org.balvane.auditlog.consensus.message.Proposal;
 import org.balvane.auditlog.consensus.runtime.Context;
@@ -14,7 +15,6 @@ import org.balvane.auditlog.format.BlockHeader;
  * Fetching them instead takes two round trips, for which a bare quorum waits.
  */
 public final class EarlyBlocks {
-    private static final int MAX_SENDER_BYTES = 256 * 1024;
 
     /** Limits the number of one sender's messages too. */
     private static final int MIN_MESSAGE_BYTES = 32 * 1024;
@@ -56,7 +56,7 @@ public final class EarlyBlocks {
         boolean isEarly =
                 header.term() > votes.getTerm() || (header.term() == votes.getTerm() && votes.getElection() == null);
         int cost = Math.max(length, MIN_MESSAGE_BYTES);
-        if (isEarly && bytesBySender[sender] + cost <= MAX_SENDER_BYTES) {
+        if (isEarly && bytesBySender[sender] + cost <= DeliveryWindow.MIN_BYTES) {
             bytesBySender[sender] += cost;
             deliveries.add(delivery);
         }

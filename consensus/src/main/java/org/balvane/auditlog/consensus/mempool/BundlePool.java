@@ -10,8 +10,11 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.PriorityQueue;
 import java.util.TreeMap;
+import org.balvane.auditlog.consensus.congestion.DeliveryWindow;
 import org.balvane.auditlog.consensus.message.Forward;
 import org.balvane.auditlog.consensus.message.ForwardRequest;
+import org.balvane.auditlog.consensus.pacemaker.Timeouts;
+import org.balvane.auditlog.consensus.progress.NetworkEstimator;
 import org.balvane.auditlog.consensus.runtime.Context;
 import org.balvane.auditlog.consensus.safety.BlockTree;
 import org.balvane.auditlog.consensus.safety.VoteJournal;
@@ -34,11 +37,8 @@ public final class BundlePool {
     /** What one signature check costs, in entry bytes, when shares are compared. */
     static final int RUN_COST_BYTES = 4096;
 
-    private static final long GAP_REQUEST_INTERVAL_MILLIS = 80;
-    private static final long GUARANTEED_ACCOUNT_BYTES = 1536 * 1024;
-    private static final long MAX_ACCOUNT_BYTES = 24 * 1024 * 1024;
+    private static final long GUARANTEED_ACCOUNT_BYTES = 3L * Limits.MAX_SUBMITTED_BUNDLE_BYTES;
     private static final long SHARED_BYTES = 64 * 1024 * 1024;
-    private static final long EXPIRY_MILLIS = 10_000;
     private static final int MAX_RUNS_PER_MEMBER = 16;
 
     /** Every selection visits every queue, so a queue counts as this many bytes of its account. */
@@ -78,6 +78,7 @@ public final class BundlePool {
     }
 
     private final Context context;
+    private final NetworkEstimator estimator;
     private final BlockTree tree;
     private final VoteJournal votes;
     private final Map<ProducerId, Producer> producers = new TreeMap<>();
@@ -91,8 +92,9 @@ public final class BundlePool {
     private long totalWeight;
     private boolean offered;
 
-    public BundlePool(Context context, BlockTree tree, VoteJournal votes) {
+    public BundlePool(Context context, NetworkEstimator estimator, BlockTree tree, VoteJournal votes) {
         this.context = context;
+        this.estimator = estimator;
         this.tree = tree;
         this.votes = votes;
         this.weightByAccount = new long[2 * context.getCommittee().getMemberCount()];
@@ -173,7 +175,7 @@ public final class BundlePool {
             long nextSequence = tip.getProducerState(id).nextSequence();
             producer.queues.forEach((sender, queue) -> {
                 queue.removeThrough(isAppendable(tip, id, queue.certificate) ? nextSequence : Long.MAX_VALUE);
-                queue.removeOlderThan(now - EXPIRY_MILLIS);
+                queue.removeOlderThan(now - Timeouts.RESUME_LIMIT_MILLIS);
                 if (queue.isEmpty()) {
                     addWeight(getAccount(sender, id), -QUEUE_COST_BYTES);
                     return;
@@ -183,7 +185,7 @@ public final class BundlePool {
                 if (first.bundle.getFirstSequence() > nextSequence
                         && waitedMillis >= GAP_MILLIS
                         && now - producer.gapRequestedMillis
-                                >= Math.max(GAP_REQUEST_INTERVAL_MILLIS, waitedMillis / 2)) {
+                                >= Math.max(estimator.getRoundTripMillis(sender) + GAP_MILLIS, waitedMillis / 2)) {
                     producer.gapRequestedMillis = now;
                     context.send(sender, new ForwardRequest(id, nextSequence, first.bundle.getFirstSequence()));
                 }
@@ -288,7 +290,7 @@ public final class BundlePool {
 
     /** A bundle that the next block can take has room of its own, so that bundles behind gaps cannot crowd it out. */
     private boolean hasRoom(int account, Bundle bundle, LedgerState tip) {
-        return weightByAccount[account] < MAX_ACCOUNT_BYTES
+        return weightByAccount[account] < DeliveryWindow.MAX_BYTES
                 && (weightByAccount[account] < GUARANTEED_ACCOUNT_BYTES
                         || totalWeight < SHARED_BYTES
                         || (totalWeight < 2 * SHARED_BYTES

@@ -18,12 +18,13 @@ import org.balvane.auditlog.format.ControlRecord;
 import org.balvane.auditlog.format.Handover;
 import org.balvane.auditlog.format.MemberSet;
 import org.balvane.auditlog.format.Report;
+import org.balvane.auditlog.ledger.LedgerState;
 
 /** Makes the leader hand over when its own disk or link is slow, and renew its term when a node has an old disk. */
 public final class HandoverPolicy {
 
     /** Degraded time counts up and other time counts down, so occasional stalls never add up to this. */
-    private static final long DEGRADED_FOR_MILLIS = 4000;
+    private static final long DEGRADED_FOR_MILLIS = 2 * LedgerState.WINDOW_MILLIS;
 
     /** If the previous leader also left for slowness, the cause is probably not this one. */
     private static final long MIN_SPACING_MILLIS = 60_000;

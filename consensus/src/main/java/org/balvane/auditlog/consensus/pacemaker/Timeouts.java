@@ -13,8 +13,11 @@ public final class Timeouts {
     /** The time between blocks without entries. It doubles in a shard that has logged none for {@link #STABLE_MILLIS}. */
     public static final long IDLE_INTERVAL_MILLIS = 250;
 
+    /** The time within which a connected quorum must resume (P8). */
+    public static final long RESUME_LIMIT_MILLIS = 10_000;
+
     /** A term that lasts this long ends a {@link FailedRun}. No timeout is longer, so that the shard resumes within P8's 10 s. */
-    public static final long STABLE_MILLIS = 5000;
+    public static final long STABLE_MILLIS = RESUME_LIMIT_MILLIS / 2;
 
     private static final int YOUNG_TERM_DIVISOR = 4;
 

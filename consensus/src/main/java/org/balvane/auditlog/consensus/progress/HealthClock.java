@@ -8,7 +8,6 @@ import org.balvane.auditlog.consensus.runtime.Context;
  * A stall that hits every node alike therefore starts no election.
  */
 public final class HealthClock {
-    private static final long STALLED_WRITE_MILLIS = 250;
 
     private final Context context;
     private final ProgressTracker progress;
@@ -51,7 +50,7 @@ public final class HealthClock {
         if (!hearsQuorum) {
             rejoinedMillis = healthyMillis;
         }
-        running = hearsQuorum && context.getOldestWriteAgeMillis() < STALLED_WRITE_MILLIS;
+        running = hearsQuorum && context.getOldestWriteAgeMillis() < ProgressTracker.MAX_CURRENT_LAG_MILLIS;
         if (running && !isQuorumCatchingUp) {
             healthyMillis += elapsedMillis;
         }

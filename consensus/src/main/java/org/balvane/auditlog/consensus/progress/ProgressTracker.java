@@ -18,7 +18,7 @@ public final class ProgressTracker {
     /** The lag beyond which a node is catching up, on a network without delay. */
     public static final long MAX_LAG_MILLIS = 2000;
 
-    private static final long MAX_CURRENT_LAG_MILLIS = MAX_LAG_MILLIS / 8;
+    static final long MAX_CURRENT_LAG_MILLIS = MAX_LAG_MILLIS / 8;
 
     /** The request for a lost chunk, its reply, the vote, and one hop of slack. */
     private static final int REPAIR_HOP_COUNT = 4;

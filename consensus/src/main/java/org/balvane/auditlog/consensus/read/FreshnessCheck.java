@@ -8,6 +8,7 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.balvane.auditlog.consensus.message.LockReply;
 import org.balvane.auditlog.consensus.message.LockRequest;
+import org.balvane.auditlog.consensus.pacemaker.Timeouts;
 import org.balvane.auditlog.consensus.runtime.Alarm;
 import org.balvane.auditlog.consensus.runtime.Context;
 import org.balvane.auditlog.consensus.safety.BlockTree;
@@ -22,7 +23,6 @@ import org.balvane.auditlog.format.PrepareCertificate;
  */
 public final class FreshnessCheck {
     private static final long MIN_ROUND_INTERVAL_MILLIS = 10;
-    private static final long RETRY_MILLIS = 300;
     private static final long TIMEOUT_MILLIS = 2000;
 
     /** One request to all peers, shared by the readers that arrived before it was first sent. */
@@ -34,6 +34,7 @@ public final class FreshnessCheck {
     }
 
     private final Context context;
+    private final Timeouts timeouts;
     private final BlockTree tree;
     private final VoteJournal votes;
     private final Alarm alarm;
@@ -41,8 +42,9 @@ public final class FreshnessCheck {
     private Round nextRound = new Round();
     private long startedMillis = Context.NEVER;
 
-    public FreshnessCheck(Context context, BlockTree tree, VoteJournal votes) {
+    public FreshnessCheck(Context context, Timeouts timeouts, BlockTree tree, VoteJournal votes) {
         this.context = context;
+        this.timeouts = timeouts;
         this.tree = tree;
         this.votes = votes;
         this.alarm = new Alarm(context);
@@ -101,7 +103,7 @@ public final class FreshnessCheck {
             if (confirmed || now - round.startedMillis >= TIMEOUT_MILLIS) {
                 roundsByNonce.remove(entry.getKey());
                 round.callbacks.forEach(callback -> callback.accept(confirmed));
-            } else if (now - round.sentMillis >= RETRY_MILLIS) {
+            } else if (now - round.sentMillis >= timeouts.getRetransmissionMillis()) {
                 round.sentMillis = now;
                 context.send(
                         MemberSet.select(

@@ -7,6 +7,7 @@ import org.balvane.auditlog.consensus.Warning;
 import org.balvane.auditlog.consensus.message.Prepare;
 import org.balvane.auditlog.consensus.message.RecoveryReply;
 import org.balvane.auditlog.consensus.message.RecoveryRequest;
+import org.balvane.auditlog.consensus.pacemaker.Timeouts;
 import org.balvane.auditlog.consensus.progress.HealthClock;
 import org.balvane.auditlog.consensus.progress.Peers;
 import org.balvane.auditlog.consensus.runtime.Context;
@@ -30,9 +31,9 @@ import org.balvane.auditlog.format.VerificationException;
  * checkpoint of a quorum with intact disks and catches up to them; only then does it vote or confirm reads.
  */
 public final class Recovery {
-    private static final long STRAGGLER_WAIT_MILLIS = 100;
 
     private final Context context;
+    private final Timeouts timeouts;
     private final Peers peers;
     private final BlockTree tree;
     private final VoteJournal votes;
@@ -58,6 +59,7 @@ public final class Recovery {
 
     public Recovery(
             Context context,
+            Timeouts timeouts,
             Peers peers,
             BlockTree tree,
             VoteJournal votes,
@@ -67,6 +69,7 @@ public final class Recovery {
             PrepareVoter prepareVoter,
             StatusExchange status) {
         this.context = context;
+        this.timeouts = timeouts;
         this.peers = peers;
         this.tree = tree;
         this.votes = votes;
@@ -168,7 +171,7 @@ public final class Recovery {
         if (quorumMillis == Long.MAX_VALUE) {
             if (getCountedPeers().size() + (votes.isIntact() ? 1 : 0) >= context.getQuorum()) {
                 quorumMillis = now;
-            } else if (now - requestedMillis >= StatusExchange.INTERVAL_MILLIS) {
+            } else if (now - requestedMillis >= timeouts.getRetransmissionMillis()) {
                 requestedMillis = now;
                 // While this node is catching up, its own lag explains a pending lock.
                 MemberSet skipped = tree.getRootHeight() < targetHeight ? intactAnswered : getCountedPeers();
@@ -176,7 +179,7 @@ public final class Recovery {
             }
         }
         if (quorumMillis <= now
-                && (answered.equals(context.others) || now - quorumMillis >= STRAGGLER_WAIT_MILLIS)
+                && (answered.equals(context.others) || now - quorumMillis >= timeouts.getRetransmissionMillis())
                 && isCaughtUp()) {
             votes.allowWrites();
             if (votes.isSynced()) {

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 /** The newest certified checkpoint that this node knows of. It is ahead of the root while the node lacks blocks. */
 public final class CertifiedHead {
     /** Votes and proposals further above every proven block than this are dropped. */
-    public static final int VOTE_WINDOW_BLOCKS = 128;
+    public static final int VOTE_WINDOW_BLOCKS = BlockTree.MAX_PROPOSAL_DEPTH / 2;
 
     private final Context context;
     private final BlockTree tree;

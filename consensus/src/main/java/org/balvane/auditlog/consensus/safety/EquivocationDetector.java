@@ -22,8 +22,6 @@ import org.jspecify.annotations.Nullable;
  * which do the same (journal/late-evidence.md).
  */
 public final class EquivocationDetector {
-    /** A header is written at the second of these intervals that it outlasts, so normal operation writes nothing. */
-    private static final long WRITE_INTERVAL_MILLIS = 500;
 
     /** These two bound the traffic and the disk reads that any number of headers can cause. */
     private static final long OFFER_INTERVAL_MILLIS = 500;
@@ -176,7 +174,8 @@ public final class EquivocationDetector {
         });
 
         RetainedHeaders current = new RetainedHeaders(proposed, relayed);
-        long dueMillis = context.getTimeMillis() + WRITE_INTERVAL_MILLIS;
+        // A header is written at the second interval that it outlasts, so normal operation writes nothing.
+        long dueMillis = context.getTimeMillis() + OFFER_INTERVAL_MILLIS;
         if (current.equals(written)) {
             nextWriteMillis = dueMillis;
         } else {

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The recent signed headers, one per term and height. Every new header is compared with its neighbors for equivocation. */
 public final class HeaderRegistry {
-    private static final int CAPACITY = 512;
+    private static final int CAPACITY = 2 * BlockTree.MAX_PROPOSAL_DEPTH;
 
     /** A verified header. */
     public static final class Registration {

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class PrepareVoter {
     /** A node that is further behind than this does not vote: its votes would be too late to count. */
-    static final int MAX_VOTE_LAG_BLOCKS = 64;
+    static final int MAX_VOTE_LAG_BLOCKS = BlockTree.MAX_PROPOSAL_DEPTH / 4;
 
     /** An early vote is at most this far above a valid block. It bounds the certified blocks that nobody holds. */
     public static final int MAX_EARLY_DEPTH_BLOCKS = 4;

@@ -1,5 +1,6 @@
 package org.balvane.auditlog.consensus.sync;
 
+import org.balvane.auditlog.consensus.pacemaker.Timeouts;
 import org.balvane.auditlog.consensus.runtime.Context;
 import org.balvane.auditlog.consensus.safety.BlockTree;
 import org.balvane.auditlog.consensus.safety.CertifiedHead;
@@ -9,11 +10,9 @@ import org.balvane.auditlog.consensus.safety.CertifiedHead;
  * than the load falls behind without bound, and the quorum needs it as soon as f other members fall silent.
  */
 final class BacklogMonitor {
-    /** The promised time within which a quorum resumes. */
-    private static final long RESUME_LIMIT_MILLIS = 10_000;
 
     /** A stop is noticed within two periods. The fetch may take two more, and the rest is left for an election. */
-    private static final long PERIOD_MILLIS = RESUME_LIMIT_MILLIS / 8;
+    private static final long PERIOD_MILLIS = Timeouts.RESUME_LIMIT_MILLIS / 8;
 
     private final Context context;
     private final PeerView peers;

@@ -112,14 +112,15 @@ public final class BlockServer {
             chain.add(header);
             header = findHeader(BlockKey.ofParent(header.header()));
         }
-        if (!chain.isEmpty() && peers.tryServe(sender, (long) chain.size() * ReplySizes.HEADER_BYTES)) {
+        if (!chain.isEmpty() && peers.tryServe(sender, (long) chain.size() * HeaderReply.HEADER_BYTES)) {
             context.send(sender, new HeaderReply(chain));
         }
     }
 
     public void onRangeRequest(int sender, RangeRequest request) {
         if (!isCommitted(request.firstHeight())
-                || !peers.tryServe(sender, (long) MemoryBudget.getRangeBlockCount(context) * ReplySizes.HEADER_BYTES)) {
+                || !peers.tryServe(
+                        sender, (long) MemoryBudget.getRangeBlockCount(context) * HeaderReply.HEADER_BYTES)) {
             return;
         }
         CertifiedRange recent = findRecentRange(request.firstHeight());

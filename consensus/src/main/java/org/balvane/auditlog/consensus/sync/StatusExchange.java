@@ -5,6 +5,7 @@ import org.balvane.auditlog.consensus.message.RangeReply;
 import org.balvane.auditlog.consensus.message.Status;
 import org.balvane.auditlog.consensus.message.TermAnnouncement;
 import org.balvane.auditlog.consensus.message.TermProof;
+import org.balvane.auditlog.consensus.pacemaker.Timeouts;
 import org.balvane.auditlog.consensus.progress.Peers;
 import org.balvane.auditlog.consensus.runtime.Context;
 import org.balvane.auditlog.consensus.safety.BlockTree;
@@ -15,7 +16,6 @@ import org.balvane.auditlog.format.CertifiedRange;
 
 /** Tells peers how far this node has come, and sends those that are behind the proofs that they lack. */
 public final class StatusExchange {
-    public static final long INTERVAL_MILLIS = 200;
 
     private static final int PROBED_PEER_COUNT = 6;
 
@@ -23,6 +23,7 @@ public final class StatusExchange {
     public static final int REPLY_BYTES = 16 * 1024;
 
     private final Context context;
+    private final Timeouts timeouts;
     private final Peers peers;
     private final BlockTree tree;
     private final VoteJournal votes;
@@ -30,8 +31,15 @@ public final class StatusExchange {
     private final BlockServer server;
 
     public StatusExchange(
-            Context context, Peers peers, BlockTree tree, VoteJournal votes, CertifiedHead head, BlockServer server) {
+            Context context,
+            Timeouts timeouts,
+            Peers peers,
+            BlockTree tree,
+            VoteJournal votes,
+            CertifiedHead head,
+            BlockServer server) {
         this.context = context;
+        this.timeouts = timeouts;
         this.peers = peers;
         this.tree = tree;
         this.votes = votes;
@@ -52,7 +60,7 @@ public final class StatusExchange {
     /** Sends this node's status to a peer that seems to be ahead, at most once per interval. */
     public void probe(int member) {
         Peers.Peer peer = peers.get(member);
-        if (context.getTimeMillis() - peer.probedMillis >= INTERVAL_MILLIS) {
+        if (context.getTimeMillis() - peer.probedMillis >= timeouts.getRetransmissionMillis()) {
             peer.probedMillis = context.getTimeMillis();
             context.send(member, createStatus());
         }
