@@ -16,23 +16,23 @@ class SendQueueTest {
 
     @Test
     void higherPriorityLeavesFirstAndPeersTakeTurns() {
-        queue.add(1, createRepair(0, 10));
-        queue.add(1, createRepair(1, 10));
-        queue.add(2, createRepair(2, 10));
-        queue.add(3, new VoteRequest());
-        assertThat(queue.poll()).isEqualTo(new SendQueue.Item(3, new VoteRequest()));
-        assertThat(queue.poll()).isEqualTo(new SendQueue.Item(1, createRepair(0, 10)));
-        assertThat(queue.poll()).isEqualTo(new SendQueue.Item(2, createRepair(2, 10)));
+        addMessage(1, createRepair(0, 10));
+        addMessage(1, createRepair(1, 10));
+        addMessage(2, createRepair(2, 10));
+        addMessage(3, new VoteRequest());
+        assertThat(queue.poll()).isEqualTo(createItem(3, new VoteRequest()));
+        assertThat(queue.poll()).isEqualTo(createItem(1, createRepair(0, 10)));
+        assertThat(queue.poll()).isEqualTo(createItem(2, createRepair(2, 10)));
         assertThat(queue.getByteCount(Priority.REPAIR))
                 .isEqualTo(createRepair(1, 10).estimateWireBytes());
-        assertThat(queue.poll()).isEqualTo(new SendQueue.Item(1, createRepair(1, 10)));
+        assertThat(queue.poll()).isEqualTo(createItem(1, createRepair(1, 10)));
         assertThat(queue.isEmpty()).isTrue();
     }
 
     @Test
     void duplicateIsDropped() {
-        queue.add(1, createRepair(0, 10));
-        queue.add(1, createRepair(0, 10));
+        addMessage(1, createRepair(0, 10));
+        addMessage(1, createRepair(0, 10));
         assertThat(queue.poll()).isNotNull();
         assertThat(queue.poll()).isNull();
     }
@@ -40,14 +40,22 @@ class SendQueueTest {
     @Test
     void eachPeerHasItsOwnLimit() {
         Message large = createRepair(0, Limits.MAX_PAYLOAD_BYTES);
-        queue.add(1, large);
-        queue.add(1, createRepair(1, 10));
-        queue.add(2, createRepair(1, 10));
+        addMessage(1, large);
+        addMessage(1, createRepair(1, 10));
+        addMessage(2, createRepair(1, 10));
         assertThat(queue.getByteCount(Priority.REPAIR, 1)).isEqualTo(large.estimateWireBytes());
         assertThat(queue.getByteCount(Priority.REPAIR, 2)).isPositive();
     }
 
     private static Message createRepair(int index, int length) {
         return new ChunkReply(1, Hash.ZERO, index, Bytes.wrap(new byte[length]));
+    }
+
+    private void addMessage(int recipient, Message message) {
+        queue.add(recipient, message, message.getPriority());
+    }
+
+    private static SendQueue.Item createItem(int recipient, Message message) {
+        return new SendQueue.Item(recipient, message, message.getPriority());
     }
 }

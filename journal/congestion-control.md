@@ -1,0 +1,65 @@
+# Congestion control
+
+## The collapse
+
+Commit 3c921f4 on 45 four-core machines, with round trips of 20 to 70 ms, 2% loss and 12,500 entries/s: with every link at 220 Mbit/s, receipts fell to 700 to 1,800
+a second, with 14 elections in 30 s. At 150 Mbit/s they stopped for 15 s, with 33 elections in 45 s. The rate limit had a floor of 22 MB/s, votes queued behind chunks,
+and every reaction to delay added bytes.
+
+Now each node paces what it sends with one `CongestionController`, the leader cuts blocks at the quorum's rate, and windows keep the rest of an overload at the producers.
+
+Figures below are from `bin/testkit sweep`, one seed each, unless they say otherwise. A ratio is throughput over the sweep's capacity; a p99 is that of the light members, in ms.
+Ratios repeat to about 0.05. A p99 above 1 s is mostly one lagging member, and changes severalfold with the seed.
+
+## The first controller
+
+| Question | Case | Options |
+|---|---|---|
+| Delivery rate | 16 members, 25 Mbit/s, 20 ms queue | Send rate times (1 - loss): 0.15. Measured by the receivers: 0.56 |
+| Probing | 100 Mbit/s | 0.64; 0.90 with probes capped at 1.2 times the deliveries and no second decrease while the queue drains. The sweep's bundles were halved in the same step |
+| Code rate, 64% or 80% | 100 Mbit/s | 0.97 or 1.27 with a queue of 250 ms; 0.90 or 0.84 with 20 ms. It is 75% |
+| Loss | 45 members, 220 Mbit/s, 20 ms queue | Counted in messages, which misses tail drops: 0.58. In packets: 1.01 |
+| Unpaced headers and status messages | 45 members, 25 Mbit/s | 9 elections |
+
+It ended the elections, but 45 machines gave only about 8,500, 6,800 and 200 receipts a second at 220, 150 and 50 Mbit/s, and 22 of 40 sampled cases passed.
+
+## The control law
+
+Both laws ran with the same signals on the same 20 cases, before the last changes of the next section. The mean is over the 16 cases with narrow or shared links.
+AIMD multiplied the lesser of its rate and its peak send rate by a factor on congestion, and otherwise added packets per round trip each round.
+
+| Law | Cases passed | Mean ratio | 4 members, 25 Mbit/s, 1 ms | 4 members, 50 Mbit/s, 300 ms | 16 members, 25 Mbit/s, 20 ms queue |
+|---|---|---|---|---|---|
+| Decrease to the delivery rate | 15 | 1.09 | 0.87 | 0.84 | 0.95, p99 1,468 |
+| AIMD, 0.7 and 8 packets | 13 | 0.96 | 0.33 | 0.47 | 0.98, p99 1,009 |
+| AIMD, 0.85 and 4 packets | 14 | 0.96 | 0.20 | 0.25 | 1.03, p99 790 |
+
+AIMD is simpler, and better on that shallow queue, but it falls far short in both cases with 4 members. The delivery rate stays.
+
+## What else was tried
+
+Most of the gain came from outside the control law. "Together" marks a change that was not measured alone.
+
+| Problem | Option | Result |
+|---|---|---|
+| Over TCP, heartbeats overtake the data | Take bytes that are sent and not echoed for a queue | Rejected: losses looked like a queue, and six scenario tests failed |
+| | Send heartbeats on the chunks' connection | Kept; it needs no state |
+| The block window took its own queue for the base time | Measure it only on blocks that had little before them | Slow disks: p99 2,453 to 893 |
+| The leader outran the relays | Cut blocks at the quorum's rate | 3 of 7 links narrow: 0.93 to 1.25 |
+| The rate grew only with the mean send rate, which the leader's pacing holds down | Grow with the peak rate of a tick | 16 members, 25 Mbit/s: 0.11 to 0.99, together |
+| A round's delivery rate includes idle time | Also measure it between the last two heartbeats | Mean 1.05 to 1.08 |
+| Forwards kept the leader's downlink full | Pace them by the home node's throughput, in batches | 25 members, 25 Mbit/s: p99 2,075 to 1,042, together |
+| | Delay the answers to gap requests under saturation | The same case: 0.92 to 1.03 |
+| | Send them over TCP under saturation, without parity | The same case: p99 1,891 to 571 |
+| One long message overflows a shallow buffer | Send it over TCP | 4 members, 25 Mbit/s: 0.55 to 0.86. At 300 ms it fell from 0.87 to 0.39, so the limit now grows with the delay |
+| Strong parity in small shards | Light parity under saturation | 10 members: 1.00 to 1.12, together |
+| A mean of per-path loss rates found congestion on fast links | Pool the packet counts | Slow disks: 0.86 to 0.97 |
+| A queue threshold that adapted to overflows gave shards on one link different thresholds | Two thirds of the default while a capacity is known | Not measured alone |
+| | Estimate the capacity from the peak rate after a loss | No gain (1.08 either way); deleted |
+| 45 clients with at least 256 KiB each were 4.6 s of a 50 Mbit/s shard, and took a fair share for a stall | A window that follows the receipts' delay, down to 16 KiB; a share judged against the log's growth | 45 machines, 50 Mbit/s: about 200 to 2,900 receipts a second, together |
+
+## Open
+
+- Light members still exceed 1 s in some seeds with queues of 20 ms, at 25 Mbit/s, and on shared links. Traces show a member whose downlink overflows and who then lags for seconds.
+- At 25 Mbit/s with 25 members, one of three seeds had a needless handover.
+- `TermAnnouncement` is not paced, and floods a narrow link in a shard of 100.
