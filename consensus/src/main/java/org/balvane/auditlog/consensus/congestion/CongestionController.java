@@ -84,6 +84,8 @@ public final class CongestionController {
             decreaseRate(roundMillis, sample, packetRate);
             return true;
         }
+        // The least rate rises again when the round trip shortens.
+        rate = Math.max(rate, MIN_WINDOW_PACKET_COUNT * packetRate);
         clearRoundCount += arePeersSaturated ? 0.25 : 1;
         if (isCongested) {
             isCongested = false;

@@ -122,7 +122,12 @@ public final class Uplink {
             }
             // The next sample must show the effect of a decrease, and not its cause again.
             estimator.startSample(
-                    controller.finishRound(now - roundStartMillis, roundBytes, peakRate, sample, arePeersSaturated)
+                    controller.finishRound(
+                                    now - roundStartMillis,
+                                    roundBytes,
+                                    peakRate,
+                                    discountUnsharedDelay(sample),
+                                    arePeersSaturated)
                             ? now
                             : 0);
             roundStartMillis = now;
@@ -193,6 +198,21 @@ public final class Uplink {
     /** Returns the bytes per millisecond that every node of the quorum can send. */
     public long getQuorumRate() {
         return estimator.getQuorumRate();
+    }
+
+    /**
+     * A queue before some peers slows every node. If over f followers are not slowed, faulty peers are reporting it to
+     * the leader alone, whom the others would then depose for its pace.
+     */
+    private PathSample discountUnsharedDelay(PathSample sample) {
+        boolean isUnshared = tree.getRoot().getHeader().leader() == context.self
+                && !estimator.isQueueOnMostPaths()
+                && estimator.countPeers(heartbeat -> heartbeat.pacingRate() == CongestionController.UNLIMITED_RATE)
+                        > context.getCommittee().getFaultLimit();
+        return isUnshared
+                ? new PathSample(
+                        0, sample.lossRate(), sample.packetCount(), sample.deliveryRate(), sample.roundTripMillis())
+                : sample;
     }
 
     /** Returns false if {@code message} is a reply beyond the share of {@code peer}. */

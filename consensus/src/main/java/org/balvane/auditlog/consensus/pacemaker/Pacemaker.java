@@ -22,6 +22,7 @@ import org.balvane.auditlog.consensus.sync.StatusExchange;
 import org.balvane.auditlog.format.BlockHeader;
 import org.balvane.auditlog.format.Election;
 import org.balvane.auditlog.format.Handover;
+import org.balvane.auditlog.format.Limits;
 import org.jspecify.annotations.Nullable;
 
 /** Decides when this node suspects the current term. A suspicion binds nothing: the node keeps voting. */
@@ -57,6 +58,9 @@ public final class Pacemaker {
     // On the health clock.
     private long enteredMillis;
     private long startedMillis;
+
+    private long backlogTimeoutMillis;
+    private long backlogStartMillis;
     private long progressMillis;
     private long leaderHeardMillis;
 
@@ -131,6 +135,16 @@ public final class Pacemaker {
         terms.onSuspicion(context.self, suspicion);
     }
 
+    /** A backlog that has just been worked off must not expire the wait that it caused, so within one wait this never falls. */
+    private long updateBacklogTimeoutMillis() {
+        // A header travels with its chunk, so a block with the largest entry may be under way unseen.
+        backlogTimeoutMillis = Math.max(
+                backlogStartMillis == progressMillis ? backlogTimeoutMillis : 0,
+                getTimeoutMillis(Math.max(Limits.MAX_ENTRY_BYTES, tree.sumPayloadBytes(PendingBlock::isProposed))));
+        backlogStartMillis = progressMillis;
+        return backlogTimeoutMillis;
+    }
+
     /** Silence is only counted while this node could have heard the leader. */
     private boolean hasFallenSilent(int leader) {
         long timeoutMillis = timeouts.getSilenceMillis();
@@ -196,11 +210,16 @@ public final class Pacemaker {
             return TermEndCause.NO_PROGRESS;
         }
         // A backlog explains late checkpoints, but not a leader that sends no message at all.
-        if (!hasExpired(getTimeoutMillis(0))
-                || (!isSilent && !hasExpired(getTimeoutMillis(tree.sumPayloadBytes(PendingBlock::isProposed))))) {
+        if (!hasExpired(getTimeoutMillis(0)) || (!isSilent && !hasExpired(updateBacklogTimeoutMillis()))) {
             return state == State.RUNNING && (inclusion.hasExpiredTimer() || reporter.isLeaderPersistentlySlow())
                     ? TermEndCause.CENSORSHIP
                     : null;
+        }
+        // A term's first checkpoint shows that a quorum follows it, so its second block gets time for one repair.
+        if (state == State.STARTING
+                && head.isTermEstablished()
+                && health.getMillis() - head.getAdvancedHealthMillis() < timeouts.getRetransmissionMillis()) {
+            return null;
         }
         return switch (state) {
             case ELECTING -> TermEndCause.NO_ELECTION;

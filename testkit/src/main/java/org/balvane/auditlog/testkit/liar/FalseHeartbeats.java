@@ -80,7 +80,8 @@ final class FalseHeartbeats implements Behavior {
             return new Heartbeat(
                     bootId,
                     sentMillis,
-                    new Heartbeat.Echo(echoBootId, echo.sentMillis(), receivedMillis, receivedBytes),
+                    new Heartbeat.Echo(
+                            echoBootId, echo.sentMillis(), Math.min(receivedMillis, (1L << 62) - 1), receivedBytes),
                     committedHeight,
                     hopMillis,
                     workMillis,

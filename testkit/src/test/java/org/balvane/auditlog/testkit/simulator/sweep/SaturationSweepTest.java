@@ -1,0 +1,48 @@
+package org.balvane.auditlog.testkit.simulator.sweep;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A saturated shard keeps its leader and its throughput. The cases cover each variant and the ends of most ranges. */
+final class SaturationSweepTest {
+    @ParameterizedTest
+    @CsvSource(textBlock = """
+            # variant, members, link, rtt, loss, queue, load, skew
+            NARROW,     4,    25,   1, 0,   20, 4,   0
+            NARROW,     4,    50, 300, 5,  250, 1.5, 1
+            NARROW,     4, 10000,  20, 0,   50, 0.1, 1
+            NARROW,     7,    50,  70, 2,   50, 0.9, 1
+            NARROW,     7,    50,  70, 2, 1000, 2,   2
+            NARROW,    16,    60,  70, 2,  100, 1.5, 1
+            NARROW,    25,    25,  70, 2,   50, 1.2, 1
+            NARROWED,  10,    70,  70, 2,   50, 1.5, 1
+            FOLLOWERS,  7,    50,  70, 2,   50, 1.5, 1
+            LEADER,     7,    25,  70, 2,   50, 2,   1
+            PROCESSOR,  7,   100,  70, 2,   50, 1.5, 1
+            DISK,       7,   100,  70, 2,   50, 1.5, 1
+            SHARED,     7,    50,  70, 2,   50, 1.5, 1
+            TCP,        7,    50,  70, 0,  100, 1.5, 1
+            BURST,      4,   100,  70, 2,   50, 1,   0
+            """)
+    void shardKeepsItsLeaderAndItsThroughput(
+            Variant variant,
+            int memberCount,
+            int linkMegabits,
+            int roundTripMillis,
+            double lossPercent,
+            int queueMillis,
+            double load,
+            double skew) {
+        SweepResult result = SweepRun.runCase(
+                new SweepCase(
+                        variant, memberCount, linkMegabits, roundTripMillis, lossPercent, queueMillis, load, skew, 1),
+                new RunOptions());
+
+        // The latency targets are missed in some cases (docs/performance.md), and are left to the sweep command.
+        assertThat(result.findFailures())
+                .as("%s%n%s", result, result.timeline())
+                .isSubsetOf("light-p99", "recovery");
+    }
+}
