@@ -7,6 +7,7 @@ import java.util.stream.Stream;
 import org.balvane.auditlog.consensus.congestion.BlockWindow;
 import org.balvane.auditlog.consensus.message.Chunk;
 import org.balvane.auditlog.consensus.message.ChunkReply;
+import org.balvane.auditlog.consensus.message.Forward;
 import org.balvane.auditlog.consensus.message.Message;
 import org.balvane.auditlog.consensus.message.PayloadReply;
 import org.balvane.auditlog.consensus.message.Prepare;
@@ -160,8 +161,20 @@ public final class Peers implements PeerClaims {
         return peers.get(member).hasRestartedSince(bootId);
     }
 
-    /** Returns whether {@code message} carries a block that {@code member} has obtained since it was queued. */
+    /** Returns whether {@code message} has become useless to {@code member} since it was queued. */
     public boolean isRedundant(int member, Message message) {
+        // Data for a silent peer, or of a term that a checkpoint has superseded, would delay the blocks that the quorum
+        // needs.
+        long term = head.getHeader().term();
+        if (!progress.isReachable(member)
+                || (message instanceof Chunk old
+                        && old.header().header().epoch() == head.getHeader().epoch()
+                        && old.header().header().term() < term)
+                || (message instanceof Forward forward
+                        && forward.epoch() == head.getHeader().epoch()
+                        && forward.term() < term)) {
+            return true;
+        }
         Peer peer = peers.get(member);
         return switch (message) {
             case Chunk chunk ->
