@@ -12,6 +12,7 @@ import org.balvane.auditlog.consensus.dissemination.Dissemination;
 import org.balvane.auditlog.consensus.dissemination.EarlyBlocks;
 import org.balvane.auditlog.consensus.dissemination.LeaderCodedDissemination;
 import org.balvane.auditlog.consensus.dissemination.RedundancyPolicy;
+import org.balvane.auditlog.consensus.lanes.LaneDissemination;
 import org.balvane.auditlog.consensus.leader.BlockSchedule;
 import org.balvane.auditlog.consensus.leader.Proposer;
 import org.balvane.auditlog.consensus.mempool.BundlePool;
@@ -127,6 +128,9 @@ public final class Replica {
     private final RedundancyPolicy redundancy;
     private final Dissemination dissemination;
 
+    /** Null on the leader-coded data path. */
+    private final @Nullable LaneDissemination lanes;
+
     /** A client's change of node costs several round trips, so a short lag is not worth it. */
     private final Debouncer lagging = new Debouncer(ProgressTracker.SILENCE_MILLIS / 4);
 
@@ -196,7 +200,7 @@ public final class Replica {
                 context, progress, uplink, peers, chunkStates, tree, votes, head, headers, validator, status);
         tree.addObserver(receiver);
         redundancy = new RedundancyPolicy(context, progress, estimator, uplink::isSaturated);
-        dissemination = new LeaderCodedDissemination(
+        Dissemination leaderCoded = new LeaderCodedDissemination(
                 context,
                 uplink,
                 redundancy,
@@ -204,6 +208,23 @@ public final class Replica {
                 receiver,
                 new ChunkRepairer(context, peers, tree, votes, estimator, timeouts, redundancy, chunkStates),
                 new EarlyBlocks(context, votes, receiver));
+        lanes = config.tuning().dataPath() == DataPath.LANES
+                ? new LaneDissemination(
+                        context,
+                        tree,
+                        votes,
+                        peers,
+                        progress,
+                        estimator,
+                        uplink,
+                        window,
+                        timeouts,
+                        inclusion,
+                        chunkStates,
+                        receiver,
+                        leaderCoded)
+                : null;
+        dissemination = lanes == null ? leaderCoded : lanes;
         committer = new Committer(context, tree, head, this::recordCommit, this::onCheckpoint);
         stragglers = new StragglerDetector(context, peers, progress, tree, head, committer, timeouts);
         stateSync = new StateSync(context, peers, estimator, tree, votes, head, committer, dissemination::isReceiving);
@@ -229,6 +250,9 @@ public final class Replica {
 
         pool = new BundlePool(context, tree, votes);
         forwarder = new Forwarder(context, uplink, window, tree, votes, timeouts, pool);
+        if (lanes != null) {
+            forwarder.setOutlet(lanes::submit);
+        }
         proposer = new Proposer(
                 context,
                 timeouts,
@@ -237,7 +261,7 @@ public final class Replica {
                 votes,
                 headers,
                 validator,
-                pool,
+                lanes == null ? pool : lanes.getBundleSource(),
                 records,
                 new BlockSchedule(context, progress, tree, uplink, window, dissemination));
         censorship =
@@ -349,6 +373,7 @@ public final class Replica {
             case RangeRequest request -> server.onRangeRequest(sender, request);
             case PayloadRequest request -> server.onPayloadRequest(sender, request);
             case SnapshotRequest request -> server.onSnapshotRequest(sender, request);
+            case Forward _, Escalation _ when lanes != null -> {}
             case Forward forward -> pool.add(sender, forward);
             default -> {
                 onStateMessage(sender, message);
@@ -546,7 +571,11 @@ public final class Replica {
         voteRequester.tick();
         forwarder.tick();
         proposer.tick();
-        censorship.tick();
+        if (lanes == null) {
+            censorship.tick();
+        } else {
+            lanes.tick();
+        }
         inclusion.tick();
         reporter.tick();
         handoverPolicy.tick();
@@ -594,6 +623,9 @@ public final class Replica {
         equivocations.onCheckpoint(blocks);
         forwarder.onCheckpoint(isNewEpoch);
         censorship.onCheckpoint(blocks, isNewEpoch);
+        if (lanes != null) {
+            lanes.onCheckpoint(isNewEpoch);
+        }
         inclusion.onCheckpoint();
         reporter.onCheckpoint(isNewEpoch);
         handoverPolicy.onCheckpoint(blocks);

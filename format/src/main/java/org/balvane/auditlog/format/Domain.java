@@ -16,7 +16,8 @@ public enum Domain {
     REPORT,
     LEDGER_STATE,
     LEDGER_UPGRADE,
-    CLIENT_REVOCATION;
+    CLIENT_REVOCATION,
+    LANE_BATCH;
 
     public static final int FORMAT_VERSION = 1;
 

@@ -56,6 +56,7 @@ final class EventLoopHost implements ReplicaHost, Executor {
             case BULK -> TrafficClass.BULK;
             case VOTE -> TrafficClass.VOTE;
             case CHUNK -> TrafficClass.CHUNK;
+            case LANE -> TrafficClass.LANE;
             case FORWARD -> TrafficClass.FORWARD;
         };
         if (isActive) {

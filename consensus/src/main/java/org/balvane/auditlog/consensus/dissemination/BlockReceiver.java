@@ -169,7 +169,7 @@ public final class BlockReceiver implements BlockTree.Observer {
     }
 
     /** Returns the peers that are sent chunks. For the others they would only take the bandwidth that catching up needs. */
-    MemberSet getRecipients() {
+    public MemberSet getRecipients() {
         MemberSet recipients = context.others.subtract(progress.getPeers(PeerState.CATCHING_UP));
         for (int member : progress.getPeers(PeerState.LAGGING).union(progress.getPeers(PeerState.UNREACHABLE))) {
             // A peer that has just returned is no longer silent, but is classified only at the next tick.
@@ -242,7 +242,7 @@ public final class BlockReceiver implements BlockTree.Observer {
     }
 
     /** Parsing multiplies the memory of tiny entries. A block that then exceeds the limit is dropped, and pulled later. */
-    private void retainParsedBlock(PendingBlock block, Block parsed) {
+    public void retainParsedBlock(PendingBlock block, Block parsed) {
         if (block.isRequired(votes.getTerm())
                 || block.getHeight() == tree.getRootHeight() + 1
                 || hasRoom(parsed.header(), parsed.estimateRetainedBytes() - block.getRetainedBytes())) {

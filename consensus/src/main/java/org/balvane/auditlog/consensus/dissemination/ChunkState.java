@@ -32,6 +32,11 @@ public final class ChunkState {
 
     long answeredMillis = Context.NEVER;
 
+    /** Restarts the timeout of the repair, because the payload is arriving in another way. */
+    public void postponeRepair(long nowMillis) {
+        activeMillis = nowMillis;
+    }
+
     public boolean isCollecting() {
         return chunks != null;
     }

@@ -52,7 +52,8 @@ public final class EarlyBlocks {
         }
     }
 
-    private void deliver(int sender, BlockHeader header, int length, Runnable delivery) {
+    /** Runs {@code delivery} now, and again after the election if {@code header} has overtaken it. */
+    public void deliver(int sender, BlockHeader header, int length, Runnable delivery) {
         boolean isEarly =
                 header.term() > votes.getTerm() || (header.term() == votes.getTerm() && votes.getElection() == null);
         int cost = Math.max(length, MIN_MESSAGE_BYTES);

@@ -9,6 +9,7 @@ import org.balvane.auditlog.consensus.message.Chunk;
 import org.balvane.auditlog.consensus.message.ChunkReply;
 import org.balvane.auditlog.consensus.message.ChunkRequest;
 import org.balvane.auditlog.consensus.message.DisseminationMessage;
+import org.balvane.auditlog.consensus.message.LaneMessage;
 import org.balvane.auditlog.consensus.message.Message;
 import org.balvane.auditlog.consensus.message.Proposal;
 import org.balvane.auditlog.consensus.runtime.Context;
@@ -140,6 +141,7 @@ public final class LeaderCodedDissemination implements Dissemination {
             }
             case ChunkRequest request -> repairer.onRequest(sender, request);
             case ChunkReply reply -> receiver.onChunkReply(sender, reply);
+            case LaneMessage _ -> {}
         }
     }
 

@@ -48,9 +48,9 @@ public final class BlockSchedule {
      * That bounds what faulty peers gain by pretending to lag.
      */
     long getIntervalMillis(BlockHeader tip, long queuedBytes) {
-        int configuredMillis = context.config.tuning().blockIntervalMillis();
-        long minMillis =
-                configuredMillis > 0 ? configuredMillis : context.getCommittee().getMemberCount() * 5 / 9;
+        long minMillis = context.config
+                .tuning()
+                .getMinBlockIntervalMillis(context.getCommittee().getMemberCount());
         boolean hasStragglers = progress.getPeers(PeerState.LAGGING)
                         .union(progress.getPeers(PeerState.CATCHING_UP))
                         .size()

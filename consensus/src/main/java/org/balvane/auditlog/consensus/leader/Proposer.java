@@ -3,6 +3,7 @@ package org.balvane.auditlog.consensus.leader;
 import java.util.List;
 import org.balvane.auditlog.consensus.dissemination.Dissemination;
 import org.balvane.auditlog.consensus.mempool.BundlePool;
+import org.balvane.auditlog.consensus.mempool.BundleSource;
 import org.balvane.auditlog.consensus.mempool.RecordPool;
 import org.balvane.auditlog.consensus.pacemaker.Timeouts;
 import org.balvane.auditlog.consensus.runtime.Alarm;
@@ -30,7 +31,7 @@ public final class Proposer {
     private final VoteJournal votes;
     private final HeaderRegistry headers;
     private final BlockValidator validator;
-    private final BundlePool pool;
+    private final BundleSource pool;
     private final RecordPool records;
     private final BlockSchedule schedule;
     private final Alarm alarm;
@@ -51,7 +52,7 @@ public final class Proposer {
             VoteJournal votes,
             HeaderRegistry headers,
             BlockValidator validator,
-            BundlePool pool,
+            BundleSource pool,
             RecordPool records,
             BlockSchedule schedule) {
         this.context = context;

@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * The leader's forwarded bundles, and their fair selection for a block. Signatures are checked only at selection, once
  * per producer, so each sender has its own queues: a forged bundle cannot displace a real one.
  */
-public final class BundlePool {
+public final class BundlePool implements BundleSource {
     /** A gap this old is a loss and not a reordering. */
     static final long GAP_MILLIS = 10;
 
@@ -99,11 +99,13 @@ public final class BundlePool {
         this.excessCosts = new long[context.getCommittee().getMemberCount()];
     }
 
+    @Override
     public long getQueuedBytes() {
         return totalWeight;
     }
 
     /** Returns whether a selection could yield something. */
+    @Override
     public boolean hasWork() {
         return offered;
     }
@@ -145,6 +147,7 @@ public final class BundlePool {
         }
     }
 
+    @Override
     public void removeProducer(ProducerId id, int sender) {
         Producer producer = producers.get(id);
         ProducerQueue queue = producer == null ? null : producer.queues.remove(sender);
@@ -155,10 +158,12 @@ public final class BundlePool {
         offered = true;
     }
 
+    @Override
     public void removeSender(int sender) {
         List.copyOf(producers.keySet()).forEach(id -> removeProducer(id, sender));
     }
 
+    @Override
     public void clear() {
         producers.clear();
         Arrays.fill(weightByAccount, 0);
@@ -167,6 +172,7 @@ public final class BundlePool {
     }
 
     /** Drops what {@code tip} holds or refuses and what has expired, and asks for what was lost on the way. */
+    @Override
     public void prune(LedgerState tip) {
         long now = context.getTimeMillis();
         producers.forEach((id, producer) -> {
@@ -197,6 +203,7 @@ public final class BundlePool {
      * Selects about {@code byteLimit} bytes that continue {@code tip}. The member with the least so far always goes
      * next, and within a member the producer that has waited longest, so a flood delays only its own member.
      */
+    @Override
     public List<Run> select(LedgerState tip, long byteLimit) {
         Map<Integer, Share> shares = collectShares(tip, byteLimit);
         PriorityQueue<Share> waiting = new PriorityQueue<>(

@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedSet;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import org.balvane.auditlog.consensus.Admission;
 import org.balvane.auditlog.consensus.congestion.BlockWindow;
 import org.balvane.auditlog.consensus.congestion.DeliveryWindow;
@@ -66,6 +67,7 @@ public final class Forwarder {
 
     private final long[] weightByMember;
     private long totalWeight;
+    private BiConsumer<ClientCertificate, Bundle> outlet = this::sendToLeader;
     private @Nullable Election election;
 
     public Forwarder(
@@ -85,6 +87,11 @@ public final class Forwarder {
         this.pool = pool;
         this.alarm = new Alarm(context);
         this.weightByMember = new long[context.getCommittee().getMemberCount()];
+    }
+
+    /** Passes all later bundles to {@code newOutlet} instead of the leader. */
+    public void setOutlet(BiConsumer<ClientCertificate, Bundle> newOutlet) {
+        outlet = newOutlet;
     }
 
     public long getQueuedBytes() {
@@ -356,7 +363,7 @@ public final class Forwarder {
         queued.sentMillis = context.getTimeMillis();
         window.excessBytes = Math.min(window.excessBytes + queued.bundle.getEncodedLength(), DeliveryWindow.MIN_BYTES);
         queued.firstSentMillis = Math.min(queued.firstSentMillis, queued.sentMillis);
-        sendToLeader(
+        outlet.accept(
                 Objects.requireNonNull(Objects.requireNonNull(queues.get(queued.bundle.getProducer())).certificate),
                 queued.bundle);
     }

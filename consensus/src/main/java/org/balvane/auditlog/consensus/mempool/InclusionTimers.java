@@ -21,7 +21,7 @@ public final class InclusionTimers {
     private static final int TURNAROUND_COUNT = 2;
 
     /** Something that the log should take. */
-    interface Claim {
+    public interface Claim {
         /** Returns whether the block after {@code state} could still take it. */
         boolean isOpen(LedgerState state);
 
@@ -30,6 +30,11 @@ public final class InclusionTimers {
         /** Returns the payload bytes that an honest leader may log first. */
         default long getPrecedingBytes() {
             return 0;
+        }
+
+        /** Returns whether an offer is so small that all peers make it at once. */
+        default boolean isOfferedByDigest() {
+            return false;
         }
 
         /** Returns whether overload explains the delay. */
@@ -129,6 +134,7 @@ public final class InclusionTimers {
             long turnaroundMillis = timeouts.getTurnaroundMillis(precedingBytes);
             long graceMillis = timeouts.getMillis(Deadline.INCLUSION, precedingBytes);
             if ((votes.getLeader() == context.self
+                            || timer.claim.isOfferedByDigest()
                             || (!hasOffered
                                     && now >= getOfferMillis(timer, turnaroundMillis)
                                     && !timer.claim.isExcused()))
@@ -140,7 +146,8 @@ public final class InclusionTimers {
                 hasOffered = true;
             }
             if (isCurrent
-                    && now - timer.startedMillis >= TURNAROUND_COUNT * turnaroundMillis
+                    && (timer.claim.isOfferedByDigest()
+                            || now - timer.startedMillis >= TURNAROUND_COUNT * turnaroundMillis)
                     && timer.claim.isOpen(prepared)
                     && !timer.claim.isExcused()) {
                 overdueMillis = Math.max(overdueMillis, now - timer.firstOfferMillis);

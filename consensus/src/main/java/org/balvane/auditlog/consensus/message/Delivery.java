@@ -10,6 +10,8 @@ public enum Delivery {
     VOTE,
     /** Latency-critical; the erasure code absorbs a few percent of loss. */
     CHUNK,
+    /** Latency-critical; a block needs one from every peer, and a quorum hides the few nodes that lose one. */
+    LANE,
     /** Latency-critical; a loss costs a round trip. */
     FORWARD
 }

@@ -70,7 +70,12 @@ public sealed interface Message extends Encodable
             .register(28, TentativeCheckpointVote.class, TentativeCheckpointVote::readFrom)
             .register(29, EarlyPrepare.class, EarlyPrepare::readFrom)
             .register(30, Heartbeat.class, Heartbeat::readFrom)
-            .register(31, ChunkRequest.class, ChunkRequest::readFrom);
+            .register(31, ChunkRequest.class, ChunkRequest::readFrom)
+            .register(60, LaneBatch.class, LaneBatch::readFrom, Limits.MAX_SUBMITTED_BUNDLE_BYTES)
+            .register(61, LaneChunk.class, LaneChunk::readFrom, Limits.MAX_SUBMITTED_BUNDLE_BYTES)
+            .register(62, LaneDigests.class, LaneDigests::readFrom)
+            .register(63, LaneComplaint.class, LaneComplaint::readFrom)
+            .register(64, Manifest.class, Manifest::readFrom);
 
     int PACKET_BYTES = 1500;
 

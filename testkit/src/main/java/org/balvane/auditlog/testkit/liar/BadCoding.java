@@ -3,6 +3,8 @@ package org.balvane.auditlog.testkit.liar;
 import java.util.ArrayList;
 import java.util.List;
 import org.balvane.auditlog.consensus.message.Chunk;
+import org.balvane.auditlog.consensus.message.LaneChunk;
+import org.balvane.auditlog.consensus.message.Manifest;
 import org.balvane.auditlog.consensus.message.Message;
 import org.balvane.auditlog.format.Block;
 import org.balvane.auditlog.format.Bytes;
@@ -20,6 +22,24 @@ final class BadCoding extends BlockReplacement {
         if (message instanceof Chunk chunk && liar.findOwnHeader(chunk) == null) {
             outlet.send(
                     recipients, new Chunk(chunk.header(), chunk.index(), chunk.proof(), liar.corrupt(chunk.data())));
+        } else if (message instanceof LaneChunk chunk && chunk.batch().lane() != liar.self) {
+            outlet.send(
+                    recipients,
+                    new LaneChunk(
+                            chunk.hop(),
+                            chunk.batch(),
+                            chunk.signature(),
+                            chunk.index(),
+                            chunk.proof(),
+                            liar.corrupt(chunk.data())));
+        } else if (message instanceof Manifest manifest) {
+            super.send(
+                    recipients,
+                    new Manifest(
+                            manifest.header(),
+                            manifest.records(),
+                            manifest.references().stream().skip(1).toList()),
+                    outlet);
         } else {
             super.send(recipients, message, outlet);
         }

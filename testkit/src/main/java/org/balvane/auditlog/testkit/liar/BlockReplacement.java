@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Objects;
 import org.balvane.auditlog.consensus.message.Chunk;
 import org.balvane.auditlog.consensus.message.HeaderReply;
+import org.balvane.auditlog.consensus.message.Manifest;
 import org.balvane.auditlog.consensus.message.Message;
 import org.balvane.auditlog.consensus.message.PayloadReply;
 import org.balvane.auditlog.consensus.message.Proposal;
@@ -46,6 +47,8 @@ abstract class BlockReplacement implements Behavior {
             if (!revealsBlock || liar.getStatus().term() != replacedTerm) {
                 outlet.send(recipients, message);
             }
+        } else if (header.term() != replacedTerm && message instanceof Manifest) {
+            outlet.send(recipients, message);
         } else if (header.term() != replacedTerm) {
             Block block = tryReassemble(message);
             if (block != null && tryReplace(block, outlet)) {

@@ -50,7 +50,11 @@ final class BundleForgery extends BlockReplacement {
                 real.getProducer().getClientId(),
                 liar.getSigner().getPublicKey(),
                 liar.getSigner());
-        if (liar.random.nextBoolean()) {
+        if (liar.usesLanes()) {
+            liar.send(
+                    liar.others,
+                    FalseLanes.createBatch(header.epoch(), liar.random.nextBoolean() ? certificate : null, forged));
+        } else if (liar.random.nextBoolean()) {
             liar.send(
                     header.leader(),
                     new Forward(header.epoch(), header.term(), liar.random.nextBoolean() ? certificate : null, forged));

@@ -2,6 +2,8 @@ package org.balvane.auditlog.testkit.liar;
 
 import org.balvane.auditlog.consensus.message.Escalation;
 import org.balvane.auditlog.consensus.message.Forward;
+import org.balvane.auditlog.consensus.message.LaneBatch;
+import org.balvane.auditlog.consensus.message.LaneChunk;
 import org.balvane.auditlog.consensus.message.Message;
 import org.balvane.auditlog.consensus.message.RecordOffer;
 import org.balvane.auditlog.format.Evidence;
@@ -21,6 +23,8 @@ final class Censorship implements Behavior {
         return switch (message) {
             case Forward forward -> forward.bundle().getProducer().member() != victim;
             case Escalation escalation -> escalation.bundle().getProducer().member() != victim;
+            case LaneBatch batch -> !liar.isLeading() || (sender != victim && batch.kind() != LaneBatch.Kind.REPLY);
+            case LaneChunk chunk -> !liar.isLeading() || chunk.batch().lane() != victim;
             case RecordOffer(Report report) -> report.observer() != victim;
             case RecordOffer(Evidence _) -> false;
             default -> true;

@@ -2,6 +2,7 @@ package org.balvane.auditlog.testkit.liar;
 
 import java.util.Collections;
 import java.util.random.RandomGenerator;
+import org.balvane.auditlog.consensus.DataPath;
 import org.balvane.auditlog.consensus.ReplicaConfig;
 import org.balvane.auditlog.consensus.ReplicaHost;
 import org.balvane.auditlog.consensus.message.Ballot;
@@ -10,6 +11,7 @@ import org.balvane.auditlog.consensus.message.Chunk;
 import org.balvane.auditlog.consensus.message.Commit;
 import org.balvane.auditlog.consensus.message.Complaint;
 import org.balvane.auditlog.consensus.message.EarlyPrepare;
+import org.balvane.auditlog.consensus.message.Manifest;
 import org.balvane.auditlog.consensus.message.Message;
 import org.balvane.auditlog.consensus.message.Prepare;
 import org.balvane.auditlog.consensus.message.Proposal;
@@ -71,11 +73,12 @@ final class Liar {
         signer = config.signers().getFirst();
     }
 
-    /** Returns the header of a {@link Proposal} or {@link Chunk}, and null for any other message. */
+    /** Returns the header of a {@link Proposal}, {@link Manifest} or {@link Chunk}, and null for any other message. */
     static @Nullable SignedHeader findHeader(Message message) {
         return switch (message) {
             case Proposal proposal -> proposal.header();
             case Chunk chunk -> chunk.header();
+            case Manifest manifest -> manifest.header();
             default -> null;
         };
     }
@@ -88,11 +91,13 @@ final class Liar {
                 || message instanceof TentativeCheckpointVote;
     }
 
-    /** Returns a {@link Proposal} or {@link Chunk} with another header. */
+    /** Returns a {@link Proposal}, {@link Manifest} or {@link Chunk} with another header. */
     static Message replaceHeader(Message message, SignedHeader header) {
-        return message instanceof Chunk chunk
-                ? new Chunk(header, chunk.index(), chunk.proof(), chunk.data())
-                : new Proposal(header, ((Proposal) message).payload());
+        return switch (message) {
+            case Chunk chunk -> new Chunk(header, chunk.index(), chunk.proof(), chunk.data());
+            case Manifest manifest -> new Manifest(header, manifest.records(), manifest.references());
+            default -> new Proposal(header, ((Proposal) message).payload());
+        };
     }
 
     /** Returns the header if {@code message} disseminates a block that this member leads. */
@@ -133,6 +138,14 @@ final class Liar {
     @Nullable
     BlockHeader getNewestHeader() {
         return newestHeader;
+    }
+
+    boolean isLeading() {
+        return newestHeader != null && newestHeader.leader() == self;
+    }
+
+    boolean usesLanes() {
+        return config.tuning().dataPath() == DataPath.LANES;
     }
 
     void send(int recipient, Message message) {

@@ -95,6 +95,16 @@ public enum Lie {
     STALL_AFTER_ESCALATED_BUNDLES,
     /** Sends nothing but its status to a random half of the members, which changes every few seconds. */
     WITHHOLD,
+    /** As follower, seems current but casts no votes, and gives its batches and relayed chunks only to the leader and their owner. */
+    WITHHOLD_DATA,
+    /** Likewise, but withholds the data from only f honest members, too few for a conclusive complaint. */
+    WITHHOLD_DATA_FROM_SOME,
+    /** Complains of every honest lane, acknowledges nothing, and gives different members different batches. */
+    FALSE_LANES,
+    /** As leader, takes only 160 KB a second from each member. */
+    THROTTLE,
+    /** As leader, sends everything but its heartbeats 330 ms late, and so never finds itself slow. */
+    DELAY_BLOCKS,
     /** Sends nothing but its status. */
     SILENCE,
     /** Delays every message by as much as the progress timeout allows between idle blocks. */
@@ -158,6 +168,12 @@ public enum Lie {
             case STALL_AFTER_SECOND_BLOCK -> new Stalling(liar, Stalling.Stage.AFTER_SECOND_BLOCK);
             case STALL_AFTER_ESCALATED_BUNDLES -> new Stalling(liar, Stalling.Stage.AFTER_ESCALATED_BUNDLES);
             case WITHHOLD -> new Withholding(liar, liar.memberCount / 2);
+            case WITHHOLD_DATA -> new DataWithholding(liar, liar.memberCount);
+            case WITHHOLD_DATA_FROM_SOME ->
+                new DataWithholding(liar, liar.getGenesis().getFaultLimit());
+            case FALSE_LANES -> new FalseLanes(liar);
+            case THROTTLE -> new Throttling(liar);
+            case DELAY_BLOCKS -> new BlockDelaying(liar);
             case SILENCE -> new Withholding(liar, liar.memberCount);
             case DELAY -> new Delaying(liar, 0);
             case INFLATE_TIMEOUTS -> new Delaying(liar, 1);

@@ -3,6 +3,8 @@ package org.balvane.auditlog.testkit.liar;
 import org.balvane.auditlog.consensus.message.Escalation;
 import org.balvane.auditlog.consensus.message.Forward;
 import org.balvane.auditlog.consensus.message.HeaderReply;
+import org.balvane.auditlog.consensus.message.LaneBatch;
+import org.balvane.auditlog.consensus.message.LaneChunk;
 import org.balvane.auditlog.consensus.message.Message;
 import org.balvane.auditlog.consensus.message.PayloadReply;
 import org.balvane.auditlog.consensus.message.RecoveryReply;
@@ -50,6 +52,7 @@ final class Stalling implements Behavior {
     public boolean onMessage(int sender, Message message) {
         return switch (message) {
             case Forward _ -> stage.blockCount < 2;
+            case LaneBatch _, LaneChunk _ -> stage.blockCount < 2;
             case Escalation _ -> stage != Stage.AFTER_SECOND_BLOCK;
             default -> true;
         };

@@ -3,6 +3,7 @@ package org.balvane.auditlog.testkit.simulator;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
+import org.balvane.auditlog.consensus.DataPath;
 import org.balvane.auditlog.consensus.Tuning;
 import org.balvane.auditlog.format.FormatException;
 import org.balvane.auditlog.format.LedgerVersion;
@@ -46,7 +47,8 @@ public final class RandomRun {
                 false,
                 // Few of the simulated blocks are large enough to be coded, and only those are prepared early.
                 seed % 2 == 0 ? 0 : Tuning.DEFAULT.maxUncodedFanOutBytes(),
-                RandomChoices.choose(random, List.of(10, Tuning.DEFAULT.snapshotLagBlocks())));
+                RandomChoices.choose(random, List.of(10, Tuning.DEFAULT.snapshotLagBlocks())),
+                seed / 2 % 2 == 0 ? DataPath.LEADER_CODED : DataPath.LANES);
         settings.producerCount = random.nextInt(1, 4);
         settings.bundleIntervalMillis = RandomChoices.choose(random, List.of(60, 250, 500, 500));
         settings.maxEntryBytes = RandomChoices.choose(random, List.of(16, 16, 8192));

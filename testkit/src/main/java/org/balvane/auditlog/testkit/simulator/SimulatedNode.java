@@ -257,7 +257,9 @@ public final class SimulatedNode implements ReplicaHost, MeshModel.Host {
                 .setConspiracy(new Conspiracy(
                         lies,
                         Arrays.stream(settings.liars.toArray()).boxed().toList(),
-                        shard.getVictim().getId().member()));
+                        shard.getWorkload().getProducers().isEmpty()
+                                ? shard.getHonestNodes().getFirst().getMember()
+                                : shard.getVictim().getId().member()));
     }
 
     void receive(int sender, Message message) {

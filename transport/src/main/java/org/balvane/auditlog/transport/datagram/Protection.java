@@ -6,6 +6,8 @@ public enum Protection {
     NONE(1),
     /** At 2% packet loss, one parity fragment for up to 12 data fragments. */
     LIGHT(0.03),
+    /** At 2% packet loss, one parity fragment for up to 2 data fragments, and two for up to 11. */
+    MEDIUM(2e-3),
     STRONG(1e-4),
     /** Also returned to the caller for retransmission unless it is acknowledged. */
     RELIABLE(1e-5);

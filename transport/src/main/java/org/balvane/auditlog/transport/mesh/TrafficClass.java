@@ -10,6 +10,8 @@ public enum TrafficClass {
     VOTE,
     /** Large and latency-critical; the receiver tolerates the loss of 1 to 2%. */
     CHUNK,
+    /** Large and latency-critical; the receiver tolerates the loss of one or two in a thousand. */
+    LANE,
     /** Large and latency-critical; a loss costs a timeout. */
     FORWARD
 }

@@ -40,6 +40,10 @@ public final class TrafficPolicy {
                         ? Protection.STRONG
                         : Protection.NONE;
             case CHUNK -> livePeerCount < MIN_RELAY_COUNT ? Protection.STRONG : Protection.LIGHT;
+            case LANE ->
+                isLosingVotes || livePeerCount + 1 - quorum < MIN_SPARE_NODE_COUNT
+                        ? Protection.STRONG
+                        : Protection.MEDIUM;
             case FORWARD -> Protection.RELIABLE;
         };
     }
@@ -52,7 +56,7 @@ public final class TrafficPolicy {
     public static Purpose getPurpose(TrafficClass trafficClass) {
         return switch (trafficClass) {
             case CONTROL, VOTE -> Purpose.CONTROL;
-            case CHUNK, BULK, FORWARD -> Purpose.BULK;
+            case CHUNK, LANE, BULK, FORWARD -> Purpose.BULK;
         };
     }
 
@@ -62,7 +66,7 @@ public final class TrafficPolicy {
         return switch (trafficClass) {
             case CONTROL -> CONTROL_QUEUE_BYTES;
             case VOTE -> VOTE_QUEUE_BYTES;
-            case CHUNK -> chunkQueueBytes;
+            case CHUNK, LANE -> chunkQueueBytes;
             case BULK -> 2 * chunkQueueBytes;
             case FORWARD -> Math.max(FORWARD_QUEUE_BYTES, chunkQueueBytes);
         };
@@ -71,7 +75,7 @@ public final class TrafficPolicy {
     public static Scheduling getScheduling(TrafficClass trafficClass) {
         return switch (trafficClass) {
             case CONTROL -> Scheduling.RELIABLE;
-            case VOTE, CHUNK -> URGENT;
+            case VOTE, CHUNK, LANE -> URGENT;
             case BULK -> BACKGROUND;
             case FORWARD -> ORDERED;
         };

@@ -1,6 +1,11 @@
 package org.balvane.auditlog.testkit.simulator.sweep;
 
+import java.util.EnumSet;
+import java.util.Set;
+import org.balvane.auditlog.consensus.DataPath;
+import org.balvane.auditlog.consensus.Tuning;
 import org.balvane.auditlog.format.FormatException;
+import org.balvane.auditlog.testkit.liar.Lie;
 import picocli.CommandLine.Option;
 
 /** The parameters that all cases of a sweep share. */
@@ -22,6 +27,15 @@ final class RunOptions {
 
     @Option(names = "--flows", description = "Variant tcp: the followers that have a competing flow.")
     int flowCount = 1;
+
+    @Option(names = "--data-path", description = "One of ${COMPLETION-CANDIDATES}.")
+    DataPath dataPath = Tuning.DEFAULT.dataPath();
+
+    @Option(names = "--fault", description = "What strikes when the measurement starts: ${COMPLETION-CANDIDATES}.")
+    Fault fault = Fault.NONE;
+
+    @Option(names = "--lies", split = ",", description = "The lies of the members that --fault strikes.")
+    Set<Lie> lies = EnumSet.noneOf(Lie.class);
 
     @Option(names = "--no-recovery", description = "Do not wait for the backlog, and do not judge the recovery.")
     boolean skipsRecovery;

@@ -1,0 +1,87 @@
+# Leader-coded blocks or lanes
+
+## The problem
+
+With leader-coded blocks every byte passes through the leader. A node sends over 2 bytes per entry byte, and followers cannot tell a leader that throttles from a shard that
+is overloaded. With [lanes](../docs/lanes.md) every node broadcasts its own bundles and the leader orders digests. The guess was 1.3 to 1.6 bytes per byte, for 20 ms more.
+Both were built, and ranked by p99 with failures and faulty leaders, then by bytes, then by processor time.
+
+## The decision
+
+**Leader-coded blocks stay the default.** They have the lower p99 in steady operation and with pausing followers, and they kept their leader in every saturated run here. Lanes deposed an
+honest leader twice under saturation. Lanes save 11 to 18% of the bytes, half of the guess, and no processor time.
+
+Lanes win clearly against faulty leaders. **A leader that throttles still holds a leader-coded shard at a third of its load, and was not deposed.** Lanes depose it within 3 s. They stay behind
+`tuning.data_path` for that reason. With withholding or crashed followers the simulator and the machines disagree, so those cases decide nothing.
+
+## In the simulator
+
+`bin/testkit sweep --members 45 --link 1000 --rate 12500 --seconds 5 --no-recovery --data-path ...`: round trips of 20 to 70 ms, 2% loss, one seed, the same first leader.
+Times are p50 / p99 in ms. The busiest member sends 23%.
+
+| Case | Leader-coded | Lanes |
+|---|---|---|
+| Steady | **115 / 136** | 132 / 177 |
+| The members below an equal share | **111 / 136** | 119 / 155 |
+| Bytes per entry byte, mean / busiest node | 2.09 / 2.40 | **1.85 / 2.10** |
+| Cores | 0.66 | 0.69 |
+| 37,500 entries/s; bytes | **151 / 180**; 1.87 | 159 / 355; **1.51** |
+| Followers pause (`--fault PAUSES`) | **119 / 141** | 137 / 187 (291 in an earlier run) |
+| 14 followers crash | 146 / 379 | 163 / 394 |
+| 14 followers `WITHHOLD_DATA`; bytes | **268 / 429**; 1.72 | 263 / 791; 3.37 |
+| 14 followers `WITHHOLD_DATA_FROM_SOME` | 247 / 452 | **179 / 355** |
+| 14 followers with `FALSE_LANES` | unaffected | 149 / 219 |
+| The leader crashes | 113 / 869 | 132 / 749 |
+| The leader censors the busiest member, 8 s | 112 / 2,591 | **130 / 1,043** |
+| The leader lies with `THROTTLE,DELAY_BLOCKS`, 10 s | 4,553 entries/s, never deposed | **134 / 1,589**, deposed |
+| 220 Mbit/s, 18,842 offered: entries/s; bytes; p99 below an equal share | 13,941; 1.82; 741 | 13,580; 1.67; 534 |
+| 220 Mbit/s, 12,500 offered: entries/s; p99 | 10,622; 4,435 | 13,220 (a backlog drains); 2,849 |
+| 16 members at 100 Mbit/s, overloaded: entries/s | 5,334 | 6,238 |
+| 16 members at 25 Mbit/s, overloaded | **1,119** | 831, and one election |
+
+On earlier builds, lanes also missed the sweep's limit of 1 s for light members in the variants `processor`, `disk` and `followers`. They miss it with 7 members at 25 Mbit/s.
+
+## On machines
+
+45 four-core machines without AVX-512, the same network, MTU 1500, 1 Gbit/s, and `auditlog bench` at 12,500 entries/s. The paths alternated, three shards each. Each figure covers 8 s.
+Faulty members' own entries are left out, and receipts were not checked against the log.
+
+**The leaders differed.** Every lanes shard elected a first leader at the remote site, and every leader-coded one at the central site. Propagation alone makes that 12 ms at the median and 23 ms at worst.
+
+| Case | Leader-coded | Lanes |
+|---|---|---|
+| Steady | 146 / 266, 154 / 254, 150 / 206, 144 / 216 | 204 / 327, 221 / 649 |
+| Transport bytes per entry byte, mean / busiest | 1.97 to 1.99 / 2.19 to 2.24 | 1.62 to 1.67 / 1.92 to 1.97 |
+| Datagrams received a second | 20,200 to 20,500 | 17,100 to 17,900 |
+| Cores, mean, in the first minute | 0.81 to 0.86 | 0.96 to 0.98 |
+| Three followers a second pause for 300 ms | 151 / 330, 149 / 197 | 242 / 440, and 284 / 673 without a warm-up |
+| 14 followers are killed | 269 / 2,183 | 241 / 1,182 |
+| 14 followers `WITHHOLD_DATA` | 582 / 3,080, one election | 619 / 1,237 |
+| The leader is killed: p99, slowest | 426, 547 | 359, 906 |
+| The leader censors | 178 / 4,608 | 224 / 2,118 |
+| The leader throttles | 4,278 entries/s, not deposed | 260 / 2,607, deposed |
+| 220 Mbit/s, 12,500 offered: entries/s, p50 | 10,816, 623 | 10,348, 3,260 |
+| 220 Mbit/s, 18,000 offered | 12,307 (44 members' load counted) | 11,707, and an honest leader deposed for censorship |
+
+Two more steady runs of lanes were lost, because the load began before the nodes were up. In the run with a p99 of 649 ms one node fell 273 blocks behind, and its client never started; the cause was not found.
+The withholding and the killed followers came after the throttling leader in the same shard, which may have hurt the leader-coded figures. The highest rate at 1 Gbit/s and bursty load were not measured.
+
+## Why lanes gain less than guessed
+
+- A block needs every lane, so each batch needs more parity than a chunk does: two packets on about five.
+- A busy member's batch waits for its own interval, takes a relay hop to the leader, and waits for the leader's interval. Even the light members, who mostly need no relay, are slower than with leader-coded blocks.
+- 45 senders start at once, and nothing paces them until congestion shows. A leader's link is a natural limit.
+
+## What was tried
+
+| Step | Result |
+|---|---|
+| Handing a busy member's bundles to other lanes | Not built. A bundle cannot be split, so one of 512 KiB is 22 MB of upload for any node, and one paused carrier stalls the producer. Coded batches have neither fault |
+| After any failure, coding each batch over all peers; 30 s of probation at once | At 220 Mbit/s loss put honest lanes on probation, which added traffic: 4,689 entries/s at 4.85 bytes per byte |
+| No added redundancy without spare capacity, and a first probation of 1 s | 9,485 at 2.55 |
+| Reliable copies to the leader, no early repetition, and larger direct batches on saturated links | 14,205 at 1.56 |
+| Against withholding relays, `k + 2` spare chunks; then `f + 1` | p99 3,131 ms; then 689. Withholding peers seem idle, so they were chosen first |
+| Each follower times every bundle that it holds | An honest leader was deposed in the random campaign: liars gave each follower a different bundle, and the suspicions added up. A follower now times only what `2f + 1` nodes have offered |
+| Manifests at the priority of chunks | They waited behind the leader's own batches, and the campaign lost another honest leader |
+| Charging a batch's owner for its chunks when ranking relays | The busiest node fell from 2.37 to 2.09 bytes per byte |
+| Fair shares from the peers' rate alone | 16 members at 100 Mbit/s fell to 3,408 entries/s. Reverting it, complaining later under saturation, and naming the leader's own batches only after their broadcast gave 6,238 together |
