@@ -22,7 +22,7 @@ class PathSamplingTest {
         assertThat(sample.lossRate()).isZero();
         assertThat(sample.roundTripMillis()).isEqualTo(20);
         assertThat(estimator.getHopMillis()).isEqualTo(10);
-        assertThat(estimator.getQuorumRate()).isEqualTo(9000);
+        assertThat(estimator.getQuorumRate()).isEqualTo(11_250);
     }
 
     @Test
@@ -33,7 +33,7 @@ class PathSamplingTest {
         assertThat(sample.lossRate()).isEqualTo(0.125);
         assertThat(sample.packetCount()).isEqualTo(800);
         assertThat(estimator.getHopMillis()).isEqualTo(40);
-        assertThat(estimator.getQuorumRate()).isEqualTo(100);
+        assertThat(estimator.getQuorumRate()).isEqualTo(125);
         estimator.setOwnPacingRate(50);
         assertThat(estimator.getQuorumRate()).isEqualTo(50);
     }
