@@ -1,6 +1,7 @@
 package org.balvane.auditlog.audit;
 
 import java.io.IOException;
+import java.nio.file.NoSuchFileException;
 import java.util.List;
 import java.util.Objects;
 import org.balvane.auditlog.format.Block;
@@ -50,6 +51,11 @@ final class SegmentSource {
         }
         try (SegmentReader reader = SegmentReader.open(current)) {
             return reader.readSignedHeaders(true);
+        } catch (NoSuchFileException e) {
+            if (current.equals(findCurrent(file))) {
+                throw e;
+            }
+            return readCommittedHeaders(file);
         }
     }
 
