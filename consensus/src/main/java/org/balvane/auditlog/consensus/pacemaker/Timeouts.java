@@ -64,6 +64,7 @@ public final class Timeouts {
     public long getTurnaroundMillis(long payloadBytes) {
         return getIdleIntervalMillis()
                 - IDLE_INTERVAL_MILLIS
+                - Context.TICK_MILLIS
                 + computeMillis(Deadline.INCLUSION, payloadBytes, FailedRun.NONE);
     }
 
