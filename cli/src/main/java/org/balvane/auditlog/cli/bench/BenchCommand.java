@@ -84,10 +84,21 @@ public final class BenchCommand implements Callable<Integer> {
             description = "Client threads. Default: one per 8 cores, and at least one.")
     private @Nullable Integer threadCount;
 
+    @Option(
+            names = "--gateway",
+            paramLabel = "MODE",
+            description =
+                    "Post each entry to its member's running gateway: 'direct', or 'spooled' with an Idempotency-Key.")
+    private GatewayPool.@Nullable Mode gatewayMode;
+
     @Override
     public Integer call() throws IOException, InterruptedException, ExecutionException {
         if (path == null) {
             throw new FormatException("--directory is required");
+        }
+        if (gatewayMode != null && (historyFile != null || shardList != null)) {
+            throw new FormatException(
+                    "--gateway excludes --history and --shards, because sealing changes each entry's bytes and shard");
         }
         // The cluster is not closed, because that would kill its nodes.
         LocalCluster cluster = LocalCluster.open(path, LaunchHooks.NONE);
@@ -118,10 +129,12 @@ public final class BenchCommand implements Callable<Integer> {
         try (HistoryWriter history =
                         historyFile == null ? null : new HistoryWriter(historyFile, chain.getGenesisHash());
                 AuditLogClient observer = AuditLogClient.open(ClientConfig.read(observerFile), options);
-                ClientPool clients = new ClientPool(directory, senders, options, threads)) {
-            clients.prepareAppends();
+                AppendTarget target = gatewayMode == null
+                        ? new ClientPool(directory, senders, options, threads)
+                        : new GatewayPool(directory, senders, gatewayMode, options.timeout(), threads)) {
+            target.prepareAppends();
             RunResult result = new Measurement(
-                            cluster, clients, observer, senders, shards, startTime, load.warmup(), load.duration())
+                            cluster, target, observer, senders, shards, startTime, load.warmup(), load.duration())
                     .run(load.workload(), history);
             if (resultFile != null) {
                 Json.write(resultFile, result);

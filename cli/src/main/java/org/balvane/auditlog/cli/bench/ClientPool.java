@@ -1,6 +1,7 @@
 package org.balvane.auditlog.cli.bench;
 
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -13,10 +14,11 @@ import org.balvane.auditlog.client.AuditLogClient;
 import org.balvane.auditlog.client.ClientConfig;
 import org.balvane.auditlog.client.ClientOptions;
 import org.balvane.auditlog.client.ClientRuntime;
+import org.balvane.auditlog.format.Entry;
 import org.balvane.auditlog.format.MemberSet;
 
 /** One client for each of some members of a cluster directory. They share threads and verified checkpoints. */
-public final class ClientPool implements AutoCloseable {
+public final class ClientPool implements AppendTarget {
     private final ClientRuntime runtime;
     private final Map<Integer, AuditLogClient> clients = new LinkedHashMap<>();
 
@@ -37,11 +39,24 @@ public final class ClientPool implements AutoCloseable {
     }
 
     /** Connects each member's client to every shard, one member at a time. */
+    @Override
     public void prepareAppends() throws IOException, ExecutionException, InterruptedException {
         for (AuditLogClient client : clients.values()) {
             CompletableFuture<Void> prepared = client.prepareAppends();
             prepared.get();
         }
+    }
+
+    @Override
+    public CompletableFuture<Result> appendEntry(int member, Entry entry) throws IOException, InterruptedException {
+        return getClient(member)
+                .append(entry, Duration.ZERO)
+                .thenApply(saved -> new Result(
+                        saved.getCheckpoint(),
+                        saved.getIndex(),
+                        saved.getProducer(),
+                        saved.getSequence(),
+                        saved.getLeafHash()));
     }
 
     @Override

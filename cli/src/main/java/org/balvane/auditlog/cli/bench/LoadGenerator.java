@@ -2,11 +2,13 @@ package org.balvane.auditlog.cli.bench;
 
 import java.io.IOException;
 import java.time.Duration;
-import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.locks.LockSupport;
 import org.balvane.auditlog.cli.bench.history.Event;
 import org.balvane.auditlog.cli.bench.history.HistoryWriter;
@@ -15,8 +17,9 @@ import org.balvane.auditlog.cli.bench.result.Tallies;
 import org.balvane.auditlog.cli.bench.workload.PlannedEntry;
 import org.balvane.auditlog.cli.bench.workload.Workload;
 import org.balvane.auditlog.client.AppendException;
-import org.balvane.auditlog.client.SavedEntry;
+import org.balvane.auditlog.format.Entry;
 import org.balvane.auditlog.format.Hash;
+import org.balvane.auditlog.format.ProducerId;
 import org.jspecify.annotations.Nullable;
 
 /** Sends each entry of a workload at its planned time, whatever became of the earlier ones, and records the outcome. */
@@ -24,24 +27,24 @@ public final class LoadGenerator {
     /** Entries that fall due within one sleep share a wake-up. Their wait counts as latency. */
     private static final long MIN_SLEEP_NANOS = 1_000_000;
 
-    private final ClientPool clients;
+    private record ShardProducer(int shard, ProducerId producer) {}
+
+    private final AppendTarget target;
     private final Tallies tallies;
     private final @Nullable HistoryWriter history;
 
     // Guarded by this.
-    private final @Nullable RunDigest[][] openRuns;
-    private final List<ReceiptRun> finishedRuns = new ArrayList<>();
+    private final Map<ShardProducer, RunCollector> collectors = new LinkedHashMap<>();
     private final Map<String, Long> errorCounts = new TreeMap<>();
     private long completedCount;
     private long expectedCount = -1;
 
     private volatile long maxSendLagNanos;
 
-    public LoadGenerator(ClientPool clients, Tallies tallies, @Nullable HistoryWriter history) {
-        this.clients = clients;
+    public LoadGenerator(AppendTarget target, Tallies tallies, @Nullable HistoryWriter history) {
+        this.target = target;
         this.tallies = tallies;
         this.history = history;
-        this.openRuns = new RunDigest[tallies.getShardCount()][tallies.getMemberCount()];
     }
 
     /** Returns once every entry has a receipt or an error. {@code startNanos} is a value of {@link System#nanoTime}. */
@@ -82,51 +85,47 @@ public final class LoadGenerator {
 
     /** Returns all receipts in compact form. Call it once, after {@link #run}. */
     synchronized List<ReceiptRun> finishRuns() {
-        for (@Nullable RunDigest[] shardRuns : openRuns) {
-            for (RunDigest run : shardRuns) {
-                if (run != null) {
-                    finishedRuns.add(run.finish());
-                }
-            }
-        }
-        return finishedRuns;
+        return collectors.values().stream()
+                .flatMap(collector -> collector.finishRuns().stream())
+                .toList();
     }
 
     private void sendEntry(PlannedEntry planned, long relativeNanos, long sentNanos, long measuredFromNanos)
             throws IOException, InterruptedException {
-        var _ = clients.getClient(planned.member())
-                .append(planned.entry(), Duration.ZERO)
-                .whenComplete((saved, error) -> {
-                    long nowNanos = System.nanoTime();
-                    try {
-                        if (error == null) {
-                            int length = planned.entry().data().length();
-                            tallies.recordReceipt(
-                                    saved.getShard(),
-                                    planned.member(),
-                                    planned.isFlood(),
-                                    length,
-                                    relativeNanos,
-                                    nowNanos - measuredFromNanos);
-                            recordReceipt(planned, saved, sentNanos, nowNanos);
-                        } else {
-                            int shard = clients.getClient(planned.member())
-                                    .computeShard(planned.entry().key());
-                            tallies.recordError(
-                                    shard,
-                                    planned.member(),
-                                    planned.isFlood(),
-                                    relativeNanos,
-                                    nowNanos - measuredFromNanos);
-                            recordError(planned, shard, sentNanos, error);
-                        }
-                    } finally {
-                        countCompletion();
-                    }
-                });
+        var _ = target.appendEntry(planned.member(), planned.entry()).whenComplete((saved, error) -> {
+            long nowNanos = System.nanoTime();
+            try {
+                if (error == null) {
+                    int length = planned.entry().data().length();
+                    tallies.recordReceipt(
+                            saved.getShard(),
+                            planned.member(),
+                            planned.isFlood(),
+                            length,
+                            relativeNanos,
+                            nowNanos - measuredFromNanos);
+                    recordReceipt(planned, saved, sentNanos, nowNanos);
+                } else {
+                    int shard = tallies.getShardCount() == 1
+                            ? 0
+                            : Entry.computeShard(planned.entry().key(), tallies.getShardCount());
+                    tallies.recordError(
+                            shard, planned.member(), planned.isFlood(), relativeNanos, nowNanos - measuredFromNanos);
+                    recordError(
+                            planned,
+                            shard,
+                            sentNanos,
+                            error instanceof CompletionException
+                                    ? Objects.requireNonNullElse(error.getCause(), error)
+                                    : error);
+                }
+            } finally {
+                countCompletion();
+            }
+        });
     }
 
-    private void recordReceipt(PlannedEntry planned, SavedEntry saved, long sentNanos, long completedNanos) {
+    private void recordReceipt(PlannedEntry planned, AppendTarget.Result saved, long sentNanos, long completedNanos) {
         if (history != null) {
             history.write(new Event.Saved(
                     planned.member(),
@@ -134,20 +133,13 @@ public final class LoadGenerator {
                     history.toMicros(sentNanos),
                     history.toMicros(completedNanos),
                     Hash.compute(planned.entry().data()).toString(),
-                    saved.getIndex(),
-                    history.writeCheckpoint(saved.getCheckpoint())));
+                    saved.index(),
+                    history.writeCheckpoint(saved.certified())));
         }
-        long producer = saved.getProducer().toLong();
         synchronized (this) {
-            RunDigest run = openRuns[saved.getShard()][planned.member()];
-            if (run == null || !run.isContinuedBy(producer, saved.getSequence())) {
-                if (run != null) {
-                    finishedRuns.add(run.finish());
-                }
-                run = new RunDigest(saved.getShard(), producer, saved.getSequence());
-                openRuns[saved.getShard()][planned.member()] = run;
-            }
-            run.add(saved.getIndex(), saved.getLeafHash());
+            collectors
+                    .computeIfAbsent(new ShardProducer(saved.getShard(), saved.producer()), _ -> new RunCollector())
+                    .addResult(saved);
         }
     }
 

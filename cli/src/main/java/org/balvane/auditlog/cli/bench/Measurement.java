@@ -34,7 +34,7 @@ import org.jspecify.annotations.Nullable;
  */
 record Measurement(
         LocalCluster cluster,
-        ClientPool clients,
+        AppendTarget target,
         AuditLogClient observer,
         MemberSet senders,
         List<Integer> shards,
@@ -45,7 +45,7 @@ record Measurement(
             throws IOException, InterruptedException, ExecutionException {
         Configuration configuration = observer.getConfigurations().getNewest();
         Tallies tallies = new Tallies(configuration.shardCount(), configuration.getMemberCount(), duration);
-        LoadGenerator generator = new LoadGenerator(clients, tallies, history);
+        LoadGenerator generator = new LoadGenerator(target, tallies, history);
         // A node's first scrape loads classes, which must not count as the cost of the load.
         var _ = new UsageMeter(cluster);
         List<Long> startTerms = fetchPerShard(ShardStatus::term);
