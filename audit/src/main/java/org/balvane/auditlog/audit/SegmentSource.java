@@ -3,13 +3,13 @@ package org.balvane.auditlog.audit;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.util.List;
-import java.util.Objects;
 import org.balvane.auditlog.format.Block;
 import org.balvane.auditlog.format.CertifiedCheckpoint;
 import org.balvane.auditlog.format.CertifiedHeader;
 import org.balvane.auditlog.format.SignedHeader;
 import org.balvane.auditlog.format.Snapshot;
 import org.balvane.auditlog.format.VerificationException;
+import org.balvane.auditlog.storage.DamagedSegmentException;
 import org.balvane.auditlog.storage.SegmentFile;
 import org.balvane.auditlog.storage.SegmentFiles;
 import org.balvane.auditlog.storage.SegmentReader;
@@ -33,7 +33,7 @@ final class SegmentSource {
 
     /** Returns the block at {@code height} of a verified segment. */
     static Block readBlock(SegmentFile file, long height) throws IOException, VerificationException {
-        try (SegmentReader reader = openCurrent(file)) {
+        try (SegmentReader reader = openVerified(file, height)) {
             for (StoredBlock stored = reader.readNext(); stored != null; stored = reader.readNext()) {
                 if (stored.getBlock().header().height() == height) {
                     return stored.getBlock();
@@ -45,23 +45,14 @@ final class SegmentSource {
 
     /** Returns no header if the file is an open segment without blocks that its node has deleted. */
     static List<SignedHeader> readCommittedHeaders(SegmentFile file) throws IOException, VerificationException {
-        SegmentFile current = findCurrent(file);
-        if (current == null) {
-            return List.of();
-        }
-        try (SegmentReader reader = SegmentReader.open(current)) {
-            return reader.readSignedHeaders(true);
-        } catch (NoSuchFileException e) {
-            if (current.equals(findCurrent(file))) {
-                throw e;
-            }
-            return readCommittedHeaders(file);
+        try (SegmentReader reader = openCurrent(file)) {
+            return reader == null ? List.of() : reader.readSignedHeaders(true);
         }
     }
 
     /** Returns the first stored checkpoint at or above {@code height} of a verified segment. */
     static CertifiedCheckpoint readCheckpoint(SegmentFile file, long height) throws IOException, VerificationException {
-        try (SegmentReader reader = openCurrent(file)) {
+        try (SegmentReader reader = openVerified(file, height)) {
             Snapshot start = reader.getStart();
             if (start != null && start.header().height() >= height) {
                 return start.certified().toCertifiedCheckpoint();
@@ -76,8 +67,34 @@ final class SegmentSource {
         throw createChangedException(file, height);
     }
 
-    private static SegmentReader openCurrent(SegmentFile file) throws IOException, VerificationException {
-        return SegmentReader.open(Objects.requireNonNullElse(findCurrent(file), file));
+    /** Opens {@code file} under its current name. Returns null if it held no block and its node has deleted it. */
+    private static @Nullable SegmentReader openCurrent(SegmentFile file) throws IOException, DamagedSegmentException {
+        return openListed(findCurrent(file));
+    }
+
+    /** Opens {@code listed}, or its replacement if its node has sealed it since the listing. Null means deleted. */
+    static @Nullable SegmentReader openListed(@Nullable SegmentFile listed)
+            throws IOException, DamagedSegmentException {
+        if (listed == null) {
+            return null;
+        }
+        try {
+            return SegmentReader.open(listed);
+        } catch (NoSuchFileException e) {
+            SegmentFile current = findCurrent(listed);
+            if (listed.equals(current)) {
+                throw e;
+            }
+            return openListed(current);
+        }
+    }
+
+    private static SegmentReader openVerified(SegmentFile file, long height) throws IOException, VerificationException {
+        SegmentReader reader = openCurrent(file);
+        if (reader == null) {
+            throw createChangedException(file, height);
+        }
+        return reader;
     }
 
     private static VerificationException createChangedException(SegmentFile file, long height) {

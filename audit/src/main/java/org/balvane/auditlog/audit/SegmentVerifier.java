@@ -98,8 +98,8 @@ final class SegmentVerifier {
     }
 
     private SegmentResult run() throws IOException {
-        try (SegmentReader reader = SegmentReader.open(file)) {
-            return replay(reader);
+        try (SegmentReader reader = SegmentSource.openListed(file)) {
+            return reader == null ? new SegmentResult.Vanished() : replay(reader);
         } catch (NoSuchFileException e) {
             return createInvalid(currentHeight, currentIndex, file.path() + " was removed during verification");
         } catch (DamagedSegmentException e) {
