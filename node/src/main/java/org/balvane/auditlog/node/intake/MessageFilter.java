@@ -39,7 +39,7 @@ public final class MessageFilter {
     private static final List<Exchange> EXCHANGES = List.of(
             new Exchange(SnapshotRequest.class, SnapshotReply.class, 0, 2),
             new Exchange(RangeRequest.class, RangeReply.class, TaggedCodec.SHORT_MESSAGE_BYTES, 16),
-            new Exchange(PayloadRequest.class, PayloadReply.class, TaggedCodec.SHORT_MESSAGE_BYTES, 1024));
+            new Exchange(PayloadRequest.class, PayloadReply.class, 0, 1024));
 
     /** The types whose decoding allocates and validates in proportion to their length, and that no block waits for. */
     private static final Set<Class<? extends Message>> BACKGROUND_TYPES =

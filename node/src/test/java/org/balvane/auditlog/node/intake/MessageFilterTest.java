@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.stream.IntStream;
+import org.balvane.auditlog.consensus.message.PayloadRequest;
 import org.balvane.auditlog.consensus.message.SnapshotRequest;
+import org.balvane.auditlog.format.Hash;
 import org.balvane.auditlog.format.MemberSet;
 import org.balvane.auditlog.format.TaggedCodec;
 import org.balvane.auditlog.format.TestCluster;
@@ -16,6 +18,7 @@ class MessageFilterTest {
     private static final int PROPOSAL_TAG = 1;
     private static final int STATUS_TAG = 9;
     private static final int RANGE_REPLY_TAG = 20;
+    private static final int PAYLOAD_REPLY_TAG = 22;
     private static final int SNAPSHOT_REPLY_TAG = 26;
     private static final int MEBIBYTE = 1 << 20;
 
@@ -40,6 +43,14 @@ class MessageFilterTest {
 
         assertThat(IntStream.range(0, 100).filter(_ -> filter.admitMessage(2, SNAPSHOT_REPLY_TAG, MEBIBYTE)))
                 .hasSize(2);
+    }
+
+    @Test
+    void shortPayloadReplyClosesItsRequest() {
+        filter.recordSentMessage(MemberSet.of(2), new PayloadRequest(1, Hash.ZERO));
+
+        assertThat(filter.admitMessage(2, PAYLOAD_REPLY_TAG, 1000)).isTrue();
+        assertThat(filter.admitMessage(2, PAYLOAD_REPLY_TAG, 8 * MEBIBYTE)).isFalse();
     }
 
     @Test
