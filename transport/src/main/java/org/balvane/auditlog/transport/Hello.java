@@ -13,15 +13,28 @@ import org.balvane.auditlog.format.Origin;
  * @param bootId identifies the sender's process
  */
 record Hello(Origin origin, Purpose purpose, long bootId) implements Encodable {
-    static final int VERSION = 1;
+    private static final int CLIENT_VERSION = 1;
+
+    /** Raise it with every incompatible change to the messages between nodes. */
+    private static final int NODE_VERSION = 2;
 
     static Hello readFrom(Decoder decoder) {
-        FormatException.checkRange("transport protocol version", decoder.readU16(), VERSION, VERSION);
-        return new Hello(Origin.readFrom(decoder), decoder.readEnum(Purpose.class), decoder.readI64());
+        int version = FormatException.checkRange(
+                "transport protocol version", decoder.readU16(), CLIENT_VERSION, NODE_VERSION);
+        Hello hello = new Hello(Origin.readFrom(decoder), decoder.readEnum(Purpose.class), decoder.readI64());
+        if (version != hello.getVersion()) {
+            throw new FormatException("transport protocol version is " + version + "; expected " + hello.getVersion()
+                    + " on a " + hello.purpose() + " connection. Run the same release on both sides");
+        }
+        return hello;
+    }
+
+    private int getVersion() {
+        return purpose == Purpose.CLIENT ? CLIENT_VERSION : NODE_VERSION;
     }
 
     @Override
     public void writeTo(Encoder encoder) {
-        encoder.writeU16(VERSION).write(origin).writeEnum(purpose).writeI64(bootId);
+        encoder.writeU16(getVersion()).write(origin).writeEnum(purpose).writeI64(bootId);
     }
 }

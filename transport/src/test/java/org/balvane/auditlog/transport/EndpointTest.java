@@ -14,6 +14,7 @@ import java.net.SocketTimeoutException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -155,6 +156,21 @@ class EndpointTest {
             }
         }
         assertThat(accepted).isEmpty();
+    }
+
+    @Test
+    void acceptsVersion1OnlyFromClients() throws Exception {
+        assertThat(hello.toByteArray()).startsWith(0, 1);
+        for (Purpose purpose : EnumSet.complementOf(EnumSet.of(Purpose.CLIENT))) {
+            byte[] oldHello =
+                    new Hello(network.chain.getOrigin(0), purpose, 0).encode().toByteArray();
+            oldHello[1] = 1;
+            try (RawClient node = connectRaw(network.authorities.get(1).issueNode(0), "TLSv1.3")) {
+                node.write(encodeFrame(Connection.HELLO, Bytes.wrap(oldHello)));
+                assertThat(node.readFrame(Connection.REJECT).toUtf8())
+                        .contains("version is 1; expected 2", "same release");
+            }
+        }
     }
 
     @Test
