@@ -23,7 +23,6 @@ final class AppendLink {
 
     private final ShardContext shard;
     private final NodeSelector selector;
-    private final Standby standby;
     private final Runnable onConnected;
     private final BiConsumer<Long, Response> onMessage;
     private @Nullable NodeConnection connection;
@@ -39,7 +38,6 @@ final class AppendLink {
     AppendLink(ShardContext shard, Runnable onConnected, BiConsumer<Long, Response> onMessage) {
         this.shard = shard;
         this.selector = shard.getSelector();
-        this.standby = new Standby(shard);
         this.onConnected = onConnected;
         this.onMessage = onMessage;
     }
@@ -47,23 +45,6 @@ final class AppendLink {
     @Nullable
     NodeConnection getConnection() {
         return connection;
-    }
-
-    /** Returns the connection that follows the current one after a failure, if it is open already. */
-    @Nullable
-    NodeConnection findStandby() {
-        NodeConnection found = standby.findConnection();
-        if (found != null && connection != null && found.getMember() == connection.getMember()) {
-            found.close();
-            return null;
-        }
-        return found;
-    }
-
-    void replaceStandby() {
-        if (connection != null) {
-            standby.dialOther(connection.getMember(), true);
-        }
     }
 
     /** Returns when the connection opened or last delivered a receipt. */
@@ -96,9 +77,6 @@ final class AppendLink {
         consecutiveFailureCount = 0;
         progressMillis = Futures.getTimeMillis();
         lastProblem = null;
-        if (connection != null) {
-            standby.maintainConnection(connection.getMember());
-        }
         if (connection != null && progressMillis - connectedMillis >= FAILURE_RESET_MILLIS) {
             selector.recordSuccess(connection.getMember());
         }
@@ -164,14 +142,13 @@ final class AppendLink {
                     shard.getShard(),
                     problem.getMessage());
         }
-        LOG.debug("leaving member {} in shard {}: {}", connection.getMember(), shard.getShard(), problem.getMessage());
         selector.recordFailure(connection.getMember(), failure);
         consecutiveFailureCount++;
         recordProblem(problem);
         disconnect();
     }
 
-    /** Moves back to the home node if it is no longer avoided, takes appends and has caught up. */
+    /** Moves back to the home node if it is no longer avoided and says that it takes appends. */
     void probeHome() {
         int home = selector.getHome();
         if (connection == null || connection.getMember() == home || probingHome || selector.isAvoided(home)) {
@@ -197,17 +174,13 @@ final class AppendLink {
 
     void close() {
         closed = true;
-        standby.close();
         disconnect();
     }
 
     private CompletableFuture<NodeConnection> connectToCandidate() {
-        NodeConnection ready = selector.isAvoided(selector.getHome()) || probingHome ? standby.takeConnection() : null;
-        CompletableFuture<NodeConnection> candidate =
-                ready == null ? selector.connect() : CompletableFuture.completedFuture(ready);
         return consecutiveFailureCount < PROBING_FAILURE_COUNT
-                ? candidate
-                : candidate.thenCompose(opened -> AvailabilityProbe.start(shard, opened));
+                ? selector.connect()
+                : selector.connect().thenCompose(opened -> AvailabilityProbe.start(shard, opened));
     }
 
     private void adopt(NodeConnection opened) {
@@ -216,11 +189,6 @@ final class AppendLink {
             return;
         }
         disconnect();
-        LOG.debug(
-                "appending to member {} in shard {}; its handshake took {} ms",
-                opened.getMember(),
-                shard.getShard(),
-                opened.getHandshakeMillis());
         connection = opened;
         connectedMillis = Futures.getTimeMillis();
         progressMillis = connectedMillis;

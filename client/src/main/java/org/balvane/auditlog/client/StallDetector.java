@@ -1,5 +1,6 @@
 package org.balvane.auditlog.client;
 
+import org.balvane.auditlog.format.CertifiedHeader;
 import org.balvane.auditlog.transport.api.NodeStatus;
 import org.balvane.auditlog.transport.api.Request;
 
@@ -11,7 +12,7 @@ final class StallDetector {
     private static final long TIMEOUT_MILLIS = 2_000;
 
     /** A working shard adds a checkpoint within this time, even when it is idle. */
-    static final long POLL_INTERVAL_MILLIS = 750;
+    private static final long POLL_INTERVAL_MILLIS = 750;
 
     /** A status is unproven, so it explains a wait only up to this length. */
     private static final long MAX_EXPLAINED_MILLIS = 6_500;
@@ -57,7 +58,8 @@ final class StallDetector {
     }
 
     private void recordStatus(NodeStatus status) {
-        long height = status.getCheckpointHeight();
+        CertifiedHeader checkpoint = status.checkpoint();
+        long height = checkpoint == null ? 0 : checkpoint.header().height();
         if (status.available() && height == polledHeight) {
             shardPausedMillis = Futures.getTimeMillis();
         }
