@@ -26,17 +26,3 @@ witness's return or the late header's arrival. The case that passed before is a 
 
 A signer can fill its own 16 slots for late headers. A further late header is then compared with the log and the held headers once, and not kept. A node that crashes within a second of
 seeing a header whose block it did not store forgets it.
-
-## A signer that fills its own limit
-
-A signer sent every node 40 headers of terms that it never led, then a real conflict. The conflict found no room, its sender's one log
-search was busy, and it was dropped: no ban (`lateHeaderConvictsASignerThatFilledEveryRelayedLimit`).
-
-| Option | Outcome |
-|---|---|
-| Larger limits | Not built: the signer signs more |
-| Keep late headers per sender, and evict the oldest compared one | Not built: nodes would pass evicted headers around for ever, and rewrite a file of up to 44 x 256 headers twice a second |
-| Keep retention as it is, and queue comparisons per source | Chosen. A queued header is not displaced before its comparison, and senders take turns |
-
-No bounded store can keep every pair: an isolated node cannot tell which of an unlimited number of authentic headers will conflict.
-So a full queue refuses new headers instead of evicting accepted ones.

@@ -2,8 +2,9 @@ package org.balvane.auditlog.consensus.safety;
 
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.stream.Stream;
+import java.util.Map;
 import org.balvane.auditlog.consensus.message.HeaderOffer;
 import org.balvane.auditlog.consensus.runtime.Context;
 import org.balvane.auditlog.format.Block;
@@ -27,7 +28,9 @@ public final class EquivocationDetector {
 
     private static final long READ_INTERVAL_MILLIS = 100;
 
-    /** The time between two offers of one header doubles from 2 s up to 18 hours. */
+    /** The time between two offers of one header doubles from this, up to 18 hours. */
+    private static final long FIRST_REPEAT_MILLIS = 2000;
+
     private static final int MAX_REPEAT_DOUBLING_COUNT = 15;
 
     private static final Comparator<UncommittedHeaders.Item> OFFER_ORDER =
@@ -38,7 +41,9 @@ public final class EquivocationDetector {
     private final BlockTree tree;
     private final Convictions convictions;
     private final UncommittedHeaders headers = new UncommittedHeaders();
-    private final LogSearchQueue searches = new LogSearchQueue();
+
+    /** At most one search for each member, this node included; they take turns. */
+    private final LinkedHashMap<Integer, LogSearch> searchesByRequester = new LinkedHashMap<>();
 
     private RetainedHeaders written = RetainedHeaders.EMPTY;
     private long nextWriteMillis = Context.NEVER;
@@ -53,20 +58,15 @@ public final class EquivocationDetector {
 
     public void loadHeaders(RetainedHeaders stored) {
         written = stored;
-        stored.proposed().forEach(signed -> retainProposed(signed));
-        stored.relayed().forEach(signed -> retainRelayed(signed.header().leader(), signed));
+        stored.proposed().forEach(signed -> headers.add(signed, true));
+        stored.relayed().forEach(signed -> headers.add(signed, false));
     }
 
     /** Takes an authentic header of an elected leader. */
     void addProposedHeader(SignedHeader signed) {
-        if (reportConflict(context.self, signed)) {
-            return;
-        }
-        // Anyone can replay the committed headers of a long term, so passed ones count as relayed.
-        if (isPassed(signed.header())) {
-            retainRelayed(signed.header().leader(), signed);
-        } else {
-            retainProposed(signed);
+        if (!reportConflict(context.self, signed)) {
+            // Anyone can replay the committed headers of a long term, so passed ones count as relayed.
+            headers.add(signed, !isPassed(signed.header()));
         }
     }
 
@@ -82,14 +82,18 @@ public final class EquivocationDetector {
             return;
         }
 
-        if (!searches.hasRoomForRelayed(sender) && !headers.hasRoom(header, false)) {
+        boolean startsSearch = isPassed(header) && !searchesByRequester.containsKey(sender);
+        if (!startsSearch && !headers.hasRoom(header, false)) {
             return;
         }
         if (!signed.isAuthentic(tree.getRoot().getConfigurations())) {
             context.reject(sender, "invalid signature on the relayed header at height " + header.height());
             return;
         }
-        retainRelayed(sender, signed);
+        headers.add(signed, false);
+        if (startsSearch) {
+            searchesByRequester.put(sender, new LogSearch(signed, tree.getRootHeight()));
+        }
     }
 
     /** {@code blocks} is empty after a snapshot. Offers follow checkpoints, so a stalled or isolated node sends none. */
@@ -101,7 +105,9 @@ public final class EquivocationDetector {
         if (blocks.isEmpty()) {
             headers.removeChain(tree.getRoot().getHeader());
         }
-        if (context.isRecovered() && context.getTimeMillis() >= nextOfferMillis) {
+        if (context.isRecovered()
+                && context.getTimeMillis() >= nextOfferMillis
+                && !searchesByRequester.containsKey(context.self)) {
             nextOfferMillis = context.getTimeMillis() + OFFER_INTERVAL_MILLIS;
             removeBannedSigners();
             offerNextHeader();
@@ -112,23 +118,9 @@ public final class EquivocationDetector {
         if (context.getTimeMillis() >= nextWriteMillis) {
             writeHeaders();
         }
-        if (context.getTimeMillis() >= nextReadMillis) {
-            continueNextSearch();
+        if (context.getTimeMillis() >= nextReadMillis && !searchesByRequester.isEmpty()) {
+            continueFirstSearch();
         }
-    }
-
-    private void retainProposed(SignedHeader signed) {
-        UncommittedHeaders.Item excess = headers.add(new UncommittedHeaders.Item(signed, true));
-        if (excess != null && !excess.isComparedWithLog) {
-            searches.add(signed.header().leader(), excess);
-        }
-    }
-
-    /** Queues the search at once, so that a later eviction from {@link #headers} cannot cancel it. */
-    private void retainRelayed(int sender, SignedHeader signed) {
-        UncommittedHeaders.Item item = new UncommittedHeaders.Item(signed, false);
-        headers.add(item);
-        searches.add(sender, item);
     }
 
     private boolean isPassed(BlockHeader header) {
@@ -152,29 +144,21 @@ public final class EquivocationDetector {
                 .filter(header -> banned.contains(header.leader()))
                 .toList()
                 .forEach(headers::remove);
-        searches.removeIf(header -> banned.contains(header.leader()));
     }
 
     private void offerNextHeader() {
         long nowMillis = context.getTimeMillis();
-        Stream.concat(headers.streamItems(), searches.streamSuspended().map(search -> search.item))
+        headers.streamItems()
                 .filter(item -> item.nextOfferMillis <= nowMillis && isPassed(item.signed.header()))
                 .min(OFFER_ORDER)
                 .ifPresent(item -> {
-                    item.nextOfferMillis = nowMillis
-                            + ((4 * OFFER_INTERVAL_MILLIS) << Math.min(item.offerCount++, MAX_REPEAT_DOUBLING_COUNT));
+                    item.nextOfferMillis =
+                            nowMillis + (FIRST_REPEAT_MILLIS << Math.min(item.offerCount++, MAX_REPEAT_DOUBLING_COUNT));
                     context.broadcast(new HeaderOffer(item.signed));
                     if (!item.isComparedWithLog) {
-                        resumeSearch(item);
+                        searchesByRequester.put(context.self, new LogSearch(item.signed, tree.getRootHeight()));
                     }
                 });
-    }
-
-    private void resumeSearch(UncommittedHeaders.Item item) {
-        searches.streamSuspended()
-                .filter(search -> search.item.equals(item))
-                .findFirst()
-                .ifPresentOrElse(search -> search.isSuspended = false, () -> searches.add(context.self, item));
     }
 
     private void writeHeaders() {
@@ -201,44 +185,31 @@ public final class EquivocationDetector {
         }
     }
 
-    private void continueNextSearch() {
-        LogSearch search = searches.selectNext(this::isPassed);
-        if (search == null) {
-            nextReadMillis = context.getTimeMillis() + READ_INTERVAL_MILLIS;
-            return;
-        }
-        BlockHeader header = search.getHeader();
-        BlockHeader root = tree.getRoot().getHeader();
-        if (header.epoch() == root.epoch() && header.term() > root.term()) {
-            // The log has no block of that term to read.
-            finishSearch(search);
-            return;
-        }
+    private void continueFirstSearch() {
         nextReadMillis = Long.MAX_VALUE;
         context.store.readBlock(
-                search.selectNextHeight(root.height()),
-                block -> context.asEvent(() -> compareWithCommitted(search, block))
-                        .run());
+                searchesByRequester.firstEntry().getValue().getNextHeight(),
+                block -> context.asEvent(() -> compareWithCommitted(block)).run());
     }
 
-    private void compareWithCommitted(LogSearch search, @Nullable Block block) {
+    /** A null {@code block} ends the search without a result. It is repeated at the header's next offer. */
+    private void compareWithCommitted(@Nullable Block block) {
         nextReadMillis = context.getTimeMillis() + READ_INTERVAL_MILLIS;
+        Map.Entry<Integer, LogSearch> search = searchesByRequester.pollFirstEntry();
         if (block == null) {
-            search.isSuspended = true;
             return;
         }
-        if (block.header().equals(search.getHeader())) {
-            headers.remove(block.header());
-        } else if (Evidence.isConflict(block.header(), search.getHeader())) {
-            convictions.accept(context.self, new Evidence(block.signedHeader(), search.item.signed));
-        } else if (search.narrowRange(block.header())) {
-            return;
-        }
-        finishSearch(search);
-    }
 
-    private void finishSearch(LogSearch search) {
-        search.item.isComparedWithLog = true;
-        searches.removeIf(search.getHeader()::equals);
+        SignedHeader target = search.getValue().target;
+        UncommittedHeaders.Item item = headers.findInSlot(target.header());
+        if (block.header().equals(target.header())) {
+            headers.remove(target.header());
+        } else if (Evidence.isConflict(block.header(), target.header())) {
+            convictions.accept(context.self, new Evidence(block.signedHeader(), target));
+        } else if (search.getValue().narrowRange(block.header())) {
+            searchesByRequester.put(search.getKey(), search.getValue());
+        } else if (item != null && item.signed.equals(target)) {
+            item.isComparedWithLog = true;
+        }
     }
 }

@@ -2,16 +2,14 @@ package org.balvane.auditlog.consensus.safety;
 
 import org.balvane.auditlog.format.BlockHeader;
 import org.balvane.auditlog.format.HeaderIndex;
+import org.balvane.auditlog.format.SignedHeader;
 
 /**
- * An exponential search for the two committed headers between which a target header falls in log order. If any committed
+ * An exponential search for the two committed headers between which {@code target} falls in log order. If any committed
  * header conflicts with it, one of those does. It starts at the target's height, where it usually ends.
  */
 final class LogSearch {
-    final UncommittedHeaders.Item item;
-
-    /** Whether this node lacked the next block. The search resumes at the header's next offer. */
-    boolean isSuspended;
+    final SignedHeader target;
 
     /** The blocks up to this height precede the target. */
     private long lowHeight;
@@ -22,26 +20,20 @@ final class LogSearch {
     private long nextHeight;
     private long stepBlocks = 1;
 
-    LogSearch(UncommittedHeaders.Item item) {
-        this.item = item;
+    /** Requires a {@code rootHeight} of at least 1. */
+    LogSearch(SignedHeader target, long rootHeight) {
+        this.target = target;
+        highHeight = rootHeight + 1;
+        nextHeight = Math.clamp(target.header().height(), 1, rootHeight);
     }
 
-    BlockHeader getHeader() {
-        return item.signed.header();
-    }
-
-    /** The first call fixes the range, and requires a {@code rootHeight} of at least 1. */
-    long selectNextHeight(long rootHeight) {
-        if (highHeight == 0) {
-            highHeight = rootHeight + 1;
-            nextHeight = Math.clamp(getHeader().height(), 1, rootHeight);
-        }
+    long getNextHeight() {
         return nextHeight;
     }
 
-    /** Takes the header at {@link #selectNextHeight}. Returns whether another one must be read. */
+    /** Takes the header at {@link #getNextHeight}. Returns whether another one must be read. */
     boolean narrowRange(BlockHeader committed) {
-        if (HeaderIndex.LOG_ORDER.compare(committed, getHeader()) < 0) {
+        if (HeaderIndex.LOG_ORDER.compare(committed, target.header()) < 0) {
             lowHeight = nextHeight;
             nextHeight += stepBlocks;
         } else {

@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * terms that it never led, so relayed headers have a limit of their own and never displace proposed ones.
  */
 final class UncommittedHeaders {
+    static final int MAX_PROPOSED_COUNT = BlockTree.MAX_PROPOSAL_DEPTH;
     static final int MAX_RELAYED_COUNT = 16;
 
     /** One header, and the progress of its comparison. */
@@ -34,7 +35,7 @@ final class UncommittedHeaders {
         int offerCount;
         long nextOfferMillis = Context.NEVER;
 
-        Item(SignedHeader signed, boolean isProposed) {
+        private Item(SignedHeader signed, boolean isProposed) {
             this.signed = signed;
             this.isProposed = isProposed;
         }
@@ -62,30 +63,21 @@ final class UncommittedHeaders {
         return !header.equals(selectEviction(header, isProposed));
     }
 
-    /** Returns the item that exceeds the limit, which may be {@code item} itself, or null. */
-    @Nullable
-    Item add(Item item) {
-        BlockHeader header = item.signed.header();
-        boolean isProposed = item.isProposed;
+    void add(SignedHeader signed, boolean isProposed) {
+        BlockHeader header = signed.header();
         Item occupant = findInSlot(header);
-        if (occupant != null && (occupant.isProposed || !isProposed)) {
-            return null;
-        }
-        BlockHeader evicted = selectEviction(header, isProposed);
-        if (header.equals(evicted)) {
-            return item;
+        if ((occupant != null && (occupant.isProposed || !isProposed)) || !hasRoom(header, isProposed)) {
+            return;
         }
         if (occupant != null) {
             remove(occupant.signed.header());
         }
-        Item excess = null;
+        BlockHeader evicted = selectEviction(header, isProposed);
         if (evicted != null) {
-            excess = findInSlot(evicted);
             remove(evicted);
         }
-        getGroup(header, isProposed).put(header, item);
-        index.add(item.signed);
-        return excess;
+        getGroup(header, isProposed).put(header, new Item(signed, isProposed));
+        index.add(signed);
     }
 
     void remove(BlockHeader header) {
@@ -121,7 +113,7 @@ final class UncommittedHeaders {
      */
     private @Nullable BlockHeader selectEviction(BlockHeader added, boolean isProposed) {
         NavigableMap<BlockHeader, Item> group = getGroup(added, isProposed);
-        if (group.size() < (isProposed ? BlockTree.MAX_PROPOSAL_DEPTH : MAX_RELAYED_COUNT)) {
+        if (group.size() < (isProposed ? MAX_PROPOSED_COUNT : MAX_RELAYED_COUNT)) {
             return null;
         }
 

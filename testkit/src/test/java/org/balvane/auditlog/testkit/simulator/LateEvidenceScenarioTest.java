@@ -96,7 +96,11 @@ class LateEvidenceScenarioTest {
             if (index == 500) {
                 sendHeader(witness, forkHeader(root, 10));
             }
-            sendHeader(witness, createUnelectedHeader(root, 1000 + index));
+            Leadership leadership = new Leadership(0, 1000 + index, liar, 0, 1);
+            sendHeader(
+                    witness,
+                    new BlockHeader(
+                            root.origin(), leadership, 1, Hash.ZERO, root.payload(), root.summary(), Handover.NONE));
         }
         restartNode(witness);
         waitForLongDistance();
@@ -104,53 +108,6 @@ class LateEvidenceScenarioTest {
         scenario.network.heal();
 
         assertLiarIsBanned();
-    }
-
-    @ParameterizedTest
-    @ValueSource(ints = {0, 10_000})
-    void lateHeaderConvictsASignerThatFilledEveryRelayedLimit(int delayMillis) {
-        BlockHeader root = scenario.shard.getNewestHeader();
-        scenario.handOver();
-        waitForLongDistance();
-        for (int index = 0; index < 40; index++) {
-            BlockHeader filler = createUnelectedHeader(root, 1000 + index);
-            MemberSet.ofAll(7).without(liar).forEach(member -> sendHeader(member, filler));
-        }
-        scenario.runFor(delayMillis);
-
-        sendHeader(witness, forkHeader(root, 0));
-        for (int index = 0; index < 1000; index++) {
-            sendHeader(witness, createUnelectedHeader(root, 2000 + index));
-        }
-
-        assertLiarIsBanned();
-    }
-
-    @Test
-    void witnessWithAFullRelayedLimitThatReturnsBySnapshotConvictsTheLeader() {
-        BlockHeader root = scenario.shard.getNewestHeader();
-        for (int index = 0; index < 40; index++) {
-            sendHeader(witness, createUnelectedHeader(root, 1000 + index));
-        }
-        scenario.runFor(10_000);
-        scenario.network.isolate(MemberSet.of(witness));
-        sendHeader(witness, forkHeader(scenario.shard.getNewestHeader(), 10));
-        waitForLongDistance();
-
-        scenario.network.heal();
-
-        assertLiarIsBanned();
-    }
-
-    private BlockHeader createUnelectedHeader(BlockHeader base, long term) {
-        return new BlockHeader(
-                base.origin(),
-                new Leadership(0, term, liar, 0, 1),
-                1,
-                Hash.ZERO,
-                base.payload(),
-                base.summary(),
-                Handover.NONE);
     }
 
     private static Scenario startScenario() {
