@@ -8,6 +8,7 @@ public final class LinkQueue {
     private double bytesPerMillisecond;
     private double idleMillis;
     private long acceptedBytes;
+    private long acceptedPacketCount;
     private long droppedPacketCount;
 
     LinkQueue(ResourceProfile profile) {
@@ -17,6 +18,11 @@ public final class LinkQueue {
 
     public long getAcceptedBytes() {
         return acceptedBytes;
+    }
+
+    /** Returns the accepted bytes without Ethernet, IP and UDP headers, as a node counts them. */
+    public long getTransportBytes() {
+        return acceptedBytes - acceptedPacketCount * PacketTrain.UDP_HEADER_BYTES;
     }
 
     public long getDroppedPacketCount() {
@@ -41,6 +47,7 @@ public final class LinkQueue {
                 Math.clamp((long) Math.ceil(freeBytes / train.packetBytes()), 0, train.packetCount()));
         idleMillis = nowMillis + backlogMillis + accepted.getWireBytes() / bytesPerMillisecond;
         acceptedBytes += accepted.getWireBytes();
+        acceptedPacketCount += accepted.packetCount();
         droppedPacketCount += train.packetCount() - accepted.packetCount();
         return accepted;
     }

@@ -99,6 +99,9 @@ record CasePlan(
         if (variant == Variant.DISK) {
             settings.diskBytesPerMillisecond = options.diskMegabytes * 1000;
         }
+        if (!options.lies.isEmpty()) {
+            settings.liars = options.fault.selectMembers(settings);
+        }
         if (options.traceLevel.length > 0) {
             settings.trace = System.out::println;
             settings.tracesMessages = options.traceLevel.length > 1;

@@ -25,6 +25,7 @@ final class Recorder implements ShardObserver {
     }
 
     private final OfferedLoad load;
+    private final MemberSet faultyMembers;
     private final long[] initialTerms;
     private final long[] receiptCountsByShard;
     private final Map<Term, Boolean> isHandoverByTerm = new HashMap<>();
@@ -34,7 +35,8 @@ final class Recorder implements ShardObserver {
     private long measuredStartMillis;
     private long measuredEndMillis;
 
-    Recorder(List<SimulatedShard> shards, OfferedLoad load) {
+    Recorder(List<SimulatedShard> shards, OfferedLoad load, MemberSet faultyMembers) {
+        this.faultyMembers = faultyMembers;
         this.load = load;
         initialTerms = shards.stream()
                 .mapToLong(shard -> shard.getNewestHeader().term())
@@ -109,6 +111,9 @@ final class Recorder implements ShardObserver {
     }
 
     private void addLatency(Sample sample, int member, Arrival arrival, long latencyMillis) {
+        if (faultyMembers.contains(member)) {
+            return;
+        }
         sample.all().add(latencyMillis, arrival.entryCount());
         if (lightMembers.contains(member)) {
             sample.light().add(latencyMillis, arrival.entryCount());

@@ -1,6 +1,9 @@
 package org.balvane.auditlog.testkit.simulator.sweep;
 
+import java.util.EnumSet;
+import java.util.Set;
 import org.balvane.auditlog.format.FormatException;
+import org.balvane.auditlog.testkit.liar.Lie;
 import picocli.CommandLine.Option;
 
 /** The parameters that all cases of a sweep share. */
@@ -22,6 +25,13 @@ final class RunOptions {
 
     @Option(names = "--flows", description = "Variant tcp: the followers that have a competing flow.")
     int flowCount = 1;
+
+
+    @Option(names = "--fault", description = "The fault that starts with the measurement: ${COMPLETION-CANDIDATES}.")
+    Fault fault = Fault.NONE;
+
+    @Option(names = "--lies", split = ",", description = "The lies of the faulty members of --fault.")
+    Set<Lie> lies = EnumSet.noneOf(Lie.class);
 
     @Option(names = "--no-recovery", description = "Do not wait for the backlog, and do not judge the recovery.")
     boolean skipsRecovery;

@@ -79,13 +79,14 @@ record SweepResult(
     public String toString() {
         List<String> failures = findFailures();
         double entryBytes = (double) Math.max(1, measured.getReceiptCount()) * Capacity.ENTRY_BYTES;
+        List<Long> transportBytes = measured.transportBytesByMember().stream().sorted().toList();
         String share = switch (plan.parameters().variant()) {
             case SHARED -> " min-shard-share=%.2f".formatted(getMinShardShare());
             case TCP -> " tcp-share=%.2f".formatted(getFlowShare());
             default -> "";
         };
         return ("%s %s | offered=%.0f throughput=%.0f capacity=%.0f ratio=%.2f elections=%d handovers=%d p50/p99=%s"
-                        + " light=%s drops=%d drain=%s recovery=%s cores=%.2f%s busiest=%.2f sent=%s")
+                        + " light=%s drops=%d drain=%s recovery=%s cores=%.2f%s transport=%.2f/%.2f busiest=%.2f sent=%s")
                 .formatted(
                         failures.isEmpty() ? "PASS" : "FAIL(" + String.join(",", failures) + ")",
                         plan.parameters(),
@@ -102,6 +103,8 @@ record SweepResult(
                         formatSeconds(recoverySeconds),
                         getCoresPerNode(),
                         share,
+                        transportBytes.get(transportBytes.size() / 2) / entryBytes,
+                        transportBytes.getLast() / entryBytes,
                         Collections.max(measured.uplinkBytesByMember()) / entryBytes,
                         measured.formatWireBytes(entryBytes * plan.parameters().memberCount(), "%.2f"));
     }

@@ -27,6 +27,7 @@ final class SweepRun {
     private final List<CompetingFlow> flows = new ArrayList<>();
     private final MemberSet allMembers;
     private final MemberSet senders;
+    private final MemberSet faultyMembers;
     private final int initialLeader;
     private Totals totals;
 
@@ -41,9 +42,11 @@ final class SweepRun {
         simulation.runFor(Math.floorMod(-simulation.getLoop().getTimeMillis(), 1000));
         initialLeader = shards.getFirst().getLeader();
         allMembers = MemberSet.ofAll(plan.parameters().memberCount());
-        senders = plan.parameters().variant() == Variant.LEADER ? allMembers.without(initialLeader) : allMembers;
+        faultyMembers = plan.options().fault.selectMembers(plan.settings());
+        senders = (plan.parameters().variant() == Variant.LEADER ? allMembers.without(initialLeader) : allMembers)
+                .subtract(plan.options().fault.isCrash() ? faultyMembers : MemberSet.EMPTY);
         load = new OfferedLoad(simulation, plan.parameters().skew(), plan.getEqualShare() / 2);
-        recorder = new Recorder(shards, load);
+        recorder = new Recorder(shards, load, faultyMembers);
         shards.forEach(shard -> shard.addObserver(recorder));
         timeline = new SweepTimeline(simulation, recorder, load);
         totals = Totals.read(simulation, recorder, flows);
@@ -62,6 +65,7 @@ final class SweepRun {
         runSeconds("settle", plan.getSettlingSeconds());
         long startMillis = simulation.getLoop().getTimeMillis();
         recorder.setMeasuredPeriod(startMillis, startMillis + 1000L * plan.options().measuredSeconds);
+        plan.options().fault.start(simulation.getShards().getFirst(), faultyMembers, plan.options().lies);
         Totals measured = runSeconds("measure", plan.options().measuredSeconds);
         boolean isLeaderReplaced = simulation.getShards().getFirst().getLeader() != initialLeader;
 

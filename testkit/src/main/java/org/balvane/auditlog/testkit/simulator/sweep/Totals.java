@@ -25,6 +25,7 @@ import org.balvane.auditlog.transport.Counters.Counter;
 record Totals(
         List<Long> receiptCountsByShard,
         List<Long> uplinkBytesByMember,
+        List<Long> transportBytesByMember,
         long blockCount,
         Map<String, Double> wireBytesByType,
         long droppedPacketCount,
@@ -39,6 +40,7 @@ record Totals(
         return new Totals(
                 recorder.getReceiptCountsByShard(),
                 resources.getUplinks().stream().map(LinkQueue::getAcceptedBytes).toList(),
+                resources.getUplinks().stream().map(LinkQueue::getTransportBytes).toList(),
                 simulation.getShards().stream()
                         .mapToLong(shard -> shard.getNewestHeader().height())
                         .sum(),
@@ -61,6 +63,7 @@ record Totals(
         return new Totals(
                 subtractElements(receiptCountsByShard, earlier.receiptCountsByShard),
                 subtractElements(uplinkBytesByMember, earlier.uplinkBytesByMember),
+                subtractElements(transportBytesByMember, earlier.transportBytesByMember),
                 blockCount - earlier.blockCount,
                 wireBytes,
                 droppedPacketCount - earlier.droppedPacketCount,
