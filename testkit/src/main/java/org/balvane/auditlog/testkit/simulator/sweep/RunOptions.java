@@ -26,7 +26,6 @@ final class RunOptions {
     @Option(names = "--flows", description = "Variant tcp: the followers that have a competing flow.")
     int flowCount = 1;
 
-
     @Option(names = "--fault", description = "The fault that starts with the measurement: ${COMPLETION-CANDIDATES}.")
     Fault fault = Fault.NONE;
 

@@ -79,7 +79,8 @@ record SweepResult(
     public String toString() {
         List<String> failures = findFailures();
         double entryBytes = (double) Math.max(1, measured.getReceiptCount()) * Capacity.ENTRY_BYTES;
-        List<Long> transportBytes = measured.transportBytesByMember().stream().sorted().toList();
+        List<Long> transportBytes =
+                measured.transportBytesByMember().stream().sorted().toList();
         String share = switch (plan.parameters().variant()) {
             case SHARED -> " min-shard-share=%.2f".formatted(getMinShardShare());
             case TCP -> " tcp-share=%.2f".formatted(getFlowShare());

@@ -40,7 +40,9 @@ record Totals(
         return new Totals(
                 recorder.getReceiptCountsByShard(),
                 resources.getUplinks().stream().map(LinkQueue::getAcceptedBytes).toList(),
-                resources.getUplinks().stream().map(LinkQueue::getTransportBytes).toList(),
+                resources.getUplinks().stream()
+                        .map(LinkQueue::getTransportBytes)
+                        .toList(),
                 simulation.getShards().stream()
                         .mapToLong(shard -> shard.getNewestHeader().height())
                         .sum(),
