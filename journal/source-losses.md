@@ -85,3 +85,20 @@ appended at a start, before the first scrape, where Prometheus sees no increase.
 
 `/ready` stays 200 during a lasting problem. A 503 would let one expired certificate, or any stranger's failed handshake, take the gateway out of
 its load balancer.
+
+## Losses between two polls, and excerpts
+
+A file that came and went between two polls left no gap entry. Reporting every change of the directory's modification time would mark each rotation, so the
+gateway now also reads `WatchService` events, and reports a matching name that was created and removed before a scan listed it, and an overflow. Java drops
+inotify's rename cookie, so a deletion that is directly followed by a creation counts as a rename, unless the new file is written next or is empty. Java also
+reports `chmod` as a modification, so a write that was truncated away is recognized by the modification time of a file that stays empty.
+
+An excerpt is found by searching the stored fingerprints for a new file's first 8 records. An index by content would cost a random write per record; the search
+costs 8 bytes read per stored record and new file, so it ends after the newest 1 GiB. Neither cost was measured.
+
+Considered and not built:
+
+- A gap entry whenever a deleted, superseded file is closed would raise an alert at each routine deletion. An inotify watch on the file itself might show later
+  writes without holding its disk space, but `WatchService` watches only directories.
+- Random stream numbers for each state directory would make two machines with one credential collide rarely, but not never, and a client without a persistent state
+  directory would use up its 128 streams. A nonce in the leaf would settle it, and changes the format.

@@ -5,8 +5,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.cert.CertificateException;
 import java.time.Instant;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.balvane.auditlog.client.seal.SealingDirectory;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.ClientCertificate;
@@ -61,6 +63,7 @@ public final class ClientConfig {
     private final Path file;
     private final ConfigurationChain configurations;
     private final Path tlsFile;
+    private final List<Path> inputPaths;
     private final Credentials tlsCredentials;
     private final Identity identity;
     private final @Nullable ProducerCredential producerCredential;
@@ -76,6 +79,16 @@ public final class ClientConfig {
         this.stateDirectory = file.resolveSibling(settings.stateDirectory())
                 .resolve(given.getGenesisHash().toString().substring(0, 16));
         this.tlsFile = file.resolveSibling(settings.tlsCredentials());
+        this.inputPaths = Stream.concat(
+                        Stream.of(file),
+                        Stream.of(
+                                        settings.genesis(),
+                                        settings.tlsCredentials(),
+                                        settings.producerKey(),
+                                        settings.sealingDirectory())
+                                .filter(name -> !name.isEmpty())
+                                .map(file::resolveSibling))
+                .toList();
         this.tlsCredentials = Credentials.read(tlsFile);
         try {
             Path learnedFile = getLearnedGenesisFile();
@@ -168,6 +181,11 @@ public final class ClientConfig {
 
     public Instant getTlsExpiry() {
         return tlsCredentials.getExpiry();
+    }
+
+    /** Returns this file, and the key, certificate and genesis paths that it names. The sealing directory need not exist. */
+    public List<Path> getInputPaths() {
+        return inputPaths;
     }
 
     Path getTlsFile() {

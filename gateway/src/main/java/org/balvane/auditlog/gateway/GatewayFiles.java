@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.UnaryOperator;
@@ -67,6 +68,21 @@ public record GatewayFiles(
 
     public Path getDataDirectory() {
         return file.resolveSibling(settings.dataDirectory());
+    }
+
+    /** Returns the settings, keys, certificates and tokens that the gateway reads. */
+    public List<Path> listInputPaths() {
+        List<Path> paths = new ArrayList<>(List.of(file));
+        client.getInputPaths().stream().filter(Files::exists).forEach(paths::add);
+        settings.callers().forEach(caller -> paths.add(file.resolveSibling(caller.tokenFile())));
+        if (!listServerTls().isEmpty()) {
+            paths.add(file.resolveSibling(settings.tls().certificateFile()));
+            paths.add(file.resolveSibling(settings.tls().keyFile()));
+        }
+        if (syslogTls != null) {
+            paths.add(file.resolveSibling(settings.tls().senderAuthorityFile()));
+        }
+        return paths;
     }
 
     /** Returns the contexts of the listeners that use TLS. They all have the same certificate file. */

@@ -86,6 +86,14 @@ public final class JsonRecords {
         return values;
     }
 
+    /** Encodes a routing key. A JSON escape can yield an unpaired surrogate, which {@link Bytes#fromUtf8} would replace with '?'. */
+    public static Bytes encodeKey(String key) {
+        if (key.codePoints().anyMatch(codePoint -> Character.getType(codePoint) == Character.SURROGATE)) {
+            throw new FormatException("key has an unpaired surrogate, which UTF-8 cannot encode");
+        }
+        return Bytes.fromUtf8(key);
+    }
+
     /** Returns whether {@code text} starts with a mix of NUL and other bytes, as ASCII characters in UTF-16 or UTF-32 do. */
     public static boolean hasWideEncoding(Bytes text) {
         int prefixLength = Math.min(4, text.length());

@@ -21,6 +21,7 @@ import org.balvane.auditlog.cli.cluster.NodeId;
 import org.balvane.auditlog.client.AuditLogClient;
 import org.balvane.auditlog.client.ProducerStream;
 import org.balvane.auditlog.format.Bytes;
+import org.balvane.auditlog.format.Entry;
 import org.balvane.auditlog.format.Limits;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -380,6 +381,21 @@ final class ClientCommandsIT {
                 .contains("another run has reused its stream", "after the first 1");
         assertThat(receiptsFile).content().hasLineCount(1);
         assertThat(readLog()).containsExactly("a", "b", "a", "b", "b");
+    }
+
+    @Test
+    void plaintextAppendDoesNotContinueAfterTheLossOfTheStateDirectory() throws Exception {
+        interruptPlaintextAppend();
+        ClusterGenerator.deleteTree(clientFile.resolveSibling("client-state"));
+        try (AuditLogClient client = AuditLogClient.open(clientFile)) {
+            client.append(new Entry(Bytes.fromUtf8("k"), Bytes.fromUtf8("b"))).get();
+        }
+
+        assertThat(Auditlog.run(createPlaintextArguments(receiptsFile, writeInput("a\nb\n")))
+                        .expectExitCode(2)
+                        .errors())
+                .contains("state_directory no longer shows", "after the first 1");
+        assertThat(receiptsFile).content().hasLineCount(1);
     }
 
     private Object[] createPlaintextArguments(Path receipts, Object input) {

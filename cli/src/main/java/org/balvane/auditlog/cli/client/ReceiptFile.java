@@ -147,18 +147,22 @@ final class ReceiptFile implements Closeable {
 
     /**
      * Makes this append the owner of {@code stream}. Equal plaintext entries have equal leaves, so if {@code resubmitsEntries},
-     * it fails for a stream that had another owner meanwhile.
+     * it fails for a stream that had another owner meanwhile, or whose owner file is lost.
      */
     void claimStream(ProducerStream stream, boolean resubmitsEntries) throws IOException {
         boolean hasOwner = Files.exists(resumeFiles.getOwner());
         String owner = hasOwner
                 ? Files.readString(resumeFiles.getOwner())
                 : UUID.randomUUID().toString();
+        String streamOwner = stream.readOwner();
         if (resubmitsEntries
                 && sealingSession.equals(Bytes.EMPTY)
-                && !owner.equals(Objects.requireNonNullElse(stream.readOwner(), owner))) {
+                && (streamOwner == null ? hasOwner : !owner.equals(streamOwner))) {
             throw createMismatch(
-                    "another run has reused its stream, so the --plaintext entries after the first " + receiptCount
+                    (streamOwner == null
+                                    ? "state_directory no longer shows whether another run has reused its stream"
+                                    : "another run has reused its stream")
+                            + ", so the --plaintext entries after the first " + receiptCount
                             + " may or may not be saved",
                     "find them with lookup, and append the missing ones");
         }

@@ -4,8 +4,11 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Callable;
+import java.util.stream.IntStream;
 import org.balvane.auditlog.cli.CommandException;
 import org.balvane.auditlog.cli.ExitCode;
 import org.balvane.auditlog.client.AuditLogClient;
@@ -13,6 +16,7 @@ import org.balvane.auditlog.client.ClientConfig;
 import org.balvane.auditlog.client.ClientOptions;
 import org.balvane.auditlog.client.ShardStatus;
 import org.balvane.auditlog.format.FormatException;
+import org.balvane.auditlog.format.VerificationException;
 import org.balvane.auditlog.gateway.GatewayFiles;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
@@ -112,6 +116,33 @@ public final class CheckCommand implements Callable<Integer> {
     private static void checkGateway(CheckReport report, GatewayFiles files) throws InterruptedException {
         new GatewayChecks(files).run(report);
         report.run("clock", () -> checkClock(files.client(), 0));
+        report.run("credential", () -> checkCredential(files.client()));
+    }
+
+    /** A member revokes a client in each shard's log, so no local file shows it. Nodes then report their status, but refuse reads. */
+    private static String checkCredential(ClientConfig config) throws IOException, InterruptedException {
+        try (AuditLogClient client = AuditLogClient.open(config, CLIENT_OPTIONS)) {
+            List<Integer> uncheckedShards = new ArrayList<>();
+            for (var query : IntStream.range(0, client.getShardCount())
+                    .mapToObj(client::fetchStatus)
+                    .toList()) {
+                ShardStatus status = query.join();
+                if (status.available()) {
+                    try {
+                        var _ = client.fetchCheckpoint(status.shard());
+                    } catch (IOException | VerificationException e) {
+                        throw new IOException(
+                                "shard " + status.shard() + " does not serve this client: " + e.getMessage(), e);
+                    }
+                } else {
+                    uncheckedShards.add(status.shard());
+                }
+            }
+            if (!uncheckedShards.isEmpty()) {
+                throw new CheckReport.Warning("not checked in the unavailable shards " + uncheckedShards);
+            }
+            return "no shard has revoked " + client.getClientId();
+        }
     }
 
     private static String checkClock(ClientConfig config, int shard) throws IOException {

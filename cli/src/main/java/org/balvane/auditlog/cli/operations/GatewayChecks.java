@@ -41,6 +41,9 @@ final class GatewayChecks {
                     () -> CheckReport.checkExpiry(listeners.getFirst().getExpiry()));
         }
         report.run("disk", () -> CheckReport.checkDisk(files.getDataDirectory()));
+        report.run(
+                "ownership",
+                () -> ServiceAccountChecks.checkOwnership(files.getDataDirectory(), files.listInputPaths()));
         for (FileSource source : files.settings().files()) {
             report.run("files", () -> checkFiles(source));
         }

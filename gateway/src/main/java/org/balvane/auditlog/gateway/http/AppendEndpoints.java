@@ -10,6 +10,7 @@ import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.FormatException;
 import org.balvane.auditlog.format.Limits;
 import org.balvane.auditlog.format.receipt.Receipt;
+import org.balvane.auditlog.gateway.JsonRecords;
 import tools.jackson.databind.JsonNode;
 
 /** The endpoints that append. Each checks its whole request before it appends anything. */
@@ -65,7 +66,9 @@ public final class AppendEndpoints {
         }
         Bytes data = checkEntryLength(call.decodeText());
         JsonNode event = Fhir.parseAuditEvent(data);
-        List<Bytes> keys = new ArrayList<>(FhirPatients.findKeys(event));
+        List<Bytes> keys = new ArrayList<>(FhirPatients.findKeys(event).stream()
+                .map(JsonRecords::encodeKey)
+                .toList());
         Bytes hashedKey = call.findRoutingKey();
         if (hashedKey == null) {
             hashedKey = Bytes.fromUtf8(FhirPatients.findFirstEntityKey(event).orElse(call.caller()));

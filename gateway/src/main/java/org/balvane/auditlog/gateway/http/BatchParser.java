@@ -210,13 +210,20 @@ final class BatchParser {
                 reportProblem(
                         "key_pointer selects an object, a Boolean or a decimal number; expected a string or an integer");
             } else if (!field.asString().isEmpty()) {
-                addKey(keys, Bytes.fromUtf8(field.asString()));
+                addKey(keys, field.asString());
             }
         }
         return keys;
     }
 
-    private void addKey(List<Bytes> keys, Bytes key) {
+    private void addKey(List<Bytes> keys, String text) {
+        Bytes key;
+        try {
+            key = JsonRecords.encodeKey(text);
+        } catch (FormatException e) {
+            reportProblem(e);
+            return;
+        }
         if (key.length() > Limits.MAX_KEY_BYTES) {
             reportProblem("key length in bytes is " + key.length() + "; expected 0 to " + Limits.MAX_KEY_BYTES);
         } else {

@@ -8,7 +8,6 @@ import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
-import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.gateway.JsonRecords;
 import tools.jackson.core.JsonPointer;
 import tools.jackson.databind.JsonNode;
@@ -37,11 +36,11 @@ final class FhirPatients {
     private FhirPatients() {}
 
     /** Returns distinct keys, starting with that of {@link #findFirstEntityKey}. */
-    static List<Bytes> findKeys(JsonNode event) {
+    static List<String> findKeys(JsonNode event) {
         FhirPatients patients = new FhirPatients();
         findFirstEntityKey(event).ifPresent(patients.keys::add);
         patients.visitElement("", event);
-        return patients.keys.stream().map(Bytes::fromUtf8).toList();
+        return List.copyOf(patients.keys);
     }
 
     /** Returns {@code Patient/ID} of the first entity that refers to a patient by a valid id. */

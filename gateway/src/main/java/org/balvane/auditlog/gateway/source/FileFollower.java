@@ -2,8 +2,10 @@ package org.balvane.auditlog.gateway.source;
 
 import java.io.EOFException;
 import java.io.IOException;
+import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
+import java.nio.file.NotDirectoryException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -48,6 +50,8 @@ final class FileFollower {
     private final SourceDirectory directory;
     private final SourceContext context;
     private final SourceWatch watch;
+    private final DirectoryWatcher directoryWatcher;
+    private final UnscannedFiles unscannedFiles;
     private final ScanHistory scanHistory;
     private final LegacyCursors legacyCursors;
     private final CopyDetector copyDetector;
@@ -64,10 +68,13 @@ final class FileFollower {
     /** Of two such polls in a row the second reads all the same, so that one file cannot hold back the others. */
     private boolean wasScanStale;
 
-    FileFollower(Path settingsFile, FileSource source, SourceContext context) throws InterruptedException {
+    FileFollower(Path settingsFile, FileSource source, SourceContext context, DirectoryWatcher directoryWatcher)
+            throws InterruptedException {
         this.source = source;
         this.directory = new SourceDirectory(settingsFile, source);
         this.context = context;
+        this.directoryWatcher = directoryWatcher;
+        unscannedFiles = new UnscannedFiles(directory::isSourceName);
         copyDetector = new CopyDetector(source.format());
         context.metrics().addSource(source.name());
         watch = new SourceWatch(context, source.name(), TYPE);
@@ -138,6 +145,13 @@ final class FileFollower {
             inodes.add(file.getCursor().inode);
         }
         try {
+            directoryWatcher.deliverEvents(directory.getPath(), unscannedFiles);
+        } catch (NoSuchFileException | NotDirectoryException | AccessDeniedException _) {
+            // The scan reports these.
+        } catch (IOException e) {
+            problems.add("cannot watch " + directory.getPath() + " for short-lived files: " + e.getMessage());
+        }
+        try {
             SourceDirectory.Scan scan = directory.scanFiles(watch.getFirstMillis(), names::contains);
             scan.files().forEach(listing -> inodes.remove(listing.identity().inode()));
             if (!inodes.isEmpty()) {
@@ -145,7 +159,7 @@ final class FileFollower {
                 scan = directory.scanFiles(watch.getFirstMillis(), _ -> true);
             }
             problems.addAll(scan.problemsByName().values());
-            scanHistory.recordScan(scan, watch.recordWatching());
+            scanHistory.recordScan(scan, watch.recordWatching(), unscannedFiles.recordScan(scan));
             return scan;
         } catch (IOException e) {
             problems.add(SourceDirectory.describeError(directory.getPath(), e));

@@ -6,7 +6,7 @@ import java.util.stream.Collectors;
 import org.balvane.auditlog.format.json.GapNotice.Cause;
 import org.jspecify.annotations.Nullable;
 
-/** Compares consecutive scans of one directory, and appends a gap entry for a stall that may have hidden records. */
+/** Compares consecutive scans of one directory, and appends a gap entry for an interval that may have hidden records. */
 final class ScanHistory {
     private static final Duration MAX_SCAN_INTERVAL = Duration.ofSeconds(2);
 
@@ -20,16 +20,13 @@ final class ScanHistory {
     }
 
     /** {@code hasGapEntry} is true if a gap entry already covers the period before {@code scan}. */
-    void recordScan(SourceDirectory.Scan scan, boolean hasGapEntry) throws InterruptedException {
-        if (previous != null
-                && !hasGapEntry
-                && System.currentTimeMillis() - previous.startMillis() > MAX_SCAN_INTERVAL.toMillis()
-                && mayHideRecords(previous, scan)) {
+    void recordScan(SourceDirectory.Scan scan, boolean hasGapEntry, boolean hasMissedFile) throws InterruptedException {
+        if (previous != null && !hasGapEntry && (hasMissedFile || mayHideRecords(previous, scan))) {
             new SourceBatch(context, source)
                     .addGap(
                             Cause.NOT_WATCHING,
                             previous.startMillis(),
-                            "a stall in which files may have been deleted or truncated")
+                            "an interval between scans in which files may have been deleted or truncated")
                     .submit();
         }
         previous = scan;
@@ -39,12 +36,19 @@ final class ScanHistory {
     private static boolean mayHideRecords(SourceDirectory.Scan before, SourceDirectory.Scan after) {
         Map<FileListing.Identity, FileListing> earlierListings =
                 before.files().stream().collect(Collectors.toMap(FileListing::identity, listing -> listing));
-        return !before.modifiedTime().equals(after.modifiedTime())
+        boolean isStall = System.currentTimeMillis() - before.startMillis() > MAX_SCAN_INTERVAL.toMillis();
+        return (isStall && !before.modifiedTime().equals(after.modifiedTime()))
                 || after.files().stream().anyMatch(listing -> {
                     FileListing earlier = earlierListings.get(listing.identity());
-                    return earlier == null
-                            || (earlier.changeNanos() != listing.changeNanos()
-                                    && (earlier.size() == 0 || earlier.size() == listing.size()));
+                    if (earlier == null) {
+                        return isStall;
+                    }
+                    return isStall
+                            ? earlier.changeNanos() != listing.changeNanos()
+                                    && (earlier.size() == 0 || earlier.size() == listing.size())
+                            : earlier.size() == 0
+                                    && listing.size() == 0
+                                    && listing.modifiedTime().compareTo(earlier.modifiedTime()) > 0;
                 });
     }
 }

@@ -71,6 +71,16 @@ public final class SourceDirectory {
         return "cannot read " + path + ": " + (error instanceof AccessDeniedException ? "permission denied" : error);
     }
 
+    /** Returns whether {@code name} matches the pattern, or is a rotated form of such a name. */
+    boolean isSourceName(Path name) {
+        return pattern.matches(name) || isRotatedName(name.toString());
+    }
+
+    private boolean isRotatedName(String name) {
+        Matcher rotated = ROTATED_NAME.matcher(name);
+        return rotated.matches() && pattern.matches(Path.of(rotated.group(1)));
+    }
+
     Path getPath() {
         return directory;
     }
@@ -90,8 +100,7 @@ public final class SourceDirectory {
             for (Path path : paths) {
                 String name = String.valueOf(path.getFileName());
                 boolean matches = pattern.matches(path.getFileName());
-                Matcher rotated = ROTATED_NAME.matcher(name);
-                boolean isRotated = rotated.matches() && pattern.matches(Path.of(rotated.group(1)));
+                boolean isRotated = isRotatedName(name);
                 if (!matches && !isRotated && !extraNames.test(name)) {
                     continue;
                 }

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Starts and stops the syslog listener and the file followers. */
 public final class Sources {
+    private final DirectoryWatcher directoryWatcher = new DirectoryWatcher();
     private final SourceContext context;
     private final @Nullable SyslogListener syslogListener;
 
@@ -37,7 +38,9 @@ public final class Sources {
                 ? null
                 : new SyslogListener(settings.syslog(), files.syslogTls(), context, supervisor);
         for (FileSource source : settings.files()) {
-            supervisor.start("files-" + source.name(), new FileFollower(files.file(), source, context)::followForever);
+            supervisor.start(
+                    "files-" + source.name(),
+                    new FileFollower(files.file(), source, context, directoryWatcher)::followForever);
         }
         // From here on, a crash is a period in which the sources were not watched.
         spool.flush();

@@ -239,6 +239,8 @@ final class ShardQueue {
             problem = deliverRange(earlier.lockStream(stored.producer().stream()), stored, recoveredEnd);
         } catch (IOException | FormatException e) {
             LOG.warn("Shard {}: cannot append as the earlier producer {}: {}", shard, stored.producer(), e.toString());
+            // Without a rejection by the shard, a node may still hold these entries and commit them later.
+            discontinuity.complete(null);
             return false;
         }
         if (problem == null || hasReason(problem, AppendException.Reason.CONFLICT)) {

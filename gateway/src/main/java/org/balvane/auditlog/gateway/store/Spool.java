@@ -103,7 +103,7 @@ public final class Spool {
         return maxBytes;
     }
 
-    /** Completes once the log turns out to hold entries of this spool that the database does not know. */
+    /** Completes once the log turns out to hold, or may yet commit, entries of this spool that the database does not know. */
     public CompletableFuture<?> awaitDiscontinuity() {
         return CompletableFuture.anyOf(
                 shards.stream().map(ShardQueue::awaitDiscontinuity).toArray(CompletableFuture[]::new));

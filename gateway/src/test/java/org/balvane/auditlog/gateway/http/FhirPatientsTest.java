@@ -2,7 +2,6 @@ package org.balvane.auditlog.gateway.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.stream.Collectors;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.gateway.JsonRecords;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -42,8 +41,7 @@ class FhirPatientsTest {
     void findsEveryPatient(String event, String keys, String hashedKey) {
         JsonNode tree = JsonRecords.parse(Bytes.fromUtf8(event));
 
-        assertThat(FhirPatients.findKeys(tree).stream().map(Bytes::toUtf8).collect(Collectors.joining(" ")))
-                .isEqualTo(keys);
+        assertThat(String.join(" ", FhirPatients.findKeys(tree))).isEqualTo(keys);
         assertThat(FhirPatients.findFirstEntityKey(tree).orElse(null)).isEqualTo(hashedKey);
     }
 }

@@ -234,6 +234,51 @@ class AmbiguousFilesIT {
         assertThat(gateway.readGapCauses(growing.name())).hasSize(growingGapCount);
     }
 
+    @Test
+    void reportsRecordsThatAreWrittenAndRemovedBetweenTwoPolls() throws Exception {
+        FollowedSource truncated = pool.takeSource("lines");
+        truncated.appendText("b.log", "");
+        truncated.appendText("a.log", "one\n");
+        gateway.expectSource(truncated, List.of("one"));
+        FollowedSource deleted = saveFile("lines", List.of("one"));
+        FollowedSource renamed = saveFile("lines", List.of("one"));
+        int restartGapCount = gateway.readGapCauses(renamed.name()).size();
+
+        gateway.sendSignal("STOP");
+        try {
+            Files.delete(deleted.appendText("b.log", "lost\n"));
+            deleted.appendText("c.log", "two\n");
+            FollowedSource.truncateFile(truncated.appendText("b.log", "lost\n"), 0);
+            Files.delete(renamed.appendText("temporary", "unrelated\n"));
+            Files.move(renamed.appendText("b.log", "two\n"), renamed.getFile("b.log.1"));
+        } finally {
+            gateway.sendSignal("CONT");
+        }
+
+        gateway.expectSource(deleted, List.of("one", "two"));
+        gateway.expectSource(renamed, List.of("one", "two"));
+        waitUntil(
+                "the deletion's gap entry",
+                () -> gateway.readGapCauses(deleted.name()).size() > restartGapCount);
+        waitUntil(
+                "the truncation's gap entry",
+                () -> gateway.readGapCauses(truncated.name()).size() > restartGapCount);
+        assertThat(gateway.readGapCauses(renamed.name())).hasSize(restartGapCount);
+    }
+
+    @Test
+    void reportsAnExcerptOfTwoFilesUnderANewName() throws Exception {
+        List<String> records = createRecords("excerpted", 40);
+        FollowedSource source = saveFile("lines", records.subList(0, 20));
+        source.appendLines("b.log", records.subList(20, 40));
+        gateway.expectSource(source, records);
+        List<String> excerpt = List.of(records.get(0), records.get(12), records.get(33));
+
+        source.appendLines("c.log", excerpt);
+
+        gateway.expectSource(source, concatenateLists(records, excerpt), "possible_duplicate");
+    }
+
     /** Returns a source whose file a.log has {@code records}, once they are saved. */
     private static FollowedSource saveFile(String format, List<String> records) throws Exception {
         FollowedSource source = pool.takeSource(format);

@@ -257,7 +257,32 @@ class GatewayRecordsIT {
                     .isEqualTo(originalLeaves);
             changed.post("/v1/entries", "d", "Routing-Key", "changed", "Idempotency-Key", "2");
             assertThat(changed.readOwnEntries("changed")).containsExactly("a", "b", "c", "d");
+            GatewayProcess.waitUntil(
+                    "the gap entry", () -> changed.readGapCauses("gateway").contains("store_lost"));
         }
+    }
+
+    @Test
+    void refusesAKeyWithAnUnpairedSurrogate() throws Exception {
+        expectProblem(
+                gateway.post(
+                        "/v1/batches?key_pointer=/key", "{\"key\":\"a\\ud800\"}", "Content-Type", "application/json"),
+                400,
+                "unpaired surrogate");
+        var response = gateway.post(
+                "/fhir/AuditEvent",
+                "{\"resourceType\":\"AuditEvent\",\"patient\":{\"identifier\":{\"value\":\"a\\udc00\"}}}",
+                "Content-Type",
+                "application/fhir+json");
+        assertThat(response.statusCode()).isEqualTo(400);
+        assertThat(response.body()).contains("unpaired surrogate");
+        assertThat(gateway.post(
+                                "/v1/batches?key_pointer=/key",
+                                "{\"key\":\"a\\ud83d\\ude00\"}",
+                                "Content-Type",
+                                "application/json")
+                        .statusCode())
+                .isEqualTo(200);
     }
 
     @Test

@@ -117,7 +117,9 @@ final class LedgerVersionIT {
     private void revokeRunningGateway() throws Exception {
         try (GatewayProcess gateway = new GatewayProcess(cluster, 0).start()) {
             assertThat(postEntry(gateway, "saved").statusCode()).isBetween(200, 201);
+            assertThat(checkGateway().output()).contains("ownership").doesNotContain("is revoked");
             assertThat(submitRevocation().expectExitCode(0).output().lines()).hasSize(SHARD_COUNT);
+            assertThat(checkGateway().expectExitCode(2).output()).containsPattern("shard 0 .*of member 0 is revoked");
 
             assertThat(postEntry(gateway, "spooled").body()).contains("is revoked", "cannot be saved");
             assertThat(postEntry(gateway, "refused").body()).contains("is revoked", "nothing was appended");
@@ -137,6 +139,11 @@ final class LedgerVersionIT {
         try (GatewayProcess gateway = new GatewayProcess(cluster, 0, "client = '" + replacement + "'").start()) {
             gateway.expectEntries("gateway", List.of("saved", "spooled"));
         }
+    }
+
+    private Auditlog.Result checkGateway() throws Exception {
+        return Auditlog.run(
+                "check", "--gateway", getMember(0).getGatewayDirectory().resolve("gateway.toml"));
     }
 
     private static HttpResponse<String> postEntry(GatewayProcess gateway, String text) throws Exception {
