@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import picocli.CommandLine;
 
 /** The quick part of the random campaign. */
@@ -12,6 +14,14 @@ class CampaignTest {
     @Test
     void firstSeedsPass() {
         assertThat(new CommandLine(new SimulateCommand()).execute("--count", "600", "--threads", "2"))
+                .isZero();
+    }
+
+    /** A slow sync that has ended must not keep the timeouts of a stalled shard long. */
+    @ParameterizedTest
+    @ValueSource(strings = {"820056751", "820057334"})
+    void shardResumesAfterASlowSync(String seed) {
+        assertThat(new CommandLine(new SimulateCommand()).execute("--seed", seed, "--count", "1"))
                 .isZero();
     }
 
