@@ -3,20 +3,24 @@ package org.balvane.auditlog.consensus.runtime;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
+import org.balvane.auditlog.ledger.LedgerState;
 
 /** Measures how long this node's own writes or computations take, including their wait for the disk or a processor. */
 final class WorkMeter {
     private final NavigableMap<Long, Long> startMillisBySequence = new TreeMap<>();
-    private final PeakAverage durationMillis = new PeakAverage();
+    private PeakAverage durationMillis = new PeakAverage();
+    private long finishedMillis;
     private long nextSequence;
 
     /** Returns the argument for {@link #finishTask}. */
     long startTask(long nowMillis) {
+        discardOutdatedAverage(nowMillis);
         startMillisBySequence.put(nextSequence, nowMillis);
         return nextSequence++;
     }
 
     void finishTask(long sequence, long nowMillis) {
+        finishedMillis = nowMillis;
         durationMillis.add(nowMillis - Objects.requireNonNull(startMillisBySequence.remove(sequence)));
     }
 
@@ -27,6 +31,18 @@ final class WorkMeter {
     }
 
     long getDurationMillis(long nowMillis) {
+        discardOutdatedAverage(nowMillis);
         return Math.max(durationMillis.get(), getOldestAgeMillis(nowMillis));
+    }
+
+    /**
+     * A stalled shard starts no tasks, so a disk that has recovered would keep every timeout long. A running shard
+     * writes in every scoring window, or with slower disks as soon as the peers have finished a task of the same duration.
+     */
+    private void discardOutdatedAverage(long nowMillis) {
+        if (startMillisBySequence.isEmpty()
+                && nowMillis - finishedMillis > Math.max(LedgerState.WINDOW_MILLIS, durationMillis.get())) {
+            durationMillis = new PeakAverage();
+        }
     }
 }
