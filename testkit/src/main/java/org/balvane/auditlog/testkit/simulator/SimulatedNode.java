@@ -258,7 +258,7 @@ public final class SimulatedNode implements ReplicaHost, MeshModel.Host {
                 .setConspiracy(new Conspiracy(
                         lies,
                         Arrays.stream(settings.liars.toArray()).boxed().toList(),
-                        shard.getVictim().getId().member()));
+                        shard.getVictimMember()));
     }
 
     void receive(int sender, Message message) {

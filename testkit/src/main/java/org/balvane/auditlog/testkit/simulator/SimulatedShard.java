@@ -217,6 +217,13 @@ public final class SimulatedShard {
         }
     }
 
+    /** Returns the member of {@link #getVictim}, or the first honest member if the load comes from outside the workload. */
+    int getVictimMember() {
+        return workload.getProducers().isEmpty()
+                ? MemberSet.ofAll(settings.memberCount).subtract(settings.liars).toArray()[0]
+                : getVictim().getId().member();
+    }
+
     /** Returns the producer whose member {@link Lie#CENSOR} targets: an honest member's, if there is one. */
     public SimulatedProducer getVictim() {
         return workload.getProducers().stream()

@@ -21,6 +21,17 @@ final class SweepRunTest {
         assertThat(SweepRun.runCase(parameters, new RunOptions()).timeline()).isEqualTo(result.timeline());
     }
 
+    @Test
+    void lyingFollowersLeaveTheHonestEntriesTheirReceipts() {
+        RunOptions options = new RunOptions();
+        new CommandLine(options).parseArgs("--fault FOLLOWERS_LIE --lies WITHHOLD_VOTES --seconds 2".split(" "));
+
+        SweepResult result = SweepRun.runCase(parseCases("--members 4 --link 50 --load 0.1").getFirst(), options);
+
+        assertThat(result.plan().settings().liars.size()).isEqualTo(1);
+        assertThat(result.latencies().all().getPercentile(99)).isLessThan(1000);
+    }
+
     /** A real node among 45 sends about 2.2 bytes per entry byte. */
     @Test
     void capacityMatchesTheMeasuredCost() {
