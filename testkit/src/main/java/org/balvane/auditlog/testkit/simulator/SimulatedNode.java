@@ -256,9 +256,7 @@ public final class SimulatedNode implements ReplicaHost, MeshModel.Host {
     void setLies(Set<Lie> lies) {
         Objects.requireNonNull(lyingHost, () -> this + " is not in Settings.liars")
                 .setConspiracy(new Conspiracy(
-                        lies,
-                        Arrays.stream(settings.liars.toArray()).boxed().toList(),
-                        shard.getVictimMember()));
+                        lies, Arrays.stream(settings.liars.toArray()).boxed().toList(), shard.getVictimMember()));
     }
 
     void receive(int sender, Message message) {

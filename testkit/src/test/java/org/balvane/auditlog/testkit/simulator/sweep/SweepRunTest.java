@@ -26,7 +26,8 @@ final class SweepRunTest {
         RunOptions options = new RunOptions();
         new CommandLine(options).parseArgs("--fault FOLLOWERS_LIE --lies WITHHOLD_VOTES --seconds 2".split(" "));
 
-        SweepResult result = SweepRun.runCase(parseCases("--members 4 --link 50 --load 0.1").getFirst(), options);
+        SweepResult result =
+                SweepRun.runCase(parseCases("--members 4 --link 50 --load 0.1").getFirst(), options);
 
         assertThat(result.plan().settings().liars.size()).isEqualTo(1);
         assertThat(result.latencies().all().getPercentile(99)).isLessThan(1000);
