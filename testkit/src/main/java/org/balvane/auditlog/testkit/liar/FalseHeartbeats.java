@@ -76,12 +76,13 @@ final class FalseHeartbeats implements Behavior {
             receivedMillis += Math.max(0, QUEUE_PERIOD_MILLIS * 3 / 4 - echo.sentMillis() % QUEUE_PERIOD_MILLIS);
         }
 
+        /** Combined lies add to each other's counters, so the sums are clamped to what {@code Decoder.readU64} accepts. */
         Heartbeat toHeartbeat() {
             return new Heartbeat(
                     bootId,
-                    sentMillis,
+                    Math.min(sentMillis, MAX_COUNTER),
                     new Heartbeat.Echo(
-                            echoBootId, echo.sentMillis(), Math.min(receivedMillis, (1L << 62) - 1), receivedBytes),
+                            echoBootId, echo.sentMillis(), Math.min(receivedMillis, MAX_COUNTER), receivedBytes),
                     committedHeight,
                     hopMillis,
                     workMillis,
