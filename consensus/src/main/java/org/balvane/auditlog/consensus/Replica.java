@@ -38,7 +38,7 @@ import org.balvane.auditlog.consensus.message.Message;
 import org.balvane.auditlog.consensus.message.PayloadReply;
 import org.balvane.auditlog.consensus.message.PayloadRequest;
 import org.balvane.auditlog.consensus.message.Prepare;
-import org.balvane.auditlog.consensus.message.RangeReply;
+import org.balvane.auditlog.consensus.message.RangeMessage;
 import org.balvane.auditlog.consensus.message.RangeRequest;
 import org.balvane.auditlog.consensus.message.RecordOffer;
 import org.balvane.auditlog.consensus.message.RecoveryReply;
@@ -492,7 +492,7 @@ public final class Replica {
                 stateSync.onHeaderReply(sender, reply);
                 reply.headers().forEach(header -> receiver.acceptHeader(sender, header));
             }
-            case RangeReply reply -> stateSync.onRangeReply(sender, reply);
+            case RangeMessage ranged -> stateSync.onRange(sender, ranged);
             case PayloadReply reply -> {
                 stateSync.onPayloadReply(sender, reply);
                 receiver.onPayload(sender, reply.header(), reply.payload());

@@ -29,7 +29,7 @@ public sealed interface Message extends Encodable
                 HeaderReply,
                 HeaderOffer,
                 RangeRequest,
-                RangeReply,
+                RangeMessage,
                 PayloadRequest,
                 PayloadReply,
                 HistoryMissing,
@@ -60,6 +60,7 @@ public sealed interface Message extends Encodable
             .register(40, HeaderOffer.class, HeaderOffer::readFrom)
             .register(19, RangeRequest.class, RangeRequest::readFrom)
             .register(20, RangeReply.class, RangeReply::readFrom, RangeReply.MAX_HEADER_BYTES)
+            .register(41, RangeOffer.class, RangeOffer::readFrom)
             .register(21, PayloadRequest.class, PayloadRequest::readFrom)
             .register(22, PayloadReply.class, PayloadReply::readFrom, Limits.MAX_PAYLOAD_BYTES)
             .register(23, ChunkReply.class, ChunkReply::readFrom, Limits.MAX_PAYLOAD_BYTES)

@@ -7,7 +7,7 @@ import java.util.function.Predicate;
 import org.balvane.auditlog.consensus.message.HeaderReply;
 import org.balvane.auditlog.consensus.message.HistoryMissing;
 import org.balvane.auditlog.consensus.message.PayloadReply;
-import org.balvane.auditlog.consensus.message.RangeReply;
+import org.balvane.auditlog.consensus.message.RangeMessage;
 import org.balvane.auditlog.consensus.message.SnapshotReply;
 import org.balvane.auditlog.consensus.progress.NetworkEstimator;
 import org.balvane.auditlog.consensus.progress.Peers;
@@ -101,8 +101,8 @@ public final class StateSync {
                 ReplySizes.countPayloadBytes(reply.payload().length()));
     }
 
-    public void onRangeReply(int sender, RangeReply reply) {
-        ranges.onRange(sender, reply.range());
+    public void onRange(int sender, RangeMessage message) {
+        ranges.onRange(sender, message.range());
     }
 
     public void onSnapshotReply(int sender, SnapshotReply reply) {

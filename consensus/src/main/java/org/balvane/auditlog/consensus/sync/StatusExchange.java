@@ -1,7 +1,7 @@
 package org.balvane.auditlog.consensus.sync;
 
 import java.util.List;
-import org.balvane.auditlog.consensus.message.RangeReply;
+import org.balvane.auditlog.consensus.message.RangeOffer;
 import org.balvane.auditlog.consensus.message.Status;
 import org.balvane.auditlog.consensus.message.TermAnnouncement;
 import org.balvane.auditlog.consensus.message.TermProof;
@@ -80,7 +80,7 @@ public final class StatusExchange {
             CertifiedRange recent = status.certifiedHeight() < tree.getRootHeight()
                     ? server.findRecentRange(status.committedHeight() + 1)
                     : null;
-            context.send(sender, new RangeReply(recent != null ? recent : new CertifiedRange(List.of(), newest)));
+            context.send(sender, new RangeOffer(recent != null ? recent : new CertifiedRange(List.of(), newest)));
         }
         TermProof proof = votes.get().proof();
         if (proof != null

@@ -26,20 +26,14 @@ public final class MessageFilter {
     /** What any peer may send unrequested: an escalated run of bundles, or a configuration. */
     static final int MAX_UNREQUESTED_LENGTH = TaggedCodec.SHORT_MESSAGE_BYTES + Limits.MAX_CONFIGURATION_BYTES;
 
-    /**
-     * @param maxUnrequestedLength a reply up to this length needs no request
-     * @param maxOpenCount bounds the replies that a peer can accumulate by leaving requests unanswered
-     */
+    /** @param maxOpenCount bounds the replies that a peer can accumulate by leaving requests unanswered */
     private record Exchange(
-            Class<? extends Message> requestType,
-            Class<? extends Message> replyType,
-            int maxUnrequestedLength,
-            int maxOpenCount) {}
+            Class<? extends Message> requestType, Class<? extends Message> replyType, int maxOpenCount) {}
 
     private static final List<Exchange> EXCHANGES = List.of(
-            new Exchange(SnapshotRequest.class, SnapshotReply.class, 0, 2),
-            new Exchange(RangeRequest.class, RangeReply.class, TaggedCodec.SHORT_MESSAGE_BYTES, 16),
-            new Exchange(PayloadRequest.class, PayloadReply.class, 0, 1024));
+            new Exchange(SnapshotRequest.class, SnapshotReply.class, 2),
+            new Exchange(RangeRequest.class, RangeReply.class, 16),
+            new Exchange(PayloadRequest.class, PayloadReply.class, 1024));
 
     /** The types whose decoding allocates and validates in proportion to their length, and that no block waits for. */
     private static final Set<Class<? extends Message>> BACKGROUND_TYPES =
@@ -80,7 +74,7 @@ public final class MessageFilter {
         Class<? extends Message> type = Message.CODEC.checkType(tag, length);
         for (int index = 0; index < EXCHANGES.size(); index++) {
             Exchange exchange = EXCHANGES.get(index);
-            if (type == exchange.replyType() && length > exchange.maxUnrequestedLength()) {
+            if (type == exchange.replyType()) {
                 return tryCloseRequest(openRequestCounts[index], sender);
             }
         }

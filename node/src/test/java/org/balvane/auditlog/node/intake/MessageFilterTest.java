@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.stream.IntStream;
 import org.balvane.auditlog.consensus.message.PayloadRequest;
+import org.balvane.auditlog.consensus.message.RangeRequest;
 import org.balvane.auditlog.consensus.message.SnapshotRequest;
 import org.balvane.auditlog.format.Hash;
 import org.balvane.auditlog.format.MemberSet;
@@ -20,6 +21,7 @@ class MessageFilterTest {
     private static final int RANGE_REPLY_TAG = 20;
     private static final int PAYLOAD_REPLY_TAG = 22;
     private static final int SNAPSHOT_REPLY_TAG = 26;
+    private static final int RANGE_OFFER_TAG = 41;
     private static final int MEBIBYTE = 1 << 20;
 
     private final MessageFilter filter = new MessageFilter(new TestCluster(7, 1).chain.getNewest(), () -> LEADER);
@@ -54,9 +56,25 @@ class MessageFilterTest {
     }
 
     @Test
-    void shortRangeNeedsNoRequestBecauseItAlsoAnswersAStatus() {
-        assertThat(filter.admitMessage(2, RANGE_REPLY_TAG, TaggedCodec.SHORT_MESSAGE_BYTES))
+    void shortRangeReplyClosesItsRequest() {
+        filter.recordSentMessage(MemberSet.of(2), new RangeRequest(1));
+
+        assertThat(filter.admitMessage(2, RANGE_REPLY_TAG, 1000)).isTrue();
+        assertThat(filter.admitMessage(2, RANGE_REPLY_TAG, MEBIBYTE)).isFalse();
+        assertThat(filter.admitMessage(2, RANGE_REPLY_TAG, 1000)).isFalse();
+    }
+
+    @Test
+    void rangeOfferIsShortAndNeitherNeedsNorClosesARequest() {
+        assertThat(filter.admitMessage(2, RANGE_OFFER_TAG, TaggedCodec.SHORT_MESSAGE_BYTES))
                 .isTrue();
+        assertThatThrownBy(() -> filter.admitMessage(2, RANGE_OFFER_TAG, 65537))
+                .hasMessage("message RangeOffer has 65537 bytes; the limit is 65536");
+
+        filter.recordSentMessage(MemberSet.of(2), new RangeRequest(1));
+
+        assertThat(filter.admitMessage(2, RANGE_OFFER_TAG, 1000)).isTrue();
+        assertThat(filter.admitMessage(2, RANGE_REPLY_TAG, MEBIBYTE)).isTrue();
     }
 
     @Test

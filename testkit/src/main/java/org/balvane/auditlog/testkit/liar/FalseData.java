@@ -7,6 +7,8 @@ import org.balvane.auditlog.consensus.message.LockReply;
 import org.balvane.auditlog.consensus.message.LockRequest;
 import org.balvane.auditlog.consensus.message.Message;
 import org.balvane.auditlog.consensus.message.PayloadReply;
+import org.balvane.auditlog.consensus.message.RangeMessage;
+import org.balvane.auditlog.consensus.message.RangeOffer;
 import org.balvane.auditlog.consensus.message.RangeReply;
 import org.balvane.auditlog.consensus.message.RecoveryReply;
 import org.balvane.auditlog.consensus.message.SnapshotReply;
@@ -70,9 +72,9 @@ final class FalseData implements Behavior {
                                 : new HistoryMissing(reply.header().header().height());
                     case ChunkReply reply ->
                         new ChunkReply(reply.height(), reply.hash(), reply.index(), liar.corrupt(reply.data()));
-                    case RangeReply reply ->
+                    case RangeMessage reply ->
                         detectable
-                                ? new RangeReply(forgeRange(reply.range().last().header()))
+                                ? forgeRangeMessage(reply)
                                 : new HistoryMissing(
                                         reply.range().last().header().height());
                     case SnapshotReply(Snapshot snapshot) ->
@@ -83,6 +85,11 @@ final class FalseData implements Behavior {
                                 liar.corrupt(snapshot.state())));
                     default -> message;
                 });
+    }
+
+    private RangeMessage forgeRangeMessage(RangeMessage real) {
+        CertifiedRange forged = forgeRange(real.range().last().header());
+        return real instanceof RangeReply ? new RangeReply(forged) : new RangeOffer(forged);
     }
 
     private CertifiedRange forgeRange(BlockHeader real) {

@@ -224,9 +224,9 @@ final class FaultInjector {
                     RandomChoices.choose(random, MESSAGE_TYPES),
                     random.nextBoolean() ? chooseGroup() : network.getOthers(MemberSet.of(chooseMember())));
         }
-        network.setFilter((sender, recipient, message) -> !recipientsByType
-                .getOrDefault(message.getClass(), MemberSet.EMPTY)
-                .contains(recipient));
+        network.setFilter((sender, recipient, message) -> recipientsByType.entrySet().stream()
+                .noneMatch(entry ->
+                        entry.getKey().isInstance(message) && entry.getValue().contains(recipient)));
         shard.trace("drop " + recipientsByType);
         undoLater(() -> network.setFilter(null));
     }

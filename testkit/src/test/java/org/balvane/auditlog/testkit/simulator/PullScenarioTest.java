@@ -20,6 +20,7 @@ import org.balvane.auditlog.consensus.message.PayloadReply;
 import org.balvane.auditlog.consensus.message.PayloadRequest;
 import org.balvane.auditlog.consensus.message.Prepare;
 import org.balvane.auditlog.consensus.message.Proposal;
+import org.balvane.auditlog.consensus.message.RangeMessage;
 import org.balvane.auditlog.consensus.message.RangeReply;
 import org.balvane.auditlog.consensus.message.RangeRequest;
 import org.balvane.auditlog.consensus.message.SnapshotReply;
@@ -111,7 +112,7 @@ class PullScenarioTest {
         MemberSet stuck = scenario.getFollowers(5);
         // They commit a few blocks above their root, but get no checkpoint for them.
         scenario.network.setFilter((_, recipient, message) -> switch (message) {
-            case CheckpointVote _, TentativeCheckpointVote _, RangeReply _ -> !stuck.contains(recipient);
+            case CheckpointVote _, TentativeCheckpointVote _, RangeMessage _ -> !stuck.contains(recipient);
             default -> true;
         });
         scenario.runFor(200);

@@ -17,11 +17,12 @@ import org.balvane.auditlog.consensus.message.Chunk;
 import org.balvane.auditlog.consensus.message.EarlyPrepare;
 import org.balvane.auditlog.consensus.message.Forward;
 import org.balvane.auditlog.consensus.message.HeaderRequest;
+import org.balvane.auditlog.consensus.message.Heartbeat;
 import org.balvane.auditlog.consensus.message.HistoryMissing;
 import org.balvane.auditlog.consensus.message.PayloadReply;
 import org.balvane.auditlog.consensus.message.Prepare;
 import org.balvane.auditlog.consensus.message.Proposal;
-import org.balvane.auditlog.consensus.message.RangeReply;
+import org.balvane.auditlog.consensus.message.RangeMessage;
 import org.balvane.auditlog.consensus.message.RecordOffer;
 import org.balvane.auditlog.consensus.message.SnapshotReply;
 import org.balvane.auditlog.consensus.message.SnapshotRequest;
@@ -62,6 +63,26 @@ class RegressionTest {
         scenario.waitUntil(() -> scenario.getTerm() > 1);
         assertThat(scenario.shard.getLeader()).isNotEqualTo(liar);
         assertThat(scenario.shard.getNewestHeader().summary().banned()).containsExactly(liar);
+    }
+
+    @Test
+    void combinedHeartbeatLiesStayDecodable() {
+        Settings settings = Scenario.createSettings(7);
+        settings.encodesMessages = true;
+        settings.liars = Scenario.findCandidates(settings, 2, settings.getFaultLimit());
+        Scenario scenario = new Scenario(settings);
+        AtomicInteger saturatedCount = new AtomicInteger();
+        scenario.network.setFilter((_, _, message) -> {
+            if (message instanceof Heartbeat heartbeat && heartbeat.sentMillis() == (1L << 62) - 1) {
+                saturatedCount.incrementAndGet();
+            }
+            return true;
+        });
+
+        scenario.shard.setLies(Set.of(Lie.FALSE_HEARTBEATS, Lie.PRETEND_FAST));
+
+        scenario.assertStableFor(30_000);
+        assertThat(saturatedCount).hasPositiveValue();
     }
 
     @Test
@@ -272,7 +293,7 @@ class RegressionTest {
                                     && tentative.checkpoint().height() > forkHeight));
             scenario.network.setFilter(
                     (sender, recipient, message) -> stopsCheckpoints.accepts(sender, recipient, message)
-                            && !(message instanceof HeaderRequest || message instanceof RangeReply));
+                            && !(message instanceof HeaderRequest || message instanceof RangeMessage));
             scenario.shard.setLies(Set.of(Lie.EQUIVOCATE, Lie.VOTE_FOR_ALL));
             scenario.runFor(300);
             scenario.network.setFilter(stopsCheckpoints);
@@ -422,7 +443,7 @@ class RegressionTest {
             long certifiedHeight = switch (message) {
                 case TentativeCheckpointVote vote -> vote.checkpoint().height();
                 case CheckpointVote vote -> vote.checkpoint().height();
-                case RangeReply reply -> reply.range().last().header().height();
+                case RangeMessage reply -> reply.range().last().header().height();
                 default -> 0;
             };
             return recipient != follower

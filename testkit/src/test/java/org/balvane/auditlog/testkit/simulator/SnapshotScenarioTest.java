@@ -12,7 +12,7 @@ import org.balvane.auditlog.consensus.Tuning;
 import org.balvane.auditlog.consensus.message.CheckpointVote;
 import org.balvane.auditlog.consensus.message.HistoryMissing;
 import org.balvane.auditlog.consensus.message.PayloadReply;
-import org.balvane.auditlog.consensus.message.RangeReply;
+import org.balvane.auditlog.consensus.message.RangeMessage;
 import org.balvane.auditlog.consensus.message.SnapshotReply;
 import org.balvane.auditlog.consensus.message.SnapshotRequest;
 import org.balvane.auditlog.consensus.message.Status;
@@ -130,7 +130,7 @@ class SnapshotScenarioTest {
             return (recipient != node.getMember() && !isShardStalled.get())
                     || !(message instanceof TentativeCheckpointVote
                             || message instanceof CheckpointVote
-                            || message instanceof RangeReply);
+                            || message instanceof RangeMessage);
         });
         scenario.runFor(1000);
         if (hasStoredDescendants) {

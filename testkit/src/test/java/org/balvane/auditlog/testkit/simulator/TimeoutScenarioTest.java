@@ -6,7 +6,7 @@ import java.util.Set;
 import java.util.stream.LongStream;
 import org.balvane.auditlog.consensus.message.Ballot;
 import org.balvane.auditlog.consensus.message.Message;
-import org.balvane.auditlog.consensus.message.RangeReply;
+import org.balvane.auditlog.consensus.message.RangeMessage;
 import org.balvane.auditlog.format.MemberSet;
 import org.balvane.auditlog.testkit.liar.Lie;
 import org.junit.jupiter.api.Test;
@@ -77,7 +77,7 @@ class TimeoutScenarioTest {
         int informed = scenario.shard.getLeader();
         int observer = scenario.getFollower();
         // Only one node learns of the checkpoints of term 2, and no later block is checkpointed.
-        scenario.network.setFilter((sender, recipient, message) -> !(message instanceof RangeReply
+        scenario.network.setFilter((sender, recipient, message) -> !(message instanceof RangeMessage
                         && sender == informed)
                 && (!isCommitVoteAfterTerm1(message) || (recipient == informed && Scenario.isCommitVote(message, 2))));
         scenario.handOver();

@@ -9,7 +9,7 @@ import org.balvane.auditlog.consensus.message.Commit;
 import org.balvane.auditlog.consensus.message.Forward;
 import org.balvane.auditlog.consensus.message.Prepare;
 import org.balvane.auditlog.consensus.message.Proposal;
-import org.balvane.auditlog.consensus.message.RangeReply;
+import org.balvane.auditlog.consensus.message.RangeMessage;
 import org.balvane.auditlog.consensus.message.Status;
 import org.balvane.auditlog.consensus.message.Suspicion;
 import org.balvane.auditlog.consensus.message.TentativeCheckpointVote;
@@ -31,7 +31,7 @@ class VotingTrapTest {
         long height = scenario.shard.getNewestHeader().height();
         scenario.network.setFilter((sender, recipient, message) -> switch (message) {
             case CheckpointVote _, TentativeCheckpointVote _ -> recipient == leader;
-            case RangeReply _ -> false;
+            case RangeMessage _ -> false;
             default -> true;
         });
         scenario.waitUntil(() -> scenario.shard.getNewestHeader().height() > height + 2);
