@@ -1,5 +1,6 @@
 package org.balvane.auditlog.consensus.mempool;
 
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -131,6 +132,7 @@ public final class Forwarder {
             }
             for (QueuedBundle queued : all) {
                 queued.sentMillis = Context.NEVER;
+                queued.isRequested = false;
                 getWindow(queued.bundle.getProducer()).unsent.add(queued);
             }
         }
@@ -177,8 +179,10 @@ public final class Forwarder {
                 if (nextSequence == queue.resentSequence) {
                     requeue(queue, nextSequence);
                 } else {
-                    long resentSequence = resend(queue, nextSequence, Long.MAX_VALUE, now - timeoutMillis);
-                    queue.resentSequence = resentSequence < 0 ? queue.resentSequence : resentSequence;
+                    for (QueuedBundle queued : selectDue(queue, nextSequence, Long.MAX_VALUE, now - timeoutMillis)) {
+                        queue.resentSequence = queued.bundle.getEndSequence();
+                        send(queued);
+                    }
                 }
             }
         });
@@ -200,14 +204,18 @@ public final class Forwarder {
         }
     }
 
+    /** Sends a bundle again at most once per leader, so requests can only double the traffic. A timeout repairs a second loss. */
     public void onForwardRequest(int sender, ForwardRequest request) {
         ProducerQueue queue = queues.get(request.producer());
-        if (queue != null && sender == votes.getLeader()) {
-            resend(
-                    queue,
-                    request.firstSequence(),
-                    request.endSequence(),
-                    context.getTimeMillis() - (isPaced() ? MAX_PACING_MILLIS : BundlePool.GAP_MILLIS));
+        if (queue == null || sender != votes.getLeader()) {
+            return;
+        }
+        long sentBeforeMillis = context.getTimeMillis() - (isPaced() ? MAX_PACING_MILLIS : BundlePool.GAP_MILLIS);
+        for (QueuedBundle queued : selectDue(queue, request.firstSequence(), request.endSequence(), sentBeforeMillis)) {
+            if (!queued.isRequested) {
+                queued.isRequested = true;
+                send(queued);
+            }
         }
     }
 
@@ -345,10 +353,11 @@ public final class Forwarder {
         }
     }
 
-    /** Returns the end of the last bundle that it sent, or -1 if none was due. */
-    private long resend(ProducerQueue queue, long firstSequence, long endSequence, long sentBeforeMillis) {
+    /** Returns the first bundles of a range that were last sent by {@code sentBeforeMillis}, up to an initial window. */
+    private List<QueuedBundle> selectDue(
+            ProducerQueue queue, long firstSequence, long endSequence, long sentBeforeMillis) {
         long byteCount = 0;
-        long resentSequence = -1;
+        List<QueuedBundle> due = new ArrayList<>();
         for (QueuedBundle queued : queue.getAfter(firstSequence)) {
             // An unsent bundle waits for the window, unless those that fill the window wait for it.
             boolean isDue = queued.sentMillis == Context.NEVER
@@ -361,10 +370,9 @@ public final class Forwarder {
                 break;
             }
             byteCount += queued.bundle.getEncodedLength();
-            resentSequence = queued.bundle.getEndSequence();
-            send(queued);
+            due.add(queued);
         }
-        return resentSequence;
+        return due;
     }
 
     private void send(QueuedBundle queued) {

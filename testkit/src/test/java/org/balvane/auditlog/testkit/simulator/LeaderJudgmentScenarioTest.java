@@ -4,10 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.balvane.auditlog.consensus.message.Chunk;
 import org.balvane.auditlog.consensus.message.ChunkReply;
 import org.balvane.auditlog.consensus.message.Escalation;
 import org.balvane.auditlog.consensus.message.Forward;
+import org.balvane.auditlog.consensus.message.ForwardRequest;
 import org.balvane.auditlog.consensus.message.HeaderReply;
 import org.balvane.auditlog.consensus.message.PayloadReply;
 import org.balvane.auditlog.consensus.message.Prepare;
@@ -123,6 +125,32 @@ class LeaderJudgmentScenarioTest {
         long replacementMillis = scenario.waitUntil(() -> scenario.shard.getLeader() != liar);
         Scenario.printMeasurement("throttling leader replaced after, ms", replacementMillis);
         assertThat(replacementMillis).isLessThan(10_000);
+    }
+
+    @Test
+    void floodOfForwardRequestsResendsEachBundleOnce() {
+        Scenario scenario = Scenario.startWithLiars(7, 1);
+        int leader = scenario.shard.getLeader();
+        int home = scenario.getFollower();
+        SimulatedNode node = scenario.shard.getNode(home);
+        Bundle bundle = signBundle(scenario, home, 0, ProducerState.INITIAL);
+        AtomicInteger forwardCount = new AtomicInteger();
+        scenario.network.setFilter((_, _, message) -> {
+            boolean isCounted = message instanceof Forward forward
+                    && forward.bundle().getProducer().equals(bundle.getProducer());
+            forwardCount.addAndGet(isCounted ? 1 : 0);
+            return !isCounted;
+        });
+        node.getReplica()
+                .submitBundle(
+                        scenario.simulation.getConsortium().issueCertificate(new ClientId(home, 7000), key), bundle);
+
+        for (int i = 0; i < 50; i++) {
+            node.receive(leader, new ForwardRequest(bundle.getProducer(), 0, Long.MAX_VALUE));
+            scenario.runFor(4);
+        }
+
+        assertThat(forwardCount).hasValue(2);
     }
 
     private Bundle signBundle(Scenario scenario, int member, int stream, ProducerState start) {
