@@ -135,6 +135,10 @@ final class Liar {
         return newestHeader;
     }
 
+    boolean isLeading() {
+        return newestHeader != null && newestHeader.leader() == self;
+    }
+
     void send(int recipient, Message message) {
         send(MemberSet.of(recipient), message);
     }
