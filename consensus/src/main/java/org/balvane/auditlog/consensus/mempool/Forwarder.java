@@ -132,7 +132,6 @@ public final class Forwarder {
             }
             for (QueuedBundle queued : all) {
                 queued.sentMillis = Context.NEVER;
-                queued.isRequested = false;
                 getWindow(queued.bundle.getProducer()).unsent.add(queued);
             }
         }
@@ -204,7 +203,7 @@ public final class Forwarder {
         }
     }
 
-    /** Sends a bundle again at most once per leader, so requests can only double the traffic. A timeout repairs a second loss. */
+    /** Sends at most as many bytes on request as it has sent unrequested, so requests can only double the traffic. */
     public void onForwardRequest(int sender, ForwardRequest request) {
         ProducerQueue queue = queues.get(request.producer());
         if (queue == null || sender != votes.getLeader()) {
@@ -212,8 +211,8 @@ public final class Forwarder {
         }
         long sentBeforeMillis = context.getTimeMillis() - (isPaced() ? MAX_PACING_MILLIS : BundlePool.GAP_MILLIS);
         for (QueuedBundle queued : selectDue(queue, request.firstSequence(), request.endSequence(), sentBeforeMillis)) {
-            if (!queued.isRequested) {
-                queued.isRequested = true;
+            if (queue.requestCreditBytes >= queued.bundle.getEncodedLength()) {
+                queue.requestCreditBytes -= queued.bundle.getEncodedLength();
                 send(queued);
             }
         }
@@ -377,15 +376,16 @@ public final class Forwarder {
 
     private void send(QueuedBundle queued) {
         Window window = getWindow(queued.bundle.getProducer());
+        ProducerQueue queue = Objects.requireNonNull(queues.get(queued.bundle.getProducer()));
         if (window.unsent.remove(queued)) {
             window.outstandingBytes += queued.bundle.getEncodedLength();
+            queue.requestCreditBytes =
+                    Math.min(queue.requestCreditBytes + queued.bundle.getEncodedLength(), window.outstandingBytes);
         }
         queued.sentMillis = context.getTimeMillis();
 
         queued.firstSentMillis = Math.min(queued.firstSentMillis, queued.sentMillis);
-        sendToLeader(
-                Objects.requireNonNull(Objects.requireNonNull(queues.get(queued.bundle.getProducer())).certificate),
-                queued.bundle);
+        sendToLeader(Objects.requireNonNull(queue.certificate), queued.bundle);
     }
 
     private void release(QueuedBundle queued) {

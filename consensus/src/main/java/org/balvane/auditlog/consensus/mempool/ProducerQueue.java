@@ -27,6 +27,9 @@ final class ProducerQueue {
     /** At a home node: the end of the bundles that the last timeout sent again. */
     long resentSequence = -1;
 
+    /** At a home node: the bytes that the leader may still request again. */
+    long requestCreditBytes;
+
     private final NavigableMap<Long, QueuedBundle> bundlesByEnd = new TreeMap<>();
     private final Consumer<QueuedBundle> onRemove;
 

@@ -11,9 +11,6 @@ final class QueuedBundle {
     /** When a home node last sent it to the current leader. */
     long sentMillis = Context.NEVER;
 
-    /** Whether the current leader has requested it. Only the first request is answered. */
-    boolean isRequested;
-
     long firstSentMillis = Long.MAX_VALUE;
 
     QueuedBundle(Bundle bundle, long queuedMillis) {
