@@ -23,6 +23,7 @@ final class AppendLink {
 
     private final ShardContext shard;
     private final NodeSelector selector;
+    private final Standby standby;
     private final Runnable onConnected;
     private final BiConsumer<Long, Response> onMessage;
     private @Nullable NodeConnection connection;
@@ -38,6 +39,7 @@ final class AppendLink {
     AppendLink(ShardContext shard, Runnable onConnected, BiConsumer<Long, Response> onMessage) {
         this.shard = shard;
         this.selector = shard.getSelector();
+        this.standby = new Standby(shard);
         this.onConnected = onConnected;
         this.onMessage = onMessage;
     }
@@ -45,6 +47,23 @@ final class AppendLink {
     @Nullable
     NodeConnection getConnection() {
         return connection;
+    }
+
+    /** Returns the connection that follows the current one after a failure, if it is open already. */
+    @Nullable
+    NodeConnection findStandby() {
+        NodeConnection found = standby.findConnection();
+        if (found != null && connection != null && found.getMember() == connection.getMember()) {
+            found.close();
+            return null;
+        }
+        return found;
+    }
+
+    void replaceStandby() {
+        if (connection != null) {
+            standby.dialOther(connection.getMember(), true);
+        }
     }
 
     /** Returns when the connection opened or last delivered a receipt. */
@@ -77,6 +96,9 @@ final class AppendLink {
         consecutiveFailureCount = 0;
         progressMillis = Futures.getTimeMillis();
         lastProblem = null;
+        if (connection != null) {
+            standby.maintainConnection(connection.getMember());
+        }
         if (connection != null && progressMillis - connectedMillis >= FAILURE_RESET_MILLIS) {
             selector.recordSuccess(connection.getMember());
         }
@@ -142,13 +164,14 @@ final class AppendLink {
                     shard.getShard(),
                     problem.getMessage());
         }
+        LOG.debug("leaving member {} in shard {}: {}", connection.getMember(), shard.getShard(), problem.getMessage());
         selector.recordFailure(connection.getMember(), failure);
         consecutiveFailureCount++;
         recordProblem(problem);
         disconnect();
     }
 
-    /** Moves back to the home node if it is no longer avoided and says that it takes appends. */
+    /** Moves back to the home node if it is no longer avoided, takes appends and has caught up. */
     void probeHome() {
         int home = selector.getHome();
         if (connection == null || connection.getMember() == home || probingHome || selector.isAvoided(home)) {
@@ -174,13 +197,17 @@ final class AppendLink {
 
     void close() {
         closed = true;
+        standby.close();
         disconnect();
     }
 
     private CompletableFuture<NodeConnection> connectToCandidate() {
+        NodeConnection ready = selector.isAvoided(selector.getHome()) || probingHome ? standby.takeConnection() : null;
+        CompletableFuture<NodeConnection> candidate =
+                ready == null ? selector.connect() : CompletableFuture.completedFuture(ready);
         return consecutiveFailureCount < PROBING_FAILURE_COUNT
-                ? selector.connect()
-                : selector.connect().thenCompose(opened -> AvailabilityProbe.start(shard, opened));
+                ? candidate
+                : candidate.thenCompose(opened -> AvailabilityProbe.start(shard, opened));
     }
 
     private void adopt(NodeConnection opened) {
@@ -189,6 +216,11 @@ final class AppendLink {
             return;
         }
         disconnect();
+        LOG.debug(
+                "appending to member {} in shard {}; its handshake took {} ms",
+                opened.getMember(),
+                shard.getShard(),
+                opened.getHandshakeMillis());
         connection = opened;
         connectedMillis = Futures.getTimeMillis();
         progressMillis = connectedMillis;

@@ -67,6 +67,7 @@ final class AppendPipeline {
     private final SendWindow window = new SendWindow(Futures::getTimeMillis);
     private final AppendLink link;
     private final StallDetector stallDetector;
+    private final Hedger hedger;
     private @Nullable SignedSequence sequence;
     private @Nullable CompletableFuture<ProducerState> stateQuery;
     private MemberSet rejectingMembers = MemberSet.EMPTY;
@@ -86,6 +87,7 @@ final class AppendPipeline {
         this.bufferBytes = new Semaphore(shard.getOptions().maxBufferedBytes(), true);
         this.link = new AppendLink(shard, this::resendAll, this::handleMessage);
         this.stallDetector = new StallDetector(shard, link);
+        this.hedger = new Hedger(shard, link, window);
         if (start != null) {
             startSequence(start);
         }
@@ -230,6 +232,7 @@ final class AppendPipeline {
     private void sendBundle(NodeConnection connection, SignedSequence current, SignedBundle signed) {
         signed.requestId = connection.send(new Request.Append(credential.certificate(), current.trimSaved(signed)));
         window.add(signed);
+        hedger.startTimer();
     }
 
     private void handleMessage(long requestId, Response message) {
@@ -269,6 +272,7 @@ final class AppendPipeline {
                         stallDetector.recordSaved(
                                 pending.getBufferedBytes(),
                                 certified.checkpoint().treeSize());
+                        hedger.recordSaved(pending.entry.getEncodedLength());
                         pending.future.complete(Objects.requireNonNull(pending.saved));
                     },
                     window::removeSaved);

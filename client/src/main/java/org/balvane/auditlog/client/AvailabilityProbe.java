@@ -2,6 +2,7 @@ package org.balvane.auditlog.client;
 
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
+import org.balvane.auditlog.format.CertifiedCheckpoint;
 import org.balvane.auditlog.transport.api.NodeStatus;
 import org.balvane.auditlog.transport.api.Request;
 
@@ -10,9 +11,12 @@ final class AvailabilityProbe {
     /** Below the timeout of a call, so that a silent node costs no more time than a stalling one. */
     private static final long ANSWER_TIMEOUT_MILLIS = 2_000;
 
+    private static final long POLL_INTERVAL_MILLIS = 100;
+
     private final ShardContext shard;
     private final NodeConnection connection;
     private final CompletableFuture<NodeConnection> result = new CompletableFuture<>();
+    private boolean isBehind;
 
     private AvailabilityProbe(ShardContext shard, NodeConnection connection) {
         this.shard = shard;
@@ -21,7 +25,8 @@ final class AvailabilityProbe {
 
     /**
      * Yields {@code connection} if its node says that it takes appends. Otherwise closes the connection, has the selector
-     * avoid the node, and fails. It asks once, because the node may be on the minority side of a split.
+     * avoid the node, and fails. A refusal is final, because the node may be on the minority side of a split. A node
+     * that has just resumed does not know yet that it is behind, so it is asked until it has reached this client's newest checkpoint.
      */
     static CompletableFuture<NodeConnection> start(ShardContext shard, NodeConnection connection) {
         AvailabilityProbe probe = new AvailabilityProbe(shard, connection);
@@ -29,20 +34,26 @@ final class AvailabilityProbe {
         shard.schedule(
                 ANSWER_TIMEOUT_MILLIS,
                 () -> probe.fail(
-                        NodeSelector.Failure.STALLED,
-                        new IOException("member " + connection.getMember() + " did not report its status")));
+                        probe.isBehind ? NodeSelector.Failure.UNREACHABLE : NodeSelector.Failure.STALLED,
+                        new IOException("member " + connection.getMember()
+                                + (probe.isBehind ? " is behind its shard" : " did not report its status"))));
         return probe.result;
     }
 
     private void requestStatus() {
+        CertifiedCheckpoint newest = shard.getVerified().getNewestCheckpoint(shard.getShard());
         shard.handle(
                 connection.call(new Request.GetStatus(), NodeStatus.class),
-                this::handleStatus,
+                status -> handleStatus(
+                        status, newest == null ? 0 : newest.checkpoint().height()),
                 error -> fail(NodeSelector.Failure.classify(error), error));
     }
 
-    private void handleStatus(NodeStatus status) {
-        if (status.available()) {
+    private void handleStatus(NodeStatus status, long knownHeight) {
+        isBehind = status.available() && status.getCheckpointHeight() < knownHeight;
+        if (isBehind) {
+            shard.schedule(POLL_INTERVAL_MILLIS, this::requestStatus);
+        } else if (status.available()) {
             result.complete(connection);
         } else {
             fail(

@@ -59,6 +59,17 @@ final class SendWindow {
         return steadyDelayMillis;
     }
 
+    /** Returns how long the oldest bundle should take. One that was resent comes with a backlog, so it gets as long as it had waited. */
+    long getExpectedDelayMillis() {
+        return sent.isEmpty()
+                ? steadyDelayMillis
+                : Math.max(steadyDelayMillis, sent.getFirst().sentMillis - sent.getFirst().signedMillis);
+    }
+
+    long getSentBytes() {
+        return sentBytes;
+    }
+
     void add(SignedBundle signed) {
         signed.sentMillis = clock.getAsLong();
         signed.precedingBytes = sentBytes;

@@ -1,6 +1,5 @@
 package org.balvane.auditlog.client;
 
-import org.balvane.auditlog.format.CertifiedHeader;
 import org.balvane.auditlog.transport.api.NodeStatus;
 import org.balvane.auditlog.transport.api.Request;
 
@@ -12,7 +11,7 @@ final class StallDetector {
     private static final long TIMEOUT_MILLIS = 2_000;
 
     /** A working shard adds a checkpoint within this time, even when it is idle. */
-    private static final long POLL_INTERVAL_MILLIS = 750;
+    static final long POLL_INTERVAL_MILLIS = 750;
 
     /** A status is unproven, so it explains a wait only up to this length. */
     private static final long MAX_EXPLAINED_MILLIS = 6_500;
@@ -58,8 +57,7 @@ final class StallDetector {
     }
 
     private void recordStatus(NodeStatus status) {
-        CertifiedHeader checkpoint = status.checkpoint();
-        long height = checkpoint == null ? 0 : checkpoint.header().height();
+        long height = status.getCheckpointHeight();
         if (status.available() && height == polledHeight) {
             shardPausedMillis = Futures.getTimeMillis();
         }

@@ -79,6 +79,11 @@ public record NodeStatus(
                 decoder.getRemainingLength() == 0 ? null : Response.readText(decoder));
     }
 
+    /** Returns the height of {@code checkpoint}, or 0 if there is none. */
+    public long getCheckpointHeight() {
+        return checkpoint == null ? 0 : checkpoint.header().height();
+    }
+
     @Override
     public void writeTo(Encoder encoder) {
         encoder.writeBoolean(recovered)

@@ -1,0 +1,126 @@
+package org.balvane.auditlog.client;
+
+import java.io.IOException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import org.balvane.auditlog.transport.api.NodeStatus;
+import org.balvane.auditlog.transport.api.Request;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sends late bundles to the {@link Standby} node. Lateness alone is no reason, since an overload or a leader change delays
+ * every node alike. So it first asks both nodes for their status, and hedges only if the standby works and the active
+ * node does not (journal/hedged-appends.md). Confined to the shard's event loop.
+ */
+final class Hedger {
+    /** A shorter receipt time counts as this, so that a garbage collection on a fast network causes no hedge. */
+    private static final long MIN_RECEIPT_MILLIS = 100;
+
+    /** One node's status request. {@code previousHeight} is from its answer before, or -1. */
+    private record Probe(NodeConnection node, CompletableFuture<NodeStatus> answer, long previousHeight) {
+        /** Returns a new probe of {@code node}, or {@code previous} while that is unanswered. */
+        static Probe sendNext(NodeConnection node, @Nullable Probe previous) {
+            boolean isSameNode = previous != null && previous.node.equals(node);
+            if (previous != null && isSameNode && !previous.answer.isDone()) {
+                return previous;
+            }
+            long height = previous != null && isSameNode && previous.isAvailable() ? previous.getHeight() : -1;
+            return new Probe(node, node.call(new Request.GetStatus(), NodeStatus.class), height);
+        }
+
+        boolean isAvailable() {
+            return answer.state() == Future.State.SUCCESS && answer.resultNow().available();
+        }
+
+        long getHeight() {
+            return answer.resultNow().getCheckpointHeight();
+        }
+    }
+
+    private final ShardContext shard;
+    private final AppendLink link;
+    private final SendWindow window;
+    private final HedgeBudget budget = new HedgeBudget();
+    private @Nullable Probe activeProbe;
+    private @Nullable Probe standbyProbe;
+    private boolean isTimerRunning;
+
+    Hedger(ShardContext shard, AppendLink link, SendWindow window) {
+        this.shard = shard;
+        this.link = link;
+        this.window = window;
+    }
+
+    void recordSaved(long byteCount) {
+        budget.recordSaved(byteCount);
+    }
+
+    /** Watches the window until it is empty. */
+    void startTimer() {
+        if (!isTimerRunning) {
+            isTimerRunning = true;
+            shard.schedule(MIN_RECEIPT_MILLIS, this::checkWindow);
+        }
+    }
+
+    private void checkWindow() {
+        NodeConnection active = link.getConnection();
+        long receiptMillis = Math.max(MIN_RECEIPT_MILLIS, window.getExpectedDelayMillis());
+        long remainingMillis = Math.max(
+                receiptMillis * 3 / 2 - window.getWaitedMillis(),
+                link.getProgressMillis() + receiptMillis / 2 - Futures.getTimeMillis());
+        if (active == null || remainingMillis > 0) {
+            activeProbe = null;
+            standbyProbe = null;
+            isTimerRunning = active != null && window.getSentBytes() > 0;
+            if (isTimerRunning) {
+                shard.schedule(Math.min(remainingMillis, MIN_RECEIPT_MILLIS), this::checkWindow);
+            }
+            return;
+        }
+        // The first probes have half a receipt time for their answers, and a long outage costs few more.
+        shard.schedule(Math.min(window.getWaitedMillis() / 3, StallDetector.POLL_INTERVAL_MILLIS), this::checkWindow);
+        if (budget.allowsHedge(window.getSentBytes())) {
+            compareNodes(active);
+        }
+    }
+
+    private void compareNodes(NodeConnection active) {
+        NodeConnection standby = link.findStandby();
+        if (activeProbe != null
+                && standbyProbe != null
+                && activeProbe.node().equals(active)
+                && standbyProbe.node().equals(standby)
+                && isStandbyBetter(activeProbe, standbyProbe)) {
+            budget.recordHedge(window.getSentBytes());
+            link.failOver(
+                    NodeSelector.Failure.UNREACHABLE,
+                    new IOException(
+                            "member " + active.getMember() + " is silent or behind its shard, and a bundle has waited "
+                                    + window.getWaitedMillis() + " ms"));
+            link.connect();
+        } else {
+            if (standby == null || (isUnanswered(standbyProbe, standby) && isUnanswered(activeProbe, active))) {
+                // Near nodes tend to fail together.
+                link.replaceStandby();
+            }
+            activeProbe = Probe.sendNext(active, activeProbe);
+            standbyProbe = standby == null ? null : Probe.sendNext(standby, standbyProbe);
+        }
+    }
+
+    private static boolean isUnanswered(@Nullable Probe probe, NodeConnection node) {
+        return probe != null && probe.node().equals(node) && !probe.answer().isDone();
+    }
+
+    private static boolean isStandbyBetter(Probe active, Probe standby) {
+        if (!standby.isAvailable()) {
+            return false;
+        }
+        // Healthy nodes differ by a checkpoint, so the active one must have missed two without reaching any.
+        return !active.isAvailable()
+                || (active.getHeight() == active.previousHeight()
+                        && active.getHeight() < standby.previousHeight()
+                        && standby.previousHeight() < standby.getHeight());
+    }
+}
