@@ -1,0 +1,97 @@
+package org.balvane.auditlog.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.balvane.auditlog.transport.TestNetwork;
+import org.balvane.auditlog.transport.api.NodeStatus;
+import org.balvane.auditlog.transport.api.RefusalReason;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Receipts are late but arrive before the stall timeout, so only a hedge sends a bundle to a second node. */
+final class HedgingTest extends ClientTestBase {
+    @BeforeEach
+    void delayReceipts() throws Exception {
+        client.prepareAppends().get();
+        shard.receiptDelayMillis = 1700;
+    }
+
+    /** Appends one entry while another producer's entries keep the shard's height rising. */
+    private void appendToAdvancingShard() throws Exception {
+        CompletableFuture<SavedEntry> result = client.append(createEntry("a"));
+        while (!result.isDone()) {
+            shard.addEntries(OTHER_PRODUCER, createEntries("other"));
+            Thread.sleep(20);
+        }
+        assertThat(shard.getTexts())
+                .containsOnlyOnce("a")
+                .element((int) result.get().getIndex())
+                .isEqualTo("a");
+    }
+
+    /** Makes the home node repeat its next status, and returns the count of its answers. */
+    private AtomicInteger freezeHomeStatus() {
+        AtomicInteger answerCount = new AtomicInteger();
+        CompletableFuture<NodeStatus> first = new CompletableFuture<>();
+        setLie(0, NodeStatus.class, status -> {
+            answerCount.incrementAndGet();
+            first.complete(status);
+            return first.join();
+        });
+        return answerCount;
+    }
+
+    @Test
+    void silentNodeIsHedgedOnce() throws Exception {
+        setLie(0, NodeStatus.class, _ -> null);
+        appendToAdvancingShard();
+        assertThat(shard.appendTargets).hasSize(2).containsOnlyOnce(0);
+    }
+
+    @Test
+    void nodeThatMissesCheckpointsIsHedgedAndUnusedUntilItHasCaughtUp() throws Exception {
+        AtomicInteger answerCount = freezeHomeStatus();
+        appendToAdvancingShard();
+        assertThat(shard.appendTargets).hasSize(2);
+
+        shard.receiptDelayMillis = 0;
+        answerCount.set(0);
+        TestNetwork.waitUntil("the home node has answered three more probes", () -> {
+            client.append(createEntry("b")).get();
+            assertThat(shard.appendTargets).containsOnlyOnce(0);
+            return answerCount.get() >= 3;
+        });
+        shard.lies.clear();
+        TestNetwork.waitUntil("the home node gets a bundle", () -> {
+            client.append(createEntry("c")).get();
+            return shard.appendTargets.getLast() == 0;
+        });
+    }
+
+    @Test
+    void overloadedShardCausesNoHedge() throws Exception {
+        appendToAdvancingShard();
+        assertThat(shard.appendTargets).containsExactly(0);
+    }
+
+    @Test
+    void pausedShardCausesNoHedgeAndFewProbes() throws Exception {
+        AtomicInteger answerCount = freezeHomeStatus();
+        client.append(createEntry("a")).get();
+        assertThat(shard.appendTargets).containsExactly(0);
+        assertThat(answerCount).hasValueLessThan(15);
+    }
+
+    @Test
+    void unavailableStandbyGetsNoHedge() throws Exception {
+        setLie(0, NodeStatus.class, _ -> null);
+        for (int member = 1; member < MockShard.MEMBER_COUNT; member++) {
+            shard.refusals.put(member, Optional.of(RefusalReason.UNAVAILABLE));
+        }
+        appendToAdvancingShard();
+        assertThat(shard.appendTargets).containsExactly(0);
+    }
+}
