@@ -120,6 +120,11 @@ public final class AuditLogClient implements AutoCloseable {
         return shards.size();
     }
 
+    /** Returns how often this client's producers have sent late bundles to a second node. */
+    public long getHedgeCount() {
+        return shards.stream().mapToLong(ShardContext::getHedgeCount).sum();
+    }
+
     public int computeShard(Bytes key) {
         return shards.getFirst().computeShard(key);
     }

@@ -93,6 +93,7 @@ final class Hedger {
                 && standbyProbe.node().equals(standby)
                 && isStandbyBetter(activeProbe, standbyProbe)) {
             budget.recordHedge(window.getSentBytes());
+            shard.recordHedge();
             link.failOver(
                     NodeSelector.Failure.UNREACHABLE,
                     new IOException(

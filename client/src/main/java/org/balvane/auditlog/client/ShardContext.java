@@ -4,6 +4,7 @@ import io.netty.channel.EventLoop;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.Configuration;
@@ -25,6 +26,7 @@ final class ShardContext {
     private final VerifiedState verified;
     private final Endpoint endpoint;
     private final NodeSelector selector;
+    private final LongAdder hedgeCount = new LongAdder();
 
     /** Supplies the member and shard counts, which never change. */
     private final Configuration genesis;
@@ -76,6 +78,14 @@ final class ShardContext {
 
     NodeSelector getSelector() {
         return selector;
+    }
+
+    void recordHedge() {
+        hedgeCount.increment();
+    }
+
+    long getHedgeCount() {
+        return hedgeCount.sum();
     }
 
     EventLoop getLoop() {

@@ -93,6 +93,7 @@ public final class Gateway {
         earlierProducers.deleteUnusedCredentials();
         GatewayMetrics metrics =
                 new GatewayMetrics(files, receipts, Map.of("http", requestSpool, "sources", sourceSpool));
+        metrics.addCounter("hedges", "Times that late bundles were sent to a second node", client::getHedgeCount);
         sources = new Sources(files, sourceSpool, metrics, supervisor);
         supervisor.start("discontinuity", () -> {
             CompletableFuture.anyOf(requestSpool.awaitDiscontinuity(), sourceSpool.awaitDiscontinuity())

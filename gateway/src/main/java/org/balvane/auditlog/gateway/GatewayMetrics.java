@@ -34,11 +34,7 @@ public final class GatewayMetrics {
             createGauge("source_lasting_problems", "Unreadable files and refused senders at present", "source");
 
     GatewayMetrics(GatewayFiles files, ReceiptStore receipts, Map<String, Spool> spools) {
-        CounterWithCallback.builder()
-                .name(PREFIX + "receipts")
-                .help("Receipts verified and stored")
-                .callback(callback -> callback.call((double) receipts.getStoredCount()))
-                .register(registry);
+        addCounter("receipts", "Receipts verified and stored", receipts::getStoredCount);
         addSpoolGauge(
                 "spool_bytes", "Spooled entries without a receipt", spools, spool -> (double) spool.getByteCount());
         addSpoolGauge("spool_limit_bytes", "The spool's capacity", spools, spool -> (double) spool.getMaxBytes());
@@ -53,6 +49,14 @@ public final class GatewayMetrics {
                 () -> files.getDataDirectory().toFile().getUsableSpace());
         ProcessMetrics.builder().register(registry);
         JvmMemoryMetrics.builder().register(registry);
+    }
+
+    void addCounter(String name, String help, LongSupplier value) {
+        CounterWithCallback.builder()
+                .name(PREFIX + name)
+                .help(help)
+                .callback(callback -> callback.call((double) value.getAsLong()))
+                .register(registry);
     }
 
     public void addGauge(String name, String help, LongSupplier value) {
