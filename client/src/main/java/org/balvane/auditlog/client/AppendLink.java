@@ -216,11 +216,7 @@ final class AppendLink {
             return;
         }
         disconnect();
-        LOG.debug(
-                "appending to member {} in shard {}; its handshake took {} ms",
-                opened.getMember(),
-                shard.getShard(),
-                opened.getHandshakeMillis());
+        LOG.debug("appending to member {} in shard {}", opened.getMember(), shard.getShard());
         connection = opened;
         connectedMillis = Futures.getTimeMillis();
         progressMillis = connectedMillis;

@@ -67,7 +67,7 @@ final class Hedger {
         NodeConnection active = link.getConnection();
         long receiptMillis = Math.max(MIN_RECEIPT_MILLIS, window.getExpectedDelayMillis());
         long remainingMillis = Math.max(
-                receiptMillis * 3 / 2 - window.getWaitedMillis(),
+                receiptMillis * 5 / 4 - window.getWaitedMillis(),
                 link.getProgressMillis() + receiptMillis / 2 - Futures.getTimeMillis());
         if (active == null || remainingMillis > 0) {
             activeProbe = null;
@@ -78,7 +78,7 @@ final class Hedger {
             }
             return;
         }
-        // The first probes have half a receipt time for their answers, and a long outage costs few more.
+        // The first probes have about half a receipt time for their answers, and a long outage costs few more.
         shard.schedule(Math.min(window.getWaitedMillis() / 3, StallDetector.POLL_INTERVAL_MILLIS), this::checkWindow);
         if (budget.allowsHedge(window.getSentBytes())) {
             compareNodes(active);
@@ -96,9 +96,9 @@ final class Hedger {
             shard.recordHedge();
             link.failOver(
                     NodeSelector.Failure.UNREACHABLE,
-                    new IOException(
-                            "member " + active.getMember() + " is silent or behind its shard, and a bundle has waited "
-                                    + window.getWaitedMillis() + " ms"));
+                    new IOException("member " + active.getMember()
+                            + (activeProbe.answer().isDone() ? " is unavailable or behind its shard" : " is silent")
+                            + ", and a bundle has waited " + window.getWaitedMillis() + " ms"));
             link.connect();
         } else {
             if (standby == null || (isUnanswered(standbyProbe, standby) && isUnanswered(activeProbe, active))) {

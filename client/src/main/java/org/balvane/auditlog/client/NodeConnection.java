@@ -38,8 +38,6 @@ final class NodeConnection implements ConnectionHandler {
     private @Nullable Connection connection;
     private BiConsumer<Long, Response> onMessage = (_, _) -> {};
     private Consumer<Throwable> onClose = _ -> {};
-    private final long dialedMillis = Futures.getTimeMillis();
-    private long handshakeMillis;
     private long lastRequestId;
     private volatile @Nullable Exception closeCause;
 
@@ -50,7 +48,6 @@ final class NodeConnection implements ConnectionHandler {
 
     NodeConnection open(Connection established) {
         connection = established;
-        handshakeMillis = Futures.getTimeMillis() - dialedMillis;
         send(new Request.WatchConfigurations(
                 shard.getVerified().getConfigurations().getEpoch()));
         shard.schedule(SILENCE_CHECK_MILLIS, this::checkTimeouts);
@@ -59,10 +56,6 @@ final class NodeConnection implements ConnectionHandler {
 
     int getMember() {
         return member;
-    }
-
-    long getHandshakeMillis() {
-        return handshakeMillis;
     }
 
     boolean isOpen() {

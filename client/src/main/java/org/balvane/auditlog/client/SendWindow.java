@@ -22,6 +22,7 @@ final class SendWindow {
     private static final long MAX_DELAY_STEP_MILLIS = 100;
 
     private final Deque<SignedBundle> sent = new ArrayDeque<>();
+    private final WindowedMax recentDelayMillis = new WindowedMax(MAX_QUEUE_MILLIS);
     private final LongSupplier clock;
     private long sentBytes;
     private long limitBytes = INITIAL_LIMIT_BYTES;
@@ -59,11 +60,14 @@ final class SendWindow {
         return steadyDelayMillis;
     }
 
-    /** Returns how long the oldest bundle should take. One that was resent comes with a backlog, so it gets as long as it had waited. */
+    /**
+     * Returns the longest delay of a recent receipt, which rises with the jitter of a busy shard. If the oldest bundle was
+     * resent, it comes with a backlog, so it gets at least as long as it had waited.
+     */
     long getExpectedDelayMillis() {
-        return sent.isEmpty()
-                ? steadyDelayMillis
-                : Math.max(steadyDelayMillis, sent.getFirst().sentMillis - sent.getFirst().signedMillis);
+        return Math.max(
+                recentDelayMillis.getMax(),
+                sent.isEmpty() ? 0 : sent.getFirst().sentMillis - sent.getFirst().signedMillis);
     }
 
     long getSentBytes() {
@@ -85,6 +89,7 @@ final class SendWindow {
             steadyDelayMillis =
                     Math.min(delayMillis, steadyDelayMillis + Math.clamp(now - savedMillis, 0, MAX_DELAY_STEP_MILLIS));
             savedMillis = now;
+            recentDelayMillis.recordSample(now, delayMillis);
             if (delayMillis < baseDelayMillis
                     || (limitBytes <= 2 * MIN_LIMIT_BYTES && signed.precedingBytes < MIN_LIMIT_BYTES)) {
                 baseDelayMillis = delayMillis;

@@ -1,6 +1,8 @@
 package org.balvane.auditlog.client;
 
 import org.balvane.auditlog.format.MemberSet;
+import org.balvane.auditlog.transport.api.NodeStatus;
+import org.balvane.auditlog.transport.api.Request;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,11 +13,12 @@ final class Standby {
     /** Also the delay of the first dial, which a short command therefore never makes. */
     private static final long DIAL_INTERVAL_MILLIS = 1_000;
 
-    /** The fastest of this many dials is kept. Each is a race of several nodes. */
+    /** The node with the shortest round trip of this many dials is kept. Each is a race of several nodes. */
     private static final int COMPARED_DIAL_COUNT = 5;
 
     private final ShardContext shard;
     private @Nullable NodeConnection connection;
+    private long roundTripMillis;
     private long dialedMillis = Futures.getTimeMillis();
     private int dialCount;
     private boolean isDialing;
@@ -64,14 +67,34 @@ final class Standby {
         shard.handle(
                 shard.getSelector()
                         .connectToOther(excluded.with(shard.getSelector().getHome())),
-                opened -> {
-                    isDialing = false;
-                    if (isReplacement) {
-                        discardConnection();
-                    }
-                    keepNearer(opened);
-                },
+                opened -> measureRoundTrip(opened, isReplacement),
                 _ -> isDialing = false);
+    }
+
+    /** The duration of the handshake would not do: it is mostly processor time. */
+    private void measureRoundTrip(NodeConnection opened, boolean isReplacement) {
+        long sentMillis = Futures.getTimeMillis();
+        shard.handle(
+                opened.call(new Request.GetStatus(), NodeStatus.class),
+                status -> {
+                    isDialing = false;
+                    long measuredMillis = Futures.getTimeMillis() - sentMillis;
+                    if (isClosed
+                            || !status.available()
+                            || (!isReplacement && findConnection() != null && roundTripMillis <= measuredMillis)) {
+                        opened.close();
+                        return;
+                    }
+                    if (connection != null) {
+                        connection.close();
+                    }
+                    connection = opened;
+                    roundTripMillis = measuredMillis;
+                },
+                _ -> {
+                    isDialing = false;
+                    opened.close();
+                });
     }
 
     private void discardConnection() {
@@ -85,18 +108,5 @@ final class Standby {
     void close() {
         isClosed = true;
         discardConnection();
-    }
-
-    /** Keeps the nearer of {@code opened} and the present connection, and closes the other. */
-    private void keepNearer(NodeConnection opened) {
-        NodeConnection present = findConnection();
-        if (isClosed || (present != null && present.getHandshakeMillis() <= opened.getHandshakeMillis())) {
-            opened.close();
-            return;
-        }
-        connection = opened;
-        if (present != null) {
-            present.close();
-        }
     }
 }

@@ -8,7 +8,9 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutionException;
@@ -168,8 +170,16 @@ final class AppendTest extends ClientTestBase {
         client = shard.openClient(SHORT_TIMEOUT);
         client.prepareAppends().get();
         setRefusalOnAllNodes(Optional.of(RefusalReason.UNAVAILABLE));
+        Set<Integer> probedMembers = ConcurrentHashMap.newKeySet();
+        IntStream.range(0, MockShard.MEMBER_COUNT)
+                .forEach(member -> setLie(member, NodeStatus.class, status -> {
+                    probedMembers.add(member);
+                    return status;
+                }));
         var _ = client.append(createEntry("a"));
-        TestNetwork.waitUntil("two nodes have refused", () -> shard.appendTargets.size() >= 2);
+        TestNetwork.waitUntil(
+                "the client has received two refusals and probes all nodes",
+                () -> probedMembers.size() == MockShard.MEMBER_COUNT);
 
         AppendException failure = awaitFailure(client.append(createEntry("b")));
 

@@ -92,7 +92,9 @@ final class HedgingIT {
         cluster.waitUntilReady(cluster.getNodes(), Duration.ofMinutes(2));
         if (getLeader() == HOME) {
             Auditlog.runSuccessfully(
-                    "handover", "--client", cluster.getDirectory().getMember(HOME).getOperatorFile());
+                    "handover",
+                    "--client",
+                    cluster.getDirectory().getMember(HOME).getOperatorFile());
         }
         for (int member = 0; member < MEMBER_COUNT; member++) {
             AuditLogClient client = clients.getClient(member);
