@@ -186,7 +186,7 @@ public final class Replica {
         records = new RecordPool(context, tree, votes, inclusion);
         convictions = new Convictions(context, tree, votes, records::publish);
         equivocations = new EquivocationDetector(context, tree, convictions);
-        equivocations.loadHeaders(stored.retainedHeaders());
+        equivocations.loadHeaders(stored.retainedHeaders(), votes.get().earlyHeaders());
         headers = new HeaderRegistry(context, convictions, equivocations);
         server = new BlockServer(context, peers, tree, headers, uplink::hasRoom, timeouts::getTransferMillis);
         status = new StatusExchange(context, timeouts, peers, tree, votes, head, server);

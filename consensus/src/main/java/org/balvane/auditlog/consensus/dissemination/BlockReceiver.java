@@ -203,7 +203,7 @@ public final class BlockReceiver implements BlockTree.Observer {
             }
             return null;
         }
-        return isAuthentic(sender, signedHeader) ? headers.register(signedHeader) : null;
+        return isAuthentic(sender, signedHeader) ? headers.register(sender, signedHeader) : null;
     }
 
     private boolean isAuthentic(int sender, SignedHeader signedHeader) {

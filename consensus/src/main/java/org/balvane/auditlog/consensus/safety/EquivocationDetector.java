@@ -1,15 +1,19 @@
 package org.balvane.auditlog.consensus.safety;
 
-import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.LinkedHashMap;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.balvane.auditlog.consensus.message.HeaderOffer;
 import org.balvane.auditlog.consensus.runtime.Context;
+import org.balvane.auditlog.consensus.safety.ComparisonQueue.Cause;
+import org.balvane.auditlog.consensus.safety.TermIndex.Outcome;
+import org.balvane.auditlog.consensus.safety.TermIndex.Verdict;
 import org.balvane.auditlog.format.Block;
 import org.balvane.auditlog.format.BlockHeader;
 import org.balvane.auditlog.format.Evidence;
+import org.balvane.auditlog.format.Hash;
 import org.balvane.auditlog.format.HeaderIndex;
 import org.balvane.auditlog.format.MemberSet;
 import org.balvane.auditlog.format.RetainedHeaders;
@@ -17,56 +21,70 @@ import org.balvane.auditlog.format.SignedHeader;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Brings conflicting headers together however far apart they arrived. It keeps each header until it is committed, on
- * disk too. Once the log has passed a header without it, the header is compared with the log and offered to all peers,
- * which do the same (journal/late-evidence.md).
+ * Brings conflicting headers together however far apart they arrived. Every header is compared with the log: at once
+ * if the {@link TermIndex} decides, and otherwise from the {@link ComparisonQueue}. One that the log has passed without
+ * a conflict is retained and offered to all peers, which may hold the other half (journal/late-evidence.md).
  */
 public final class EquivocationDetector {
+    /** This bounds the traffic that any number of headers can cause. */
+    static final long OFFER_INTERVAL_MILLIS = 500;
 
-    /** These two bound the traffic and the disk reads that any number of headers can cause. */
-    private static final long OFFER_INTERVAL_MILLIS = 500;
+    /** The time between two offers of one header doubles from 1 s up to 18 hours. */
+    private static final int MAX_REPEAT_DOUBLING_COUNT = 17;
 
-    private static final long READ_INTERVAL_MILLIS = 100;
+    /** Reads and writes are each outstanding for one part in this many of the time. */
+    private static final int DISK_TIME_DIVISOR = 10;
 
-    /** The time between two offers of one header doubles from this, up to 18 hours. */
-    private static final long FIRST_REPEAT_MILLIS = 2000;
-
-    private static final int MAX_REPEAT_DOUBLING_COUNT = 15;
-
-    private static final Comparator<UncommittedHeaders.Item> OFFER_ORDER =
-            Comparator.<UncommittedHeaders.Item, Boolean>comparing(item -> !item.isProposed)
-                    .thenComparingInt(item -> item.offerCount);
+    private static final Comparator<HeldHeader> OFFER_ORDER = Comparator.<HeldHeader, Boolean>comparing(
+                    held -> !held.isProposed)
+            .thenComparingInt(held -> held.offerCount)
+            .thenComparing(held -> held.isComparedWithLog)
+            .thenComparingLong(held -> held.sequence);
 
     private final Context context;
     private final BlockTree tree;
     private final Convictions convictions;
-    private final UncommittedHeaders headers = new UncommittedHeaders();
-
-    /** At most one search for each member, this node included; they take turns. */
-    private final LinkedHashMap<Integer, LogSearch> searchesByRequester = new LinkedHashMap<>();
-
-    private RetainedHeaders written = RetainedHeaders.EMPTY;
-    private long nextWriteMillis = Context.NEVER;
+    private final ProposedHeaders proposed = new ProposedHeaders();
+    private final ComparisonQueue queue;
+    private final TermIndex terms;
+    private final HeaderWriter writer;
+    private long nextSequence;
     private long nextOfferMillis = Context.NEVER;
-    private long nextReadMillis = Context.NEVER;
+
+    /** Whether a read, or the pause after it, is in progress. */
+    private boolean isReading;
 
     public EquivocationDetector(Context context, BlockTree tree, Convictions convictions) {
         this.context = context;
         this.tree = tree;
         this.convictions = convictions;
+        int capacity = context.getCommittee().getMemberCount() * BlockTree.MAX_PROPOSAL_DEPTH;
+        queue = new ComparisonQueue(capacity);
+        terms = new TermIndex(capacity);
+        writer = new HeaderWriter(context, tree, this::streamHeaders);
+        terms.add(tree.getRoot().getHeader(), null);
     }
 
-    public void loadHeaders(RetainedHeaders stored) {
-        written = stored;
-        stored.proposed().forEach(signed -> headers.add(signed, true));
-        stored.relayed().forEach(signed -> headers.add(signed, false));
+    /** {@code earlyHeaders} are those of the stored {@link VoteState}. */
+    public void loadHeaders(RetainedHeaders stored, List<SignedHeader> earlyHeaders) {
+        writer.setWritten(stored);
+        Stream.concat(stored.proposed().stream(), earlyHeaders.stream())
+                .forEach(signed -> retainProposed(context.self, createHeld(signed, true)));
+        stored.relayed().forEach(signed -> queue.add(createHeld(signed, false), context.self, Cause.READ));
     }
 
     /** Takes an authentic header of an elected leader. */
-    void addProposedHeader(SignedHeader signed) {
-        if (!reportConflict(context.self, signed)) {
+    void addProposedHeader(int sender, SignedHeader signed, BlockKey key) {
+        if (reportConflict(context.self, signed)) {
+            return;
+        }
+        if (!isPassed(signed.header())) {
+            queue.remove(signed.header());
+            retainProposed(sender, new HeldHeader(signed, key, true, nextSequence++));
+        } else if (!isSlotOccupied(signed.header())) {
             // Anyone can replay the committed headers of a long term, so passed ones count as relayed.
-            headers.add(signed, !isPassed(signed.header()));
+            HeldHeader held = new HeldHeader(signed, key, false, nextSequence++);
+            applyVerdict(sender, held, terms.compareWithLog(held));
         }
     }
 
@@ -78,36 +96,34 @@ public final class EquivocationDetector {
                 || !context.getCommittee().hasMember(header.leader())
                 || convictions.isConvicted(header.leader())
                 || reportConflict(sender, signed)
-                || headers.findInSlot(header) != null) {
+                || isSlotOccupied(header)) {
             return;
         }
 
-        boolean startsSearch = isPassed(header) && !searchesByRequester.containsKey(sender);
-        if (!startsSearch && !headers.hasRoom(header, false)) {
+        HeldHeader held = createHeld(signed, false);
+        Verdict verdict = terms.compareWithLog(held);
+        if (verdict == Outcome.COMMITTED) {
             return;
         }
-        if (!signed.isAuthentic(tree.getRoot().getConfigurations())) {
+        if (signed.isAuthentic(tree.getRoot().getConfigurations())) {
+            applyVerdict(sender, held, verdict);
+        } else {
             context.reject(sender, "invalid signature on the relayed header at height " + header.height());
-            return;
-        }
-        headers.add(signed, false);
-        if (startsSearch) {
-            searchesByRequester.put(sender, new LogSearch(signed, tree.getRootHeight()));
         }
     }
 
     /** {@code blocks} is empty after a snapshot. Offers follow checkpoints, so a stalled or isolated node sends none. */
     public void onCheckpoint(List<Block> blocks) {
+        BlockHeader root = tree.getRoot().getHeader();
         for (Block block : blocks) {
-            headers.remove(block.header());
-            reportConflict(context.self, block.signedHeader());
+            recordCommitted(block);
         }
         if (blocks.isEmpty()) {
-            headers.removeChain(tree.getRoot().getHeader());
+            terms.add(root, null);
+            removeChain(root);
         }
-        if (context.isRecovered()
-                && context.getTimeMillis() >= nextOfferMillis
-                && !searchesByRequester.containsKey(context.self)) {
+        queue.findReached(root).forEach(entry -> applyVerdict(entry, terms.compareWithLog(entry.held())));
+        if (context.isRecovered() && context.getTimeMillis() >= nextOfferMillis) {
             nextOfferMillis = context.getTimeMillis() + OFFER_INTERVAL_MILLIS;
             removeBannedSigners();
             offerNextHeader();
@@ -115,12 +131,57 @@ public final class EquivocationDetector {
     }
 
     public void tick() {
-        if (context.getTimeMillis() >= nextWriteMillis) {
-            writeHeaders();
+        writer.tick();
+        if (!isReading) {
+            startNextRead();
         }
-        if (context.getTimeMillis() >= nextReadMillis && !searchesByRequester.isEmpty()) {
-            continueFirstSearch();
+    }
+
+    /** Returns the pause after a disk operation. It is capped, because a long operation is a stall and no cost. */
+    static long computeDiskPauseMillis(long operationMillis) {
+        return Math.min((DISK_TIME_DIVISOR - 1) * (operationMillis + 1), OFFER_INTERVAL_MILLIS);
+    }
+
+    private HeldHeader createHeld(SignedHeader signed, boolean isProposed) {
+        return new HeldHeader(signed, BlockKey.of(signed.header().computeId()), isProposed, nextSequence++);
+    }
+
+    /** A header that exceeds its signer's limit is queued like a relayed one, unless an honest node has its block. */
+    private void retainProposed(int sender, HeldHeader held) {
+        HeldHeader evicted = proposed.add(held);
+        if (evicted != null) {
+            PendingBlock block = tree.find(evicted.key);
+            if (block == null || !block.endorsed) {
+                queue.add(evicted, sender, isPassed(evicted.getHeader()) ? Cause.READ : Cause.FUTURE);
+            }
         }
+    }
+
+    private void applyVerdict(ComparisonQueue.Entry entry, Verdict verdict) {
+        queue.remove(entry.held().getHeader());
+        applyVerdict(entry.sender(), entry.held(), verdict);
+    }
+
+    private void applyVerdict(int sender, HeldHeader held, Verdict verdict) {
+        switch (verdict) {
+            case Verdict.Conflict conflict ->
+                convictions.accept(context.self, new Evidence(conflict.committed(), held.signed));
+            case Verdict.Read _ -> queue.add(held, sender, Cause.READ);
+            case Outcome.FUTURE -> queue.add(held, sender, Cause.FUTURE);
+            case Outcome.COMMITTED -> proposed.remove(held.getHeader());
+            case Outcome.NO_CONFLICT -> {
+                held.isComparedWithLog = true;
+                if (!proposed.isSlotOccupied(held.getHeader())) {
+                    queue.add(held, held.getHeader().leader(), Cause.OTHER_HEADER);
+                }
+            }
+        }
+    }
+
+    private void recordCommitted(Block block) {
+        terms.add(block.header(), block.signedHeader());
+        removeHeader(block.header());
+        reportConflict(context.self, block.signedHeader());
     }
 
     private boolean isPassed(BlockHeader header) {
@@ -129,87 +190,115 @@ public final class EquivocationDetector {
                 && (header.height() <= root.height() || HeaderIndex.LOG_ORDER.compare(header, root) < 0);
     }
 
+    private boolean isSlotOccupied(BlockHeader header) {
+        return proposed.isSlotOccupied(header) || queue.findInSlot(header) != null;
+    }
+
     private boolean reportConflict(int sender, SignedHeader signed) {
-        Evidence conflict = headers.findConflict(signed);
+        Evidence conflict = proposed.findConflict(signed);
+        if (conflict == null) {
+            conflict = queue.findConflict(signed);
+        }
         if (conflict != null) {
             convictions.accept(sender, conflict);
         }
         return conflict != null;
     }
 
+    private Stream<HeldHeader> streamHeaders() {
+        return Stream.concat(proposed.streamHeaders(), streamOnlyQueued().map(ComparisonQueue.Entry::held));
+    }
+
+    private Stream<ComparisonQueue.Entry> streamOnlyQueued() {
+        return queue.streamEntries()
+                .filter(entry -> !proposed.isSlotOccupied(entry.held().getHeader()));
+    }
+
+    private void removeHeader(BlockHeader header) {
+        proposed.remove(header);
+        queue.remove(header);
+    }
+
+    /** Removes {@code header} and the ancestors to which held headers link it. */
+    private void removeChain(BlockHeader header) {
+        Map<Hash, BlockHeader> headersByHash = new HashMap<>();
+        streamHeaders().forEach(held -> headersByHash.put(held.key.hash(), held.getHeader()));
+        for (BlockHeader current = header; current != null; current = headersByHash.get(current.parentHash())) {
+            removeHeader(current);
+        }
+    }
+
     private void removeBannedSigners() {
         MemberSet banned = tree.getRoot().getHeader().summary().banned();
-        headers.streamItems()
-                .map(item -> item.signed.header())
+        streamHeaders()
+                .map(HeldHeader::getHeader)
                 .filter(header -> banned.contains(header.leader()))
                 .toList()
-                .forEach(headers::remove);
+                .forEach(this::removeHeader);
     }
 
+    /** Each offer also starts or repeats the header's own comparison, because a missing block may have been fetched. */
     private void offerNextHeader() {
         long nowMillis = context.getTimeMillis();
-        headers.streamItems()
-                .filter(item -> item.nextOfferMillis <= nowMillis && isPassed(item.signed.header()))
+        Stream<HeldHeader> queuedHeaders = streamOnlyQueued()
+                .filter(entry -> entry.cause() == Cause.MISSING_BLOCK || entry.cause() == Cause.OTHER_HEADER)
+                .map(ComparisonQueue.Entry::held);
+        HeldHeader next = Stream.concat(proposed.streamHeaders(), queuedHeaders)
+                .filter(held -> held.nextOfferMillis <= nowMillis && isPassed(held.getHeader()))
                 .min(OFFER_ORDER)
-                .ifPresent(item -> {
-                    item.nextOfferMillis =
-                            nowMillis + (FIRST_REPEAT_MILLIS << Math.min(item.offerCount++, MAX_REPEAT_DOUBLING_COUNT));
-                    context.broadcast(new HeaderOffer(item.signed));
-                    if (!item.isComparedWithLog) {
-                        searchesByRequester.put(context.self, new LogSearch(item.signed, tree.getRootHeight()));
-                    }
-                });
-    }
-
-    private void writeHeaders() {
-        // The first write covers the blocks that were stored before the restart, which a snapshot may soon discard.
-        boolean isFirstWrite = nextWriteMillis == Context.NEVER;
-        List<SignedHeader> proposed = new ArrayList<>();
-        List<SignedHeader> relayed = new ArrayList<>();
-        headers.streamItems().forEach(item -> {
-            if (item.isPersistent || isFirstWrite) {
-                (item.isProposed ? proposed : relayed).add(item.signed);
-            }
-            item.isPersistent = true;
-        });
-
-        RetainedHeaders current = new RetainedHeaders(proposed, relayed);
-        // A header is written at the second interval that it outlasts, so normal operation writes nothing.
-        long dueMillis = context.getTimeMillis() + OFFER_INTERVAL_MILLIS;
-        if (current.equals(written)) {
-            nextWriteMillis = dueMillis;
-        } else {
-            written = current;
-            nextWriteMillis = Long.MAX_VALUE;
-            context.store.writeRetainedHeaders(current, () -> nextWriteMillis = dueMillis);
-        }
-    }
-
-    private void continueFirstSearch() {
-        nextReadMillis = Long.MAX_VALUE;
-        context.store.readBlock(
-                searchesByRequester.firstEntry().getValue().getNextHeight(),
-                block -> context.asEvent(() -> compareWithCommitted(block)).run());
-    }
-
-    /** A null {@code block} ends the search without a result. It is repeated at the header's next offer. */
-    private void compareWithCommitted(@Nullable Block block) {
-        nextReadMillis = context.getTimeMillis() + READ_INTERVAL_MILLIS;
-        Map.Entry<Integer, LogSearch> search = searchesByRequester.pollFirstEntry();
-        if (block == null) {
+                .orElse(null);
+        if (next == null) {
             return;
         }
+        next.nextOfferMillis =
+                nowMillis + (OFFER_INTERVAL_MILLIS << Math.min(++next.offerCount, MAX_REPEAT_DOUBLING_COUNT));
+        context.broadcast(new HeaderOffer(next.signed));
+        if (!next.isComparedWithLog) {
+            ComparisonQueue.Entry queued = queue.findInSlot(next.getHeader());
+            queue.remove(next.getHeader());
+            applyVerdict(queued == null ? context.self : queued.sender(), next, terms.compareWithLog(next));
+        }
+    }
 
-        SignedHeader target = search.getValue().target;
-        UncommittedHeaders.Item item = headers.findInSlot(target.header());
-        if (block.header().equals(target.header())) {
-            headers.remove(target.header());
-        } else if (Evidence.isConflict(block.header(), target.header())) {
-            convictions.accept(context.self, new Evidence(block.signedHeader(), target));
-        } else if (search.getValue().narrowRange(block.header())) {
-            searchesByRequester.put(search.getKey(), search.getValue());
-        } else if (item != null && item.signed.equals(target)) {
-            item.isComparedWithLog = true;
+    /** Earlier reads may have decided a waiting header, which then needs none. */
+    private void startNextRead() {
+        isReading = false;
+        for (ComparisonQueue.Entry entry = queue.selectNextRead(); entry != null; entry = queue.selectNextRead()) {
+            Verdict verdict = terms.compareWithLog(entry.held());
+            if (verdict instanceof Verdict.Read read) {
+                readBlock(entry, read.height());
+                return;
+            }
+            applyVerdict(entry, verdict);
+        }
+    }
+
+    private void readBlock(ComparisonQueue.Entry entry, long height) {
+        long startMillis = context.getTimeMillis();
+        isReading = true;
+        context.store.readBlock(
+                height,
+                block -> context.asEvent(() -> {
+                            context.schedule(
+                                    computeDiskPauseMillis(context.getTimeMillis() - startMillis), this::startNextRead);
+                            onBlockRead(entry, height, block);
+                        })
+                        .run());
+    }
+
+    private void onBlockRead(ComparisonQueue.Entry entry, long height, @Nullable Block block) {
+        HeldHeader held = entry.held();
+        if (block != null) {
+            held.readCount++;
+            recordCommitted(block);
+            if (Evidence.isConflict(block.header(), held.getHeader())) {
+                applyVerdict(entry, new Verdict.Conflict(block.signedHeader()));
+            }
+        } else if (entry.equals(queue.findInSlot(held.getHeader()))) {
+            held.readCount = 0;
+            held.isOwnHeightMissing = height == held.getHeader().height();
+            queue.remove(held.getHeader());
+            queue.add(held, entry.sender(), Cause.MISSING_BLOCK);
         }
     }
 }

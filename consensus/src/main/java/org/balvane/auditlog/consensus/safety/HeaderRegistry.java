@@ -63,8 +63,13 @@ public final class HeaderRegistry {
                 && !convictions.isConvicted(registration.signedHeader.header().leader());
     }
 
-    /** Adds an authentic header of an elected leader. Returns null if its slot holds a different one. */
+    /** Like {@link #register(int, SignedHeader)}, for a header that this node signed, stored or requested. */
     public @Nullable Registration register(SignedHeader signedHeader) {
+        return register(context.self, signedHeader);
+    }
+
+    /** Adds an authentic header of an elected leader. Returns null if its slot holds a different one. */
+    public @Nullable Registration register(int sender, SignedHeader signedHeader) {
         compareWithNeighbors(context.self, signedHeader);
         BlockHeader header = signedHeader.header();
         if (!bySlot.containsKey(getSlot(header))) {
@@ -72,7 +77,7 @@ public final class HeaderRegistry {
                     new Registration(signedHeader, new BlockKey(header.height(), header.computeHash()));
             bySlot.put(getSlot(header), registration);
             byKey.put(registration.key, registration);
-            detector.addProposedHeader(signedHeader);
+            detector.addProposedHeader(sender, signedHeader, registration.key);
             if (bySlot.size() > CAPACITY) {
                 byKey.remove(bySlot.pollFirstEntry().getValue().key);
             }

@@ -156,7 +156,7 @@ public final class PrepareVoter {
         raisePreparedTip(block.getId());
         BlockId earlyTip = votes.get().earlyTip();
         if (earlyTip != null && !earlyTip.isAfter(block.getId())) {
-            votes.update(votes.get().withEarlyTip(null));
+            votes.update(votes.get().withEarlyTip(null, selectEarlyHeaders(null)));
         }
         if (earlySignature == null) {
             context.broadcast(newestVote);
@@ -164,7 +164,7 @@ public final class PrepareVoter {
         tally.onOwnVote(newestVote);
     }
 
-    /** Syncs the block's id first: no stored block would keep this node on that chain after a restart. */
+    /** Syncs the block's id and header first: no stored block would keep this node on that chain, or keep the evidence, after a restart. */
     private void prepareEarly(PendingBlock block) {
         BlockId id = block.getId();
         if (isCovered(id, votes.getDurable().earlyTip())) {
@@ -172,8 +172,20 @@ public final class PrepareVoter {
             context.broadcast(newestEarlyVote);
             tally.onOwnVote(new Prepare(id, newestEarlyVote.signature()));
         } else if (!isCovered(id, votes.get().earlyTip())) {
-            votes.update(votes.get().withEarlyTip(id));
+            votes.update(votes.get().withEarlyTip(id, selectEarlyHeaders(block)));
         }
+    }
+
+    /** Returns the newest headers of the unstored blocks that have an early vote, or get one with {@code tip}. */
+    private List<SignedHeader> selectEarlyHeaders(@Nullable PendingBlock tip) {
+        List<SignedHeader> previous = votes.get().earlyHeaders();
+        return tree.getBlocks().reversed().stream()
+                .filter(block -> !block.durable
+                        && block.signedHeader != null
+                        && ((tip != null && tip.descendsFrom(block.key)) || previous.contains(block.signedHeader)))
+                .map(block -> Objects.requireNonNull(block.signedHeader))
+                .limit(VoteState.MAX_EARLY_HEADER_COUNT)
+                .toList();
     }
 
     private static boolean isCovered(BlockId id, @Nullable BlockId tip) {

@@ -13,6 +13,7 @@ import org.balvane.auditlog.format.Evidence;
 import org.balvane.auditlog.format.FormatException;
 import org.balvane.auditlog.format.Limits;
 import org.balvane.auditlog.format.PrepareCertificate;
+import org.balvane.auditlog.format.SignedHeader;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  * @param proof null in the first term of an epoch, until it has an election
  * @param lock null if the node has no lock in this epoch
  * @param earlyTip the highest block that this node may have prepared early, in any term; null once a stored block has reached it
+ * @param earlyHeaders the headers of the blocks that this node prepared early and had not stored, kept as possible evidence
  * @param epochEnds the checkpoints that closed the latest epochs; the store need not have synced them
  */
 public record VoteState(
@@ -30,13 +32,17 @@ public record VoteState(
         @Nullable TermProof proof,
         @Nullable PrepareCertificate lock,
         @Nullable BlockId earlyTip,
+        List<SignedHeader> earlyHeaders,
         List<Evidence> evidence,
         List<CertifiedHeader> epochEnds)
         implements Encodable {
-    static final VoteState INITIAL = new VoteState(0, 0, null, null, null, List.of(), List.of());
+    static final VoteState INITIAL = new VoteState(0, 0, null, null, null, List.of(), List.of(), List.of());
 
-    /** Version 1 has no {@code earlyTip}, and version 2 always has one. */
-    private static final int VERSION = 3;
+    /** Version 1 has no {@code earlyTip}, and version 2 always has one. Version 4 adds {@code earlyHeaders}. */
+    private static final int VERSION = 4;
+
+    /** This many blocks take about as long as a header needs to reach the header file. */
+    static final int MAX_EARLY_HEADER_COUNT = 32;
 
     private static final int MAX_EPOCH_END_COUNT = 2;
 
@@ -56,24 +62,27 @@ public record VoteState(
                     case 2 -> BlockId.readFrom(decoder);
                     default -> decoder.readNullable(BlockId::readFrom);
                 },
+                version < 4
+                        ? List.of()
+                        : decoder.readList("early header", MAX_EARLY_HEADER_COUNT, SignedHeader::readFrom),
                 decoder.readList("evidence", Limits.MAX_MEMBER_COUNT, Evidence::readFrom),
                 decoder.readList("epoch end", MAX_EPOCH_END_COUNT, CertifiedHeader::readFrom));
     }
 
     VoteState withProof(TermProof newProof) {
-        return new VoteState(epoch, newProof.getTerm(), newProof, lock, earlyTip, evidence, epochEnds);
+        return new VoteState(epoch, newProof.getTerm(), newProof, lock, earlyTip, earlyHeaders, evidence, epochEnds);
     }
 
     public VoteState withLock(@Nullable PrepareCertificate newLock) {
-        return new VoteState(epoch, term, proof, newLock, earlyTip, evidence, epochEnds);
+        return new VoteState(epoch, term, proof, newLock, earlyTip, earlyHeaders, evidence, epochEnds);
     }
 
-    VoteState withEarlyTip(@Nullable BlockId newTip) {
-        return new VoteState(epoch, term, proof, lock, newTip, evidence, epochEnds);
+    VoteState withEarlyTip(@Nullable BlockId newTip, List<SignedHeader> newHeaders) {
+        return new VoteState(epoch, term, proof, lock, newTip, newHeaders, evidence, epochEnds);
     }
 
     VoteState withEvidence(List<Evidence> newEvidence) {
-        return new VoteState(epoch, term, proof, lock, earlyTip, newEvidence, epochEnds);
+        return new VoteState(epoch, term, proof, lock, earlyTip, earlyHeaders, newEvidence, epochEnds);
     }
 
     /** Returns the state in {@code newEpoch}, which {@code checkpoint} either opens or belongs to. */
@@ -90,6 +99,7 @@ public record VoteState(
                 null,
                 null,
                 earlyTip,
+                earlyHeaders,
                 evidence,
                 isEpochEnd ? ends : List.of());
     }
@@ -102,6 +112,7 @@ public record VoteState(
                 .writeNullable(proof == null ? null : TermProof.CODEC.tag(proof))
                 .writeNullable(lock)
                 .writeNullable(earlyTip)
+                .writeList(earlyHeaders)
                 .writeList(evidence)
                 .writeList(epochEnds);
     }

@@ -3,23 +3,43 @@ package org.balvane.auditlog.testkit.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.balvane.auditlog.consensus.Tuning;
+import org.balvane.auditlog.consensus.message.EarlyPrepare;
+import org.balvane.auditlog.consensus.message.HeaderOffer;
 import org.balvane.auditlog.consensus.message.HeaderReply;
+import org.balvane.auditlog.consensus.message.Proposal;
+import org.balvane.auditlog.consensus.runtime.Context;
+import org.balvane.auditlog.format.Block;
 import org.balvane.auditlog.format.BlockHeader;
 import org.balvane.auditlog.format.Handover;
 import org.balvane.auditlog.format.Hash;
 import org.balvane.auditlog.format.Leadership;
 import org.balvane.auditlog.format.MemberSet;
+import org.balvane.auditlog.format.PayloadDescriptor;
+import org.balvane.auditlog.format.RetainedHeaders;
 import org.balvane.auditlog.format.SignedHeader;
 import org.balvane.auditlog.format.Signer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** P6 when the two headers of an equivocation never reach one node at about the same time. */
 class LateEvidenceScenarioTest {
     /** More than a node keeps in memory of its recent headers. */
     private static final int LONG_DISTANCE_BLOCKS = 600;
+
+    /** More than the 1,792 that a node of seven can queue. */
+    private static final int FLOOD_HEADER_COUNT = 2000;
+
+    /** Authentic headers that conflict neither with the log nor with each other. */
+    enum Flood {
+        FUTURE_TERMS,
+        FUTURE_HEIGHTS,
+        ENDED_EPOCH
+    }
 
     private final Scenario scenario = startScenario();
     private final int liar = scenario.shard.getLeader();
@@ -108,6 +128,193 @@ class LateEvidenceScenarioTest {
         scenario.network.heal();
 
         assertLiarIsBanned();
+    }
+
+    /** Each kind has more headers than a node can hold, before and after the conflicting one. */
+    @ParameterizedTest
+    @CsvSource({"FUTURE_TERMS,0", "FUTURE_HEIGHTS,0", "ENDED_EPOCH,0", "FUTURE_TERMS,10000", "ENDED_EPOCH,10000"})
+    void lateHeaderConvictsASignerThatFloodsEveryNode(Flood flood, int delayMillis) {
+        BlockHeader root = scenario.shard.getNewestHeader();
+        if (flood == Flood.ENDED_EPOCH) {
+            scenario.simulation.rotateKeys(MemberSet.of(witness));
+        } else {
+            scenario.handOver();
+        }
+        waitForLongDistance();
+        scenario.getFollowers(5).with(witness).forEach(member -> sendFlood(member, flood, root, 0));
+        scenario.runFor(delayMillis);
+
+        sendHeader(witness, forkHeader(root, 0));
+        sendFlood(witness, flood, root, FLOOD_HEADER_COUNT);
+
+        assertLiarIsBanned();
+    }
+
+    @Test
+    void floodOfARestartedNodeDoesNotDisplaceAnotherSendersHeader() {
+        BlockHeader root = scenario.shard.getNewestHeader();
+        scenario.simulation.rotateKeys(MemberSet.of(witness));
+        waitForLongDistance();
+        restartNode(witness);
+        int relay = scenario.getFollowers(2).without(witness).toArray()[0];
+
+        sendFlood(witness, Flood.ENDED_EPOCH, root, 0);
+        scenario.shard.getNode(witness).receive(relay, new HeaderOffer(SignedHeader.sign(forkHeader(root, 0), key)));
+        sendFlood(witness, Flood.ENDED_EPOCH, root, FLOOD_HEADER_COUNT);
+
+        assertLiarIsBanned();
+    }
+
+    @Test
+    void lateHeaderAmongReplaysOfCommittedOnesConvictsTheLeader() {
+        waitForLongDistance();
+        BlockHeader root = scenario.shard.getNewestHeader();
+        List<BlockHeader> replays = scenario.shard.getDisk(witness).getCommittedBlocks().stream()
+                .map(Block::header)
+                .filter(header -> header.height() % 2 == 0 && header.height() < root.height() - 1)
+                .toList();
+        scenario.handOver();
+        waitForLongDistance();
+
+        assertThat(replays).hasSizeGreaterThan(256);
+        replays.forEach(header -> sendHeader(witness, header));
+        sendHeader(witness, forkHeader(root, 0));
+
+        assertLiarIsBanned();
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"FUTURE_TERMS", "FUTURE_HEIGHTS"})
+    void floodedWitnessThatMissesTheWholeTermConvictsTheLeader(Flood flood) {
+        BlockHeader root = scenario.shard.getNewestHeader();
+        scenario.network.isolate(MemberSet.of(witness));
+        waitForLongDistance();
+        // Above the witness's horizon, so it does not count as proposed.
+        BlockHeader fork = forkHeader(scenario.shard.getNewestHeader(), 0);
+        sendFlood(witness, flood, root, 0);
+        sendHeader(witness, fork);
+        sendFlood(witness, flood, root, FLOOD_HEADER_COUNT);
+        restartNode(witness);
+        scenario.handOver();
+        waitForLongDistance();
+
+        scenario.network.heal();
+
+        assertLiarIsBanned();
+    }
+
+    @Test
+    void twoLateUncommittedHeadersConvictASignerThatSentManyOthers() {
+        BlockHeader root = scenario.shard.getNewestHeader();
+        scenario.simulation.rotateKeys(MemberSet.of(witness));
+        waitForLongDistance();
+
+        for (int index = 0; index < 1000; index++) {
+            sendHeader(witness, createUnelectedHeader(root, 1000 + index, 1));
+            if (index == 500) {
+                sendHeader(witness, createUnelectedHeader(root, 999, 1));
+            }
+        }
+        sendHeader(witness, createUnelectedHeader(root, 999, 2));
+
+        assertLiarIsBanned();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 10, 400})
+    void headerSurvivesACrashAfterOneTickAndOneSync(int distanceBlocks) {
+        scenario.network.isolate(MemberSet.of(witness));
+        sendHeader(witness, forkHeader(scenario.shard.getNewestHeader(), distanceBlocks));
+        scenario.runFor(Context.TICK_MILLIS + scenario.settings.maxSyncMillis + 1);
+        scenario.shard.crash(witness);
+        waitForLongDistance();
+
+        scenario.network.heal();
+        scenario.shard.start(witness);
+
+        assertLiarIsBanned();
+    }
+
+    @Test
+    void headerSurvivesACrashAtItsEarlyVote() {
+        long lastHeight = scenario.shard.getNewestHeader().height() + 10;
+        AtomicBoolean hasVoted = new AtomicBoolean();
+        scenario.network.setFilter((sender, recipient, message) -> {
+            if (sender == witness
+                    && message instanceof EarlyPrepare vote
+                    && vote.block().height() > lastHeight) {
+                hasVoted.set(true);
+            }
+            boolean isEarlierProposal = message instanceof Proposal proposal
+                    && proposal.header().header().height() <= lastHeight;
+            return sender != witness && (recipient != witness || isEarlierProposal);
+        });
+        scenario.waitUntil(() -> scenario.shard.getNewestHeader().height() > lastHeight + 10);
+        BlockHeader fork = createCodedChild(scenario.shard.getDisk(liar).getCommittedBlocks().stream()
+                .map(Block::header)
+                .filter(header -> header.height() == lastHeight)
+                .findFirst()
+                .orElseThrow());
+
+        sendHeader(witness, fork);
+        scenario.waitUntil(hasVoted::get);
+        scenario.shard.crash(witness);
+
+        assertThat(scenario.shard.getDisk(witness).getRetainedHeaders().proposed())
+                .noneMatch(signed -> signed.header().equals(fork));
+        waitForLongDistance();
+        scenario.network.setFilter(null);
+        scenario.shard.start(witness);
+        assertLiarIsBanned();
+    }
+
+    @Test
+    void honestTrafficWritesAndOffersNoHeader() {
+        scenario.network.setFilter((_, _, message) -> {
+            assertThat(message).isNotInstanceOf(HeaderOffer.class);
+            return true;
+        });
+
+        for (int count = 0; count < 1000; count++) {
+            scenario.runFor(10);
+            assertThat(MemberSet.ofAll(7))
+                    .allMatch(member ->
+                            scenario.shard.getDisk(member).getRetainedHeaders().equals(RetainedHeaders.EMPTY));
+        }
+    }
+
+    private void sendFlood(int recipient, Flood flood, BlockHeader base, int firstIndex) {
+        for (int index = firstIndex; index < firstIndex + FLOOD_HEADER_COUNT; index++) {
+            sendHeader(
+                    recipient,
+                    flood == Flood.FUTURE_HEIGHTS
+                            ? forkHeader(createUnelectedHeader(base, 1000, 1), 1_000_000 + 2 * index)
+                            : createUnelectedHeader(base, 1000 + index, 1));
+        }
+    }
+
+    /** Returns the first header of a term that the liar never led. Two with different {@code bootId} conflict. */
+    private BlockHeader createUnelectedHeader(BlockHeader base, long term, long bootId) {
+        return new BlockHeader(
+                base.origin(),
+                new Leadership(0, term, liar, bootId, 1),
+                1,
+                Hash.ZERO,
+                base.payload(),
+                base.summary(),
+                Handover.NONE);
+    }
+
+    /** Returns a header that extends {@code parent} and whose chunks never arrive. */
+    private static BlockHeader createCodedChild(BlockHeader parent) {
+        return new BlockHeader(
+                parent.origin(),
+                parent.leadership(),
+                parent.height() + 1,
+                parent.computeHash(),
+                new PayloadDescriptor(Hash.ZERO, 10_000, 4, Hash.ZERO),
+                parent.summary(),
+                Handover.NONE);
     }
 
     private static Scenario startScenario() {

@@ -1,0 +1,93 @@
+package org.balvane.auditlog.consensus.safety;
+
+import java.util.List;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.balvane.auditlog.consensus.runtime.Context;
+import org.balvane.auditlog.format.RetainedHeaders;
+import org.balvane.auditlog.format.SignedHeader;
+
+/**
+ * Keeps the held headers in the header file. The header of a block in flight is written only if it outlasts two periodic writes,
+ * so normal operation writes nothing: a vote is preceded by the write of its block or of {@link VoteState#earlyHeaders}.
+ * Any other header is written at the next tick.
+ */
+final class HeaderWriter {
+    private final Context context;
+    private final BlockTree tree;
+    private final Supplier<Stream<HeldHeader>> streamHeaders;
+    private RetainedHeaders written = RetainedHeaders.EMPTY;
+    private long nextPeriodicMillis = Context.NEVER;
+    private long earliestWriteMillis = Context.NEVER;
+
+    HeaderWriter(Context context, BlockTree tree, Supplier<Stream<HeldHeader>> streamHeaders) {
+        this.context = context;
+        this.tree = tree;
+        this.streamHeaders = streamHeaders;
+    }
+
+    void setWritten(RetainedHeaders stored) {
+        written = stored;
+    }
+
+    void tick() {
+        long nowMillis = context.getTimeMillis();
+        if (nowMillis < earliestWriteMillis) {
+            return;
+        }
+        boolean isPeriodic = nowMillis >= nextPeriodicMillis;
+        // The first write covers what was stored before the restart, which a snapshot or a vote may soon replace.
+        boolean isFirstWrite = nextPeriodicMillis == Context.NEVER;
+        boolean isDue = isPeriodic;
+        List<HeldHeader> headers = streamHeaders.get().toList();
+        for (HeldHeader held : headers) {
+            if (!held.isPersistent && (isFirstWrite || (isPeriodic && held.isAged) || !isInFlight(held))) {
+                held.isPersistent = true;
+                isDue = true;
+            }
+            held.isAged |= isPeriodic;
+        }
+        if (isPeriodic) {
+            nextPeriodicMillis = nowMillis + EquivocationDetector.OFFER_INTERVAL_MILLIS;
+        }
+        if (isDue) {
+            writeIfChanged(new RetainedHeaders(selectPersistent(headers, true), selectPersistent(headers, false)));
+        }
+    }
+
+    /** Returns whether an honest node has stored the block, or it extends a known block and its payload is arriving. */
+    private boolean isInFlight(HeldHeader held) {
+        PendingBlock block = tree.find(held.key);
+        if (block == null || block.invalid) {
+            return false;
+        }
+        BlockKey parentKey = BlockKey.ofParent(held.getHeader());
+        PendingBlock parent = tree.find(parentKey);
+        boolean isLinked = parent == null ? tree.findState(parentKey) != null : parent.header != null;
+        boolean isArriving = block.block != null
+                || block.busy
+                || held.getHeader().payload().dataChunkCount()
+                        > context.getCommittee().getFaultLimit();
+        return block.endorsed || block.durable || (isLinked && isArriving);
+    }
+
+    private static List<SignedHeader> selectPersistent(List<HeldHeader> headers, boolean isProposed) {
+        return headers.stream()
+                .filter(held -> held.isPersistent && held.isProposed == isProposed)
+                .map(held -> held.signed)
+                .toList();
+    }
+
+    private void writeIfChanged(RetainedHeaders current) {
+        if (current.equals(written)) {
+            return;
+        }
+        long startMillis = context.getTimeMillis();
+        written = current;
+        earliestWriteMillis = Long.MAX_VALUE;
+        context.store.writeRetainedHeaders(current, () -> {
+            long endMillis = context.getTimeMillis();
+            earliestWriteMillis = endMillis + EquivocationDetector.computeDiskPauseMillis(endMillis - startMillis);
+        });
+    }
+}

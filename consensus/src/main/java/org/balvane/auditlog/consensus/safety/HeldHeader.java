@@ -1,0 +1,44 @@
+package org.balvane.auditlog.consensus.safety;
+
+import org.balvane.auditlog.consensus.runtime.Context;
+import org.balvane.auditlog.format.BlockHeader;
+import org.balvane.auditlog.format.SignedHeader;
+
+/** An authentic header that is not known to be committed, and the progress of its comparison. */
+final class HeldHeader {
+    final SignedHeader signed;
+    final BlockKey key;
+
+    /** Whether it arrived as a block of an elected leader. */
+    final boolean isProposed;
+
+    /** Increases in the order of arrival. */
+    final long sequence;
+
+    /** Whether it belongs in the header file. */
+    boolean isPersistent;
+
+    /** Whether it was held at the last periodic write. */
+    boolean isAged;
+
+    boolean isComparedWithLog;
+    int offerCount;
+    long nextOfferMillis = Context.NEVER;
+
+    /** The blocks read since its search began or last met a missing block. */
+    int readCount;
+
+    /** Whether the last missing block was the one at this header's height. */
+    boolean isOwnHeightMissing;
+
+    HeldHeader(SignedHeader signed, BlockKey key, boolean isProposed, long sequence) {
+        this.signed = signed;
+        this.key = key;
+        this.isProposed = isProposed;
+        this.sequence = sequence;
+    }
+
+    BlockHeader getHeader() {
+        return signed.header();
+    }
+}
