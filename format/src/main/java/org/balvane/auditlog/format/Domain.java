@@ -16,7 +16,9 @@ public enum Domain {
     REPORT,
     LEDGER_STATE,
     LEDGER_UPGRADE,
-    CLIENT_REVOCATION;
+    CLIENT_REVOCATION,
+    SUCCESSOR_ENDORSEMENT,
+    SUCCESSOR_CONFIRMATION;
 
     public static final int FORMAT_VERSION = 1;
 

@@ -131,20 +131,11 @@ final class OutageVerdictIT {
                 .replaceFirst("(?s).*([0-9a-f]{64}).*", "$1");
         List<Object> submission =
                 new ArrayList<>(List.of("configuration", "submit", genesis, "--client", getClientFile()));
-        for (int signer = 0; signer < 3; signer++) {
-            submission.add(directory.resolve("signed-" + signer));
-            Auditlog.runSuccessfully(
-                    "configuration",
-                    "sign",
-                    genesis,
-                    "--hash",
-                    hash,
-                    "--output",
-                    submission.getLast(),
-                    "--directory",
-                    cluster.getDirectory().getMember(signer).path(),
-                    proposal);
-        }
+        List<Path> signers = Stream.of(0, 1, 2)
+                .map(signer -> cluster.getDirectory().getMember(signer).path())
+                .toList();
+        submission.addAll(
+                ProposalSigning.signProposal(cluster.getDirectory().getGenesisFile(), proposal, hash, signers));
         Auditlog.runSuccessfully(submission.toArray());
         try (Stream<Path> keys = Files.list(new MemberDirectory(copy).getSigningKeyDirectory())) {
             return Ed25519.importPrivateKey(Files.readString(keys.findFirst().orElseThrow()));

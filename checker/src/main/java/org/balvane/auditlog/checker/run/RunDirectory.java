@@ -96,19 +96,20 @@ public record RunDirectory(Path path) {
             arguments.addAll(List.of("--member", member + "=" + directory.resolve("descriptor.json")));
         }
         String hash = Programs.runAuditlog(arguments.toArray()).replaceAll("(?s).*hash (\\p{XDigit}{64}).*", "$1");
-        for (int member = 0; member < Epoch.computeQuorum(memberCount); member++) {
-            Programs.runAuditlog(
-                    "configuration",
-                    "sign",
-                    "--genesis",
-                    getGenesisFile(),
-                    "--hash",
-                    hash,
-                    "--directory",
-                    getMemberDirectory(member),
-                    "--output",
-                    getRotationDirectory().resolve(member + ".json"),
-                    proposalFile);
+        List<Path> inputFiles = List.of(proposalFile);
+        for (String phase : List.of("endorse", "confirm", "sign")) {
+            Path outputDirectory =
+                    phase.equals("sign") ? getRotationDirectory() : Files.createDirectory(path.resolve(phase));
+            List<Path> outputFiles = new ArrayList<>();
+            for (int member = 0; member < Epoch.computeQuorum(memberCount); member++) {
+                outputFiles.add(outputDirectory.resolve(member + ".json"));
+                List<Object> command =
+                        new ArrayList<>(List.of("configuration", phase, "--genesis", getGenesisFile(), "--hash", hash));
+                command.addAll(List.of("--directory", getMemberDirectory(member), "--output", outputFiles.getLast()));
+                command.addAll(inputFiles);
+                Programs.runAuditlog(command.toArray());
+            }
+            inputFiles = outputFiles;
         }
     }
 }

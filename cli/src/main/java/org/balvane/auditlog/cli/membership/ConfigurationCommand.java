@@ -5,7 +5,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.TimeoutException;
 import org.balvane.auditlog.audit.ConfigurationChanges;
 import org.balvane.auditlog.cli.client.ClientMixin;
@@ -16,10 +15,12 @@ import org.balvane.auditlog.format.Configuration;
 import org.balvane.auditlog.format.ConfigurationChain;
 import org.balvane.auditlog.format.FormatException;
 import org.balvane.auditlog.format.MemberSignatures;
-import org.balvane.auditlog.format.Signature;
 import org.balvane.auditlog.format.SignedConfiguration;
+import org.balvane.auditlog.format.SuccessorVotes;
+import org.balvane.auditlog.format.SuccessorVotes.Phase;
 import org.balvane.auditlog.format.VerificationException;
 import org.balvane.auditlog.format.json.GenesisFile;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -35,6 +36,25 @@ public final class ConfigurationCommand {
 
     @Spec
     CommandSpec spec;
+
+    /** The options of the three commands that use the admin key. */
+    static final class VoteOptions {
+        @Mixin
+        GenesisOption genesis;
+
+        @Mixin
+        MemberOption member;
+
+        @Option(
+                names = "--hash",
+                required = true,
+                paramLabel = "HEX",
+                description = "The proposal's hash, as the members agreed on it.")
+        String hash;
+
+        @Option(names = "--output", required = true, paramLabel = "FILE")
+        Path output;
+    }
 
     @Command(name = "fetch", description = "Updates configurations.json beside genesis from the cluster.")
     void fetchConfigurations(@Mixin GenesisOption genesis, @Mixin ClientMixin clientOptions)
@@ -67,32 +87,55 @@ public final class ConfigurationCommand {
         printChanges(genesis.readChain(), ProposalFile.read(file).configuration());
     }
 
-    @Command(
-            name = "sign",
-            description = "Signs a proposal. A member can sign only one successor of each configuration.")
-    void signProposal(
-            @Mixin GenesisOption genesis,
-            @Mixin MemberOption member,
+    @Command(name = "endorse", description = "Endorses a proposal. A member can endorse one proposal in each round.")
+    void endorseProposal(
+            @Mixin VoteOptions options,
             @Option(
-                            names = "--hash",
-                            required = true,
-                            paramLabel = "HEX",
-                            description = "The proposal's hash, as the members agreed on it.")
-                    String hash,
-            @Option(names = "--output", required = true, paramLabel = "FILE") Path output,
+                            names = "--round",
+                            paramLabel = "N",
+                            defaultValue = "1",
+                            description = "Default: 1. If a round ends without a quorum, all members use the next.")
+                    int round,
+            @Option(
+                            names = "--endorsements",
+                            arity = "1..*",
+                            paramLabel = "FILE",
+                            description = "A quorum's endorsements of this proposal in an earlier round. They release a"
+                                    + " member that confirmed another proposal before that round.")
+                    @Nullable
+                    List<Path> endorsementFiles,
             @Parameters(paramLabel = "PROPOSAL") Path file)
-            throws IOException {
-        ConfigurationChain chain = genesis.readChain();
+            throws IOException, VerificationException {
         Configuration successor = ProposalFile.read(file).configuration();
-        printChanges(chain, successor);
-        if (!successor.computeHash().toString().equalsIgnoreCase(hash)) {
-            throw new FormatException("the hash of " + file + " differs from --hash " + hash);
-        }
-        int number = member.findNumber(chain.getNewest());
-        Signature signature = SuccessorSigner.sign(
-                member.getDirectory(), chain.getNewest().members().get(number).adminKey(), successor);
-        ProposalFile.write(output, new SignedConfiguration(successor, MemberSignatures.of(Map.of(number, signature))));
-        printLine("signed as member " + number);
+        SuccessorSigner signer = createSigner(options, successor);
+        SuccessorVotes endorsements =
+                endorsementFiles == null ? null : VoteFile.merge(Phase.ENDORSEMENT, endorsementFiles);
+        VoteFile.write(options.output, signer.endorseSuccessor(successor, round, endorsements));
+        printLine("endorsed in round " + round + " as member " + signer.getMemberNumber());
+    }
+
+    @Command(name = "confirm", description = "Confirms a proposal that a quorum has endorsed in one round.")
+    void confirmProposal(
+            @Mixin VoteOptions options,
+            @Parameters(arity = "1..*", paramLabel = "ENDORSED", description = "The outputs of endorse.")
+                    List<Path> files)
+            throws IOException, VerificationException {
+        SuccessorVotes endorsements = VoteFile.merge(Phase.ENDORSEMENT, files);
+        SuccessorSigner signer = createSigner(options, endorsements.successor());
+        VoteFile.write(options.output, signer.confirmSuccessor(endorsements));
+        printLine("confirmed in round " + endorsements.round() + " as member " + signer.getMemberNumber());
+    }
+
+    @Command(name = "sign", description = "Signs a proposal that a quorum has confirmed in one round. This is final.")
+    void signProposal(
+            @Mixin VoteOptions options,
+            @Parameters(arity = "1..*", paramLabel = "CONFIRMED", description = "The outputs of confirm.")
+                    List<Path> files)
+            throws IOException, VerificationException {
+        SuccessorVotes confirmations = VoteFile.merge(Phase.CONFIRMATION, files);
+        SuccessorSigner signer = createSigner(options, confirmations.successor());
+        ProposalFile.write(options.output, signer.signSuccessor(confirmations));
+        printLine("signed as member " + signer.getMemberNumber());
     }
 
     @Command(
@@ -125,6 +168,17 @@ public final class ConfigurationCommand {
             chain = chain.extendAll(client.getConfigurations().getSuccessors());
         }
         GenesisFile.writeSuccessors(genesis.getFile(), chain);
+    }
+
+    /** Prints the changes of {@code successor}, and checks that it has the agreed hash. */
+    private SuccessorSigner createSigner(VoteOptions options, Configuration successor) throws IOException {
+        ConfigurationChain chain = options.genesis.readChain();
+        printChanges(chain, successor);
+        if (!successor.computeHash().toString().equalsIgnoreCase(options.hash)) {
+            throw new FormatException(
+                    "the proposal's hash " + successor.computeHash() + " differs from --hash " + options.hash);
+        }
+        return new SuccessorSigner(chain, options.member);
     }
 
     private void printChanges(ConfigurationChain chain, Configuration successor) {

@@ -6,33 +6,125 @@ import java.nio.channels.FileLock;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.Map;
 import java.util.Objects;
-import org.balvane.auditlog.cli.cluster.MemberDirectory;
+import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.Configuration;
+import org.balvane.auditlog.format.ConfigurationChain;
 import org.balvane.auditlog.format.FormatException;
-import org.balvane.auditlog.format.PublicKey;
-import org.balvane.auditlog.format.Signature;
+import org.balvane.auditlog.format.MemberSignatures;
+import org.balvane.auditlog.format.SignedConfiguration;
+import org.balvane.auditlog.format.Signer;
+import org.balvane.auditlog.format.SuccessorVotes;
+import org.balvane.auditlog.format.SuccessorVotes.Phase;
+import org.balvane.auditlog.format.VerificationException;
 import org.balvane.auditlog.format.json.AtomicFiles;
+import org.balvane.auditlog.format.json.Json;
+import org.jspecify.annotations.Nullable;
 
-/** Signs at most one successor of each configuration, so that two successors cannot both reach a quorum. */
+/**
+ * Casts one member's votes on the successor of the newest configuration. Each is recorded durably in the member's
+ * directory before its signature exists. The final signature cannot be withdrawn, so it needs a quorum's confirmations,
+ * which only one successor can get.
+ */
 final class SuccessorSigner {
-    private SuccessorSigner() {}
+    private final ConfigurationChain chain;
+    private final int memberNumber;
+    private final Signer adminKey;
+    private final Path memberDirectory;
+    private final Path recordDirectory;
 
-    /** Records the choice durably in the member's directory before the signature exists. */
-    static Signature sign(MemberDirectory directory, PublicKey adminKey, Configuration successor) throws IOException {
-        Path records = Files.createDirectories(directory.path().resolve("signed-successors"));
-        Path record = records.resolve(successor.previousHash().toString());
-        String hash = successor.computeHash().toString();
-        try (FileChannel lock =
-                        FileChannel.open(records.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+    private interface RecordUpdate {
+        void writeRecord() throws IOException;
+    }
+
+    SuccessorSigner(ConfigurationChain chain, MemberOption member) throws IOException {
+        this.chain = chain;
+        memberNumber = member.findNumber(chain.getNewest());
+        adminKey = Objects.requireNonNull(member.getDirectory()
+                .readAdminKeys()
+                .get(chain.getNewest().members().get(memberNumber).adminKey()));
+        memberDirectory = member.getDirectory().path();
+        recordDirectory = memberDirectory.resolve("signed-successors");
+    }
+
+    int getMemberNumber() {
+        return memberNumber;
+    }
+
+    /** {@code endorsements} of an earlier round release a member that confirmed another successor before that round. */
+    SuccessorVotes endorseSuccessor(Configuration successor, int round, @Nullable SuccessorVotes endorsements)
+            throws IOException, VerificationException {
+        if (endorsements != null) {
+            if (!endorsements.successor().equals(successor)) {
+                throw new FormatException("--endorsements are for configuration "
+                        + endorsements.successor().computeHash() + "; expected " + successor.computeHash());
+            }
+            endorsements.verifyQuorum(chain);
+        }
+        int certifiedRound = endorsements == null ? 0 : endorsements.round();
+        updateRecords(
+                successor,
+                () -> Json.write(
+                        getStateFile(), readState().endorseSuccessor(round, formatHash(successor), certifiedRound)));
+        return signVote(Phase.ENDORSEMENT, round, successor);
+    }
+
+    /** Keeps {@code endorsements}, because a later round may need them to release other members. */
+    SuccessorVotes confirmSuccessor(SuccessorVotes endorsements) throws IOException, VerificationException {
+        endorsements.verifyQuorum(chain);
+        Configuration successor = endorsements.successor();
+        updateRecords(successor, () -> {
+            RoundState state = readState().confirmSuccessor(endorsements.round(), formatHash(successor));
+            VoteFile.write(getRecordFile(".round-" + endorsements.round() + ".json"), endorsements);
+            Json.write(getStateFile(), state);
+        });
+        return signVote(Phase.CONFIRMATION, endorsements.round(), successor);
+    }
+
+    SignedConfiguration signSuccessor(SuccessorVotes confirmations) throws IOException, VerificationException {
+        confirmations.verifyQuorum(chain);
+        Configuration successor = confirmations.successor();
+        updateRecords(successor, () -> AtomicFiles.write(getRecordFile(""), formatHash(successor)));
+        return new SignedConfiguration(successor, signMessage(successor.getSignedMessage()));
+    }
+
+    private void updateRecords(Configuration successor, RecordUpdate update) throws IOException {
+        Path lockFile = Files.createDirectories(recordDirectory).resolve("lock");
+        try (FileChannel lock = FileChannel.open(lockFile, StandardOpenOption.CREATE, StandardOpenOption.WRITE);
                 FileLock _ = lock.lock()) {
-            if (Files.exists(record) && !Files.readString(record).equals(hash)) {
-                throw new FormatException("this member already signed configuration " + Files.readString(record)
+            Path signedFile = getRecordFile("");
+            if (Files.exists(signedFile) && !Files.readString(signedFile).equals(formatHash(successor))) {
+                throw new FormatException("this member already signed configuration " + Files.readString(signedFile)
                         + " for epoch " + successor.epoch() + "; a second successor could fork the cluster");
             }
-            AtomicFiles.write(record, hash);
+            update.writeRecord();
         }
-        AtomicFiles.syncDirectory(directory.path());
-        return Objects.requireNonNull(directory.readAdminKeys().get(adminKey)).sign(successor.getSignedMessage());
+        AtomicFiles.syncDirectory(memberDirectory);
+    }
+
+    private RoundState readState() throws IOException {
+        return Files.exists(getStateFile()) ? Json.read(getStateFile(), RoundState.class) : RoundState.INITIAL;
+    }
+
+    private Path getStateFile() {
+        return getRecordFile(".state.json");
+    }
+
+    private Path getRecordFile(String suffix) {
+        return recordDirectory.resolve(chain.getNewestHash() + suffix);
+    }
+
+    private SuccessorVotes signVote(Phase phase, int round, Configuration successor) {
+        return new SuccessorVotes(
+                phase, round, successor, signMessage(SuccessorVotes.getSignedMessage(phase, round, successor)));
+    }
+
+    private MemberSignatures signMessage(Bytes message) {
+        return MemberSignatures.of(Map.of(memberNumber, adminKey.sign(message)));
+    }
+
+    private static String formatHash(Configuration successor) {
+        return successor.computeHash().toString();
     }
 }

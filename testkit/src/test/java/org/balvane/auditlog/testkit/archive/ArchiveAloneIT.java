@@ -20,6 +20,7 @@ import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.Entry;
 import org.balvane.auditlog.format.receipt.Receipt;
 import org.balvane.auditlog.testkit.Auditlog;
+import org.balvane.auditlog.testkit.ProposalSigning;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.json.JsonMapper;
@@ -190,18 +191,10 @@ final class ArchiveAloneIT {
                 .replaceFirst("(?s).*([0-9a-f]{64}).*", "$1");
         List<Object> submission =
                 new ArrayList<>(List.of(genesisOption, "--client", getMember(0).getClientFile()));
-        for (int member = 0; member < 3; member++) {
-            submission.add(root.resolve("signed-" + member + ".json"));
-            runCommand(
-                            "configuration sign --hash " + hash,
-                            genesisOption,
-                            "--directory",
-                            getMember(member).path(),
-                            "--output",
-                            submission.getLast(),
-                            proposal)
-                    .expectExitCode(0);
-        }
+        List<Path> signers =
+                Stream.of(0, 1, 2).map(member -> getMember(member).path()).toList();
+        submission.addAll(
+                ProposalSigning.signProposal(cluster.getDirectory().getGenesisFile(), proposal, hash, signers));
         runCommand("configuration submit", submission.toArray()).expectExitCode(0);
     }
 

@@ -20,6 +20,7 @@ import org.balvane.auditlog.cli.cluster.NodeId;
 import org.balvane.auditlog.format.Configuration;
 import org.balvane.auditlog.format.json.GenesisFile;
 import org.balvane.auditlog.testkit.Auditlog;
+import org.balvane.auditlog.testkit.ProposalSigning;
 import org.balvane.auditlog.testkit.liar.Conspiracy;
 import org.balvane.auditlog.testkit.liar.Lie;
 import org.balvane.auditlog.testkit.liar.LyingNodeMain;
@@ -140,14 +141,15 @@ final class ConfigurationIT {
     @Test
     void aMemberSignsOneSuccessorAndAMinorityChangesNothing() throws Exception {
         startCluster(4, 1, LaunchHooks.NONE);
-        List<Path> signed = signProposal(listMembers(2), List.of("--revoke=1:5"));
+        List<Path> signed = signProposal(listMembers(3), List.of("--revoke=1:5"));
         Path rival = directory.resolve("rival.json");
         String hash = parseHash(
                 runSuccessfully("configuration", "propose", "--genesis", genesis, "--revoke=1:6", "--output", rival));
 
         assertThat(Auditlog.run(
                                 "configuration",
-                                "sign",
+                                "endorse",
+                                "--round=2",
                                 "--genesis",
                                 genesis,
                                 "--directory",
@@ -349,24 +351,8 @@ final class ConfigurationIT {
         Stream<Object> command = Stream.of("configuration", "propose", "--genesis", genesis, "--output", proposal);
         String hash = parseHash(
                 runSuccessfully(Stream.concat(command, changes.stream()).toArray()));
-        return signers.parallelStream()
-                .map(member -> {
-                    Path signed = directory.resolve("signed-" + member + ".json");
-                    runUnchecked(
-                            "configuration",
-                            "sign",
-                            "--genesis",
-                            genesis,
-                            "--directory",
-                            getHome(member),
-                            "--hash",
-                            hash,
-                            "--output",
-                            signed,
-                            proposal);
-                    return signed;
-                })
-                .toList();
+        return ProposalSigning.signProposal(
+                genesis, proposal, hash, signers.stream().map(this::getHome).toList());
     }
 
     private static String runUnchecked(Object... arguments) {

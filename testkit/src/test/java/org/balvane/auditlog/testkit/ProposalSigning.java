@@ -1,0 +1,31 @@
+package org.balvane.auditlog.testkit;
+
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
+
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Takes a configuration proposal through its offline phases. */
+public final class ProposalSigning {
+    private ProposalSigning() {}
+
+    /** Returns the files for {@code configuration submit}, one per member, which it writes beside {@code proposal}. */
+    public static List<Path> signProposal(Path genesis, Path proposal, String hash, List<Path> memberDirectories) {
+        List<Path> inputs = List.of(proposal);
+        for (String phase : List.of("endorse", "confirm", "sign")) {
+            List<Path> previous = inputs;
+            inputs = memberDirectories.parallelStream()
+                    .map(memberDirectory -> {
+                        Path output = proposal.resolveSibling(phase + "-" + memberDirectory.getFileName() + ".json");
+                        List<Object> arguments = new ArrayList<>(List.of("configuration", phase, "--genesis", genesis));
+                        arguments.addAll(List.of("--directory", memberDirectory, "--hash", hash, "--output", output));
+                        arguments.addAll(previous);
+                        assertDoesNotThrow(() -> Auditlog.runSuccessfully(arguments.toArray()));
+                        return output;
+                    })
+                    .toList();
+        }
+        return inputs;
+    }
+}
