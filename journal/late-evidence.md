@@ -22,7 +22,39 @@ Only the chosen ones were built.
 `LateEvidenceScenarioTest` has eight cases. Seven fail on the previous release, with no ban within 60 simulated seconds. All now end in a ban within 10 s of the
 witness's return or the late header's arrival. The case that passed before is a witness that does not restart.
 
-## What remains
+## What remained
 
-A signer can fill its own 16 slots for late headers. A further late header is then compared with the log and the held headers once, and not kept. A node that crashes within a second of
-seeing a header whose block it did not store forgets it.
+A signer could fill its own 16 slots for late headers. A further late header was then compared with the log and the held headers once, and not kept. A node that crashed within a second of
+seeing a header whose block it did not store forgot it.
+
+## A signer that floods first
+
+The limit above was a hole: after 16 headers of terms that it never led, a signer's conflicting header found no slot, and was dropped if its sender's one search was busy.
+
+| Option | Outcome |
+|---|---|
+| Larger limits | Not built: the signer signs more |
+| A queue of 256 searches per sender (`dc3bf36`, reverted) | Fixed a flood of 40 but not of 256, because every filler waited for a read. Three marginal simulator tests failed with it |
+| Ban a signer for a header of a term that it did not lead | Not built: a new ledger rule, and a future or skipped term has no committed header to prove it |
+| Decide from an index of the committed terms, and give the undecided headers one shared capacity, grouped by sender and cause | Chosen |
+
+A header names the first height of its term, so one committed header per term gives the term's range. With that, a filler is either decided at once, or lies ahead of the log, where the furthest
+can be dropped first. Only a header inside a range of its signer needs a read, and it is either a replay or half of a proof. Reads were ten a second; they are now paced by their own duration.
+
+For the crash window:
+
+| Option | Outcome |
+|---|---|
+| Write every header on arrival | Not built: one more synced file per block |
+| Put the headers of early votes in the vote state | Chosen. That write precedes the vote anyway, and grows by a header for each unstored block |
+| Write a header at the next tick unless its block is in flight | Chosen. A healthy shard writes none (`honestTrafficWritesAndOffersNoHeader`) |
+
+`LateEvidenceScenarioTest` has 15 more cases, with floods above a node's capacity. Eight fail without the change. They were not run with either half of the change alone.
+
+What remains cannot be closed in bounded memory, since a signer can sign without limit. Each case needs the shared capacity of `256 n` to be full:
+
+- A sender replays committed headers faster than the node reads them, and its own conflicting header is refused. An honest holder of that header has a group of its own and repeats its offer.
+- A node that is cut off, lacks the blocks, or has not yet read the terms since its restart cannot tell fillers from the header that matters.
+- Neither half of the pair is committed, both arrive late, and the signer has displaced the first.
+
+A crash also loses a header that the node has not voted for: within a tick and a sync, or within a second if it extends the chain and its payload seems to be arriving.

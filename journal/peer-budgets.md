@@ -45,3 +45,18 @@ The budget costs 140 to 240 ns per message in a loop over 44 accounts, mostly fo
 Charging each header for its worst case (5 MB for any block over 229 KB) would refuse an honest leader's 32 blocks in flight. Entries as views of the encoding would
 still leave 32 bytes of leaf hash per 7-byte entry, and would not help with configurations. So a block counts its encoded length until it is parsed and its heap from then on, and is
 dropped if that exceeds the limit, unless it is next or others have shown it to be needed. Of 60 blocks of 32,768 one-byte entries, a follower now keeps at most 11.
+
+## Range replies
+
+A short `RangeReply` could not close its request, because the same message also answered a `Status`: closing on it would have dropped an honest long reply that followed. A peer could thus answer
+briefly and keep the right to 16 long replies. The answer to a `Status` now has its own tag, `RangeOffer`.
+
+## The tests against release 0.2.0
+
+Only test code was copied onto `3c921f4`.
+
+| Test | On `3c921f4` |
+|---|---|
+| `costly-messages.txt`, with its liar from `0c66d56`, on four real nodes at a load average of 75 to 90 | Failed in two of two runs: the healthy leader lost its term during the six seconds of snapshots |
+| `CatchUpScenarioTest.neededNodeReplaysEarlierEpochsWithoutWaitingBetweenRanges` | P8 violated: no receipt in 10,060 ms |
+| `SnapshotScenarioTest.nodeFarBehindInAnEarlierEpochTakesASnapshot` | No snapshot: 581 payloads were fetched, against a limit of 200 |
