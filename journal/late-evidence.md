@@ -49,6 +49,18 @@ For the crash window:
 | Put the headers of early votes in the vote state | Chosen. That write precedes the vote anyway, and grows by a header for each unstored block |
 | Write a header at the next tick unless its block is in flight | Chosen. A healthy shard writes none (`honestTrafficWritesAndOffersNoHeader`) |
 
+The first version took every header with an unknown parent for suspect, and passed that test, which has no packet loss. Four seeds of `testkit sweep --members 16 --seconds 10` (2% loss) showed
+the mistake. Such a header now gets a retransmission time. Writes of the header file, summed over all nodes and seeds:
+
+| Case | Before | First version | Now |
+|---|---|---|---|
+| `--load 0.5` | 0 | 272 | 4, all at the first election |
+| `--load 0.5 --fault PAUSES` | 0 | 292 | 4 |
+| `--load 1.5` | 45 | 311 | 49 |
+| `--load 0.5 --fault LEADER_CRASHES` | 60, and 60 block reads | 431 | 76, and no read |
+
+In the first three cases, throughput, p50 and p99 now equal those from before in every seed.
+
 `LateEvidenceScenarioTest` has 15 more cases, with floods above a node's capacity. Eight fail without the change. They were not run with either half of the change alone.
 
 What remains cannot be closed in bounded memory, since a signer can sign without limit. Each case needs the shared capacity of `256 n` to be full:
@@ -57,4 +69,4 @@ What remains cannot be closed in bounded memory, since a signer can sign without
 - A node that is cut off, lacks the blocks, or has not yet read the terms since its restart cannot tell fillers from the header that matters.
 - Neither half of the pair is committed, both arrive late, and the signer has displaced the first.
 
-A crash also loses a header that the node has not voted for: within a tick and a sync, or within a second if it extends the chain and its payload seems to be arriving.
+A crash also loses a header that the node has not voted for: within a tick and a sync, or within a second if its payload seems to be arriving.

@@ -185,7 +185,7 @@ public final class Replica {
         inclusion = new InclusionTimers(context, tree, votes, health, timeouts);
         records = new RecordPool(context, tree, votes, inclusion);
         convictions = new Convictions(context, tree, votes, records::publish);
-        equivocations = new EquivocationDetector(context, tree, convictions);
+        equivocations = new EquivocationDetector(context, tree, convictions, timeouts::getRetransmissionMillis);
         equivocations.loadHeaders(stored.retainedHeaders(), votes.get().earlyHeaders());
         headers = new HeaderRegistry(context, convictions, equivocations);
         server = new BlockServer(context, peers, tree, headers, uplink::hasRoom, timeouts::getTransferMillis);

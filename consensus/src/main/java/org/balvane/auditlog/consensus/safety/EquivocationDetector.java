@@ -4,6 +4,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.balvane.auditlog.consensus.message.HeaderOffer;
 import org.balvane.auditlog.consensus.runtime.Context;
@@ -29,8 +30,10 @@ public final class EquivocationDetector {
     /** This bounds the traffic that any number of headers can cause. */
     static final long OFFER_INTERVAL_MILLIS = 500;
 
-    /** The time between two offers of one header doubles from 1 s up to 18 hours. */
-    private static final int MAX_REPEAT_DOUBLING_COUNT = 17;
+    /** The time between two offers of one header doubles from this, up to 18 hours. */
+    private static final long FIRST_REPEAT_MILLIS = 2000;
+
+    private static final int MAX_REPEAT_DOUBLING_COUNT = 15;
 
     /** Reads and writes are each outstanding for one part in this many of the time. */
     private static final int DISK_TIME_DIVISOR = 10;
@@ -54,14 +57,16 @@ public final class EquivocationDetector {
     /** Whether a read, or the pause after it, is in progress. */
     private boolean isReading;
 
-    public EquivocationDetector(Context context, BlockTree tree, Convictions convictions) {
+    /** {@code getRepairMillis} yields the time in which a lost message is normally replaced. */
+    public EquivocationDetector(
+            Context context, BlockTree tree, Convictions convictions, LongSupplier getRepairMillis) {
         this.context = context;
         this.tree = tree;
         this.convictions = convictions;
         int capacity = context.getCommittee().getMemberCount() * BlockTree.MAX_PROPOSAL_DEPTH;
         queue = new ComparisonQueue(capacity);
         terms = new TermIndex(capacity);
-        writer = new HeaderWriter(context, tree, this::streamHeaders);
+        writer = new HeaderWriter(context, tree, this::streamHeaders, getRepairMillis);
         terms.add(tree.getRoot().getHeader(), null);
     }
 
@@ -80,10 +85,10 @@ public final class EquivocationDetector {
         }
         if (!isPassed(signed.header())) {
             queue.remove(signed.header());
-            retainProposed(sender, new HeldHeader(signed, key, true, nextSequence++));
+            retainProposed(sender, createHeld(signed, key, true));
         } else if (!isSlotOccupied(signed.header())) {
             // Anyone can replay the committed headers of a long term, so passed ones count as relayed.
-            HeldHeader held = new HeldHeader(signed, key, false, nextSequence++);
+            HeldHeader held = createHeld(signed, key, false);
             applyVerdict(sender, held, terms.compareWithLog(held));
         }
     }
@@ -143,7 +148,11 @@ public final class EquivocationDetector {
     }
 
     private HeldHeader createHeld(SignedHeader signed, boolean isProposed) {
-        return new HeldHeader(signed, BlockKey.of(signed.header().computeId()), isProposed, nextSequence++);
+        return createHeld(signed, BlockKey.of(signed.header().computeId()), isProposed);
+    }
+
+    private HeldHeader createHeld(SignedHeader signed, BlockKey key, boolean isProposed) {
+        return new HeldHeader(signed, key, isProposed, nextSequence++, context.getTimeMillis());
     }
 
     /** A header that exceeds its signer's limit is queued like a relayed one, unless an honest node has its block. */
@@ -251,7 +260,7 @@ public final class EquivocationDetector {
             return;
         }
         next.nextOfferMillis =
-                nowMillis + (OFFER_INTERVAL_MILLIS << Math.min(++next.offerCount, MAX_REPEAT_DOUBLING_COUNT));
+                nowMillis + (FIRST_REPEAT_MILLIS << Math.min(next.offerCount++, MAX_REPEAT_DOUBLING_COUNT));
         context.broadcast(new HeaderOffer(next.signed));
         if (!next.isComparedWithLog) {
             ComparisonQueue.Entry queued = queue.findInSlot(next.getHeader());

@@ -1,6 +1,7 @@
 package org.balvane.auditlog.consensus.safety;
 
 import java.util.List;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.balvane.auditlog.consensus.runtime.Context;
@@ -16,14 +17,17 @@ final class HeaderWriter {
     private final Context context;
     private final BlockTree tree;
     private final Supplier<Stream<HeldHeader>> streamHeaders;
+    private final LongSupplier getRepairMillis;
     private RetainedHeaders written = RetainedHeaders.EMPTY;
     private long nextPeriodicMillis = Context.NEVER;
     private long earliestWriteMillis = Context.NEVER;
 
-    HeaderWriter(Context context, BlockTree tree, Supplier<Stream<HeldHeader>> streamHeaders) {
+    HeaderWriter(
+            Context context, BlockTree tree, Supplier<Stream<HeldHeader>> streamHeaders, LongSupplier getRepairMillis) {
         this.context = context;
         this.tree = tree;
         this.streamHeaders = streamHeaders;
+        this.getRepairMillis = getRepairMillis;
     }
 
     void setWritten(RetainedHeaders stored) {
@@ -55,7 +59,7 @@ final class HeaderWriter {
         }
     }
 
-    /** Returns whether an honest node has stored the block, or it extends a known block and its payload is arriving. */
+    /** Returns whether an honest node has stored the block, or its payload is arriving and its parent is known or may still be repaired. */
     private boolean isInFlight(HeldHeader held) {
         PendingBlock block = tree.find(held.key);
         if (block == null || block.invalid) {
@@ -66,9 +70,11 @@ final class HeaderWriter {
         boolean isLinked = parent == null ? tree.findState(parentKey) != null : parent.header != null;
         boolean isArriving = block.block != null
                 || block.busy
+                || !block.holders.isEmpty()
                 || held.getHeader().payload().dataChunkCount()
                         > context.getCommittee().getFaultLimit();
-        return block.endorsed || block.durable || (isLinked && isArriving);
+        boolean isRecent = context.getTimeMillis() - held.arrivalMillis < getRepairMillis.getAsLong();
+        return block.endorsed || block.durable || (isArriving && (isLinked || isRecent));
     }
 
     private static List<SignedHeader> selectPersistent(List<HeldHeader> headers, boolean isProposed) {

@@ -15,6 +15,8 @@ final class HeldHeader {
     /** Increases in the order of arrival. */
     final long sequence;
 
+    final long arrivalMillis;
+
     /** Whether it belongs in the header file. */
     boolean isPersistent;
 
@@ -31,11 +33,12 @@ final class HeldHeader {
     /** Whether the last missing block was the one at this header's height. */
     boolean isOwnHeightMissing;
 
-    HeldHeader(SignedHeader signed, BlockKey key, boolean isProposed, long sequence) {
+    HeldHeader(SignedHeader signed, BlockKey key, boolean isProposed, long sequence, long arrivalMillis) {
         this.signed = signed;
         this.key = key;
         this.isProposed = isProposed;
         this.sequence = sequence;
+        this.arrivalMillis = arrivalMillis;
     }
 
     BlockHeader getHeader() {

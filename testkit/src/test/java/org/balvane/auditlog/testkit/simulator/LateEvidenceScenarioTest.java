@@ -283,6 +283,18 @@ class LateEvidenceScenarioTest {
         }
     }
 
+    @Test
+    void lostProposalsCauseNoHeaderWrite() {
+        scenario.network.setFilter((_, recipient, message) -> !(recipient == witness
+                && message instanceof Proposal proposal
+                && proposal.header().header().height() % 10 == 0));
+
+        for (int count = 0; count < 1000; count++) {
+            scenario.runFor(10);
+            assertThat(scenario.shard.getDisk(witness).getRetainedHeaders()).isEqualTo(RetainedHeaders.EMPTY);
+        }
+    }
+
     private void sendFlood(int recipient, Flood flood, BlockHeader base, int firstIndex) {
         for (int index = firstIndex; index < firstIndex + FLOOD_HEADER_COUNT; index++) {
             sendHeader(
