@@ -596,6 +596,7 @@ public final class Replica {
         }
         timeouts.onCheckpoint(certified.header());
         server.onCheckpoint(blocks);
+        stateSync.onCheckpoint(blocks);
         prepareTally.onCheckpoint();
         checkpointTally.onCheckpoint();
         records.onCheckpoint();

@@ -142,6 +142,13 @@ final class RequestScheduler<K> {
         return nextDueMillis;
     }
 
+    /** Skips the growth of the window up to {@code byteCount}, unless requests were waiting for it already. */
+    void raiseWindow(long byteCount) {
+        if (!isWindowLimiting) {
+            window.raiseTo(byteCount);
+        }
+    }
+
     /** Asks {@code peer} now, even if the window is full. The caller bounds the number of such requests. */
     void requestFrom(Demand<K> demand, int peer) {
         Item item = trackItem(demand);

@@ -51,6 +51,10 @@ final class RequestWindow {
         windowBytes = Math.max((double) MIN_BYTES, windowBytes + growth * byteCount);
     }
 
+    void raiseTo(long byteCount) {
+        windowBytes = Math.max(windowBytes, (double) byteCount);
+    }
+
     /** Returns to the smallest window, after a timeout during which no reply at all arrived. */
     void reset() {
         windowBytes = MIN_BYTES;

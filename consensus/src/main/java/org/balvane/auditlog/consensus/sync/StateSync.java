@@ -19,6 +19,7 @@ import org.balvane.auditlog.consensus.safety.CertifiedHead;
 import org.balvane.auditlog.consensus.safety.Committer;
 import org.balvane.auditlog.consensus.safety.PendingBlock;
 import org.balvane.auditlog.consensus.safety.VoteJournal;
+import org.balvane.auditlog.format.Block;
 import org.balvane.auditlog.format.BlockId;
 import org.balvane.auditlog.format.Election;
 import org.balvane.auditlog.format.SignedHeader;
@@ -28,7 +29,9 @@ import org.balvane.auditlog.format.SignedHeader;
  * what is missing, within the {@link MemoryBudget}, and one {@link RequestScheduler} sends every request.
  */
 public final class StateSync {
+    private final Context context;
     private final VoteJournal votes;
+    private final PauseMeter pauses = new PauseMeter();
     private final RequestScheduler<ItemKey> scheduler;
     private final BacklogMonitor backlog;
     private final SnapshotSync snapshots;
@@ -46,6 +49,7 @@ public final class StateSync {
             CertifiedHead head,
             Committer committer,
             Predicate<PendingBlock> isReceiving) {
+        this.context = context;
         this.votes = votes;
         PeerView view = new PeerView(context, peers, estimator);
         scheduler = new RequestScheduler<>(context.getCommittee().getMemberCount(), view, context.random);
@@ -62,6 +66,8 @@ public final class StateSync {
             requestFromLockHolder(election.highestLock().block(), votes.getLeader());
         }
         backlog.advance();
+        // The link would have carried these bytes during the pause, so they queue for less time than it lasted.
+        scheduler.raiseWindow(pauses.takeMissedBytes(context.getTimeMillis()));
         List<RequestScheduler.Demand<ItemKey>> demands = new ArrayList<>();
         Optional.ofNullable(snapshots.findDemand()).ifPresent(demands::add);
         Optional.ofNullable(ranges.findDemand())
@@ -77,6 +83,10 @@ public final class StateSync {
      */
     public void requestFromLockHolder(BlockId lock, int holder) {
         blocks.requestFromLockHolder(lock, holder);
+    }
+
+    public void onCheckpoint(List<Block> checkpointed) {
+        checkpointed.forEach(block -> pauses.recordCheckpointed(block.encodedPayload().length()));
     }
 
     public void onTermChange() {

@@ -118,6 +118,25 @@ class CatchUpScenarioTest {
     }
 
     @ParameterizedTest
+    @CsvSource({"1000, 1000", "350, 1500"})
+    void pausedNodeFetchesItsGapInOneRound(int linkMegabits, int limitMillis) {
+        Settings settings = createPeakLoadSettings(16);
+        settings.resources = new ResourceProfile(linkMegabits, 100, 70, 0.02, 1);
+        Scenario scenario = new Scenario(settings);
+        scenario.runFor(3000);
+        List<Long> elapsedMillis = new ArrayList<>();
+        for (int paused : scenario.getFollowers(3)) {
+            scenario.shard.getNode(paused).pause();
+            scenario.runFor(800);
+            scenario.shard.getNode(paused).resume();
+            elapsedMillis.add(scenario.waitUntil(() -> getHeight(scenario, paused) >= scenario.shard.getNewestHeader().height() - 2));
+            scenario.runFor(1000);
+        }
+        Scenario.printMeasurement("catch-up after a pause of 0.8 s at %d Mbit/s, ms".formatted(linkMegabits), elapsedMillis);
+        assertThat(elapsedMillis).allMatch(millis -> millis < limitMillis);
+    }
+
+    @ParameterizedTest
     @CsvSource({"25, 1", "25, 70", "25, 300"})
     void nodeOnANarrowLinkCatchesUpWithFewDuplicates(int linkMegabits, int roundTripMillis) {
         Settings settings = createPeakLoadSettings(7);
