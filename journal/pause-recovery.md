@@ -1,0 +1,34 @@
+# Catch-up after a short pause
+
+## Problem
+
+On 45 machines a node that paused for 0.8 s made its member wait 3.1 s. A receipt needs the whole tree, so the node serves again only once it has every missed block.
+The UDP socket buffer holds 150 ms of peak load; the rest, about 8 MB, must be fetched.
+
+In the simulator the node had the missing headers 125 ms after it resumed, and then asked for **one** payload: the request window starts at 64 KiB. Each doubling took one reply, which needs
+five round trips of TCP slow start on an idle connection, and a reply that lost a packet shrank the window. After 2 s the peers classified the node as catching up and stopped sending it chunks, which opened a second gap.
+
+## Decision
+
+A node that notices a pause of its own process, and was not short of window before, raises the window to the payload that it would have received meanwhile, for at most a second (`PauseMeter`).
+The link carried that rate before the pause, twice over with parity, so the burst queues for under half a second on any link. A larger initial window for every catch-up has no such bound.
+
+## Results
+
+Simulator: 45 nodes, `wan`, about 11 MB/s, one seed. Time from the resumption until the node is within two blocks of the shard, in ms, for followers that pause one after another.
+
+| Pause | Links, Mbit/s | Before | **Raised window** | That, and the holders of a committed block taken from peers' heights |
+|---|---|---|---|---|
+| 0.2 s | 1,000 | 300, 275, 250 | 300, 275, 250 | |
+| 0.3 s | 1,000 | 800, 525, 650, 750, 675 | 675, 525, 600, 400, 400 | 600, 375, 525, 450, 375 |
+| 0.45 s | 1,000 | | 675, 575, 575, 675, 575 | 650, 525, 575, 575, 575 |
+| 0.8 s | 1,000 | 5,950, 4,075, 1,850, 1,775 | 725, 675, 625, 575, 650 | 650, 675, 650, 600, 600 |
+| 2 s | 1,000 | 1,375, 1,775, 1,350 | 1,075, 1,075, 1,250 | |
+| 0.8 s | 300 | Over 10,000 three times, and 3,125 | 2,225, 1,075, 1,400, 1,675 | |
+
+The row for 2 s was measured without the limit of a second. A window half as large again changed nothing.
+The last column saves a wasted round of chunk requests for the block at which the socket buffer overflowed. It gains 15 to 55 ms on average, within the spread, and was not merged.
+
+**The goal of a round trip or two is not met.** Reading the socket buffer and fetching the headers take 125 ms, and the slowest of the payloads, each in TCP slow start at 2% loss, takes the rest.
+Chunk replies, which are datagrams with parity, move a block in about 100 ms. Fetching the gap that way was not built: 8 MB would overflow the socket buffer that votes share.
+Clients do not wait for any of this, because they [hedge](hedged-appends.md).
