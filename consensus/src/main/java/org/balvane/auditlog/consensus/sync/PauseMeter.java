@@ -1,7 +1,7 @@
 package org.balvane.auditlog.consensus.sync;
 
-import org.balvane.auditlog.consensus.runtime.Context;
 import org.balvane.auditlog.consensus.progress.ProgressTracker;
+import org.balvane.auditlog.consensus.runtime.Context;
 
 /** Estimates the payload that this node missed while its process was paused (journal/pause-recovery.md). */
 final class PauseMeter {
@@ -22,7 +22,8 @@ final class PauseMeter {
     long takeMissedBytes(long nowMillis) {
         long gapMillis = nowMillis - activeMillis;
         activeMillis = nowMillis;
-        long missedBytes = gapMillis > 2 * Context.TICK_MILLIS ? (long) (payloadRate * Math.min(gapMillis, PERIOD_MILLIS)) : 0;
+        long missedBytes =
+                gapMillis > 2 * Context.TICK_MILLIS ? (long) (payloadRate * Math.min(gapMillis, PERIOD_MILLIS)) : 0;
         if (nowMillis - periodStartMillis >= PERIOD_MILLIS) {
             payloadRate = (double) periodBytes / (nowMillis - periodStartMillis);
             periodStartMillis = nowMillis;

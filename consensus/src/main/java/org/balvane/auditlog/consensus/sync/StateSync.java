@@ -86,7 +86,8 @@ public final class StateSync {
     }
 
     public void onCheckpoint(List<Block> checkpointed) {
-        checkpointed.forEach(block -> pauses.recordCheckpointed(block.encodedPayload().length()));
+        checkpointed.forEach(
+                block -> pauses.recordCheckpointed(block.encodedPayload().length()));
     }
 
     public void onTermChange() {

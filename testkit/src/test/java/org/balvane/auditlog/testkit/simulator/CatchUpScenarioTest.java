@@ -129,10 +129,12 @@ class CatchUpScenarioTest {
             scenario.shard.getNode(paused).pause();
             scenario.runFor(800);
             scenario.shard.getNode(paused).resume();
-            elapsedMillis.add(scenario.waitUntil(() -> getHeight(scenario, paused) >= scenario.shard.getNewestHeader().height() - 2));
+            elapsedMillis.add(scenario.waitUntil(() -> getHeight(scenario, paused)
+                    >= scenario.shard.getNewestHeader().height() - 2));
             scenario.runFor(1000);
         }
-        Scenario.printMeasurement("catch-up after a pause of 0.8 s at %d Mbit/s, ms".formatted(linkMegabits), elapsedMillis);
+        Scenario.printMeasurement(
+                "catch-up after a pause of 0.8 s at %d Mbit/s, ms".formatted(linkMegabits), elapsedMillis);
         assertThat(elapsedMillis).allMatch(millis -> millis < limitMillis);
     }
 
