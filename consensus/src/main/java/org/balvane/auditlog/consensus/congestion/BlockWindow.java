@@ -84,13 +84,14 @@ public final class BlockWindow {
 
     /**
      * Returns the block interval that the processors call for. Most of their work is per block, so while events wait for
-     * them, a longer interval saves more latency than it adds (journal/processor-time.md).
+     * them, a longer interval saves more latency than it adds (journal/processor-time.md). The median peer decides,
+     * because a minimal quorum always has a slow machine, and longer blocks do not relieve one that others keep busy.
      */
     public long getBatchingMillis() {
         return Math.min(
                 Math.round(
                         MAX_BATCHING_MILLIS_PER_MEMBER * context.getCommittee().getMemberCount()),
-                Math.round(LOOP_DELAYS_PER_BLOCK * estimator.getLoopDelayMillis()));
+                Math.round(LOOP_DELAYS_PER_BLOCK * estimator.getMedianLoopDelayMillis()));
     }
 
     /** Returns the time from first seeing a block to its commit. */

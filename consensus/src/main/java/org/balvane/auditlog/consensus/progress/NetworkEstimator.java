@@ -41,6 +41,7 @@ public final class NetworkEstimator {
     private long peerHopMillis;
     private long quorumWorkMillis;
     private long quorumLoopDelayMicros;
+    private long medianLoopDelayMicros;
     private long ownPacingRate = Integer.MAX_VALUE;
     private long peerPacingRate = Integer.MAX_VALUE;
 
@@ -106,6 +107,9 @@ public final class NetworkEstimator {
         peers = candidates;
         quorumLoopDelayMicros = Math.min(
                 1000 * Context.TICK_MILLIS, selectQuorumValue(path -> getClaim(path, Heartbeat::loopDelayMicros, 0)));
+        medianLoopDelayMicros = Math.min(
+                quorumLoopDelayMicros,
+                selectValue((peers.size() + 1) / 2, path -> getClaim(path, Heartbeat::loopDelayMicros, 0)));
         quorumWorkMillis = Math.min(
                 MAX_HOP_MILLIS,
                 Math.max(ownWorkMillis, selectQuorumValue(path -> getClaim(path, Heartbeat::workMillis, 0))));
@@ -133,6 +137,11 @@ public final class NetworkEstimator {
     /** Returns the time that a computation and a write take in the quorum. */
     public long getWorkMillis() {
         return quorumWorkMillis;
+    }
+
+    /** Returns how long an event waits for a processor at the median peer. */
+    public double getMedianLoopDelayMillis() {
+        return (double) medianLoopDelayMicros / 1000;
     }
 
     /** Returns how long an event waits for a processor at this node or in the quorum, whichever is longer. */
