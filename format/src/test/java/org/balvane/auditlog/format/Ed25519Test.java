@@ -13,6 +13,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.balvane.auditlog.format.curve.PrecomputedKeys;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -22,7 +23,11 @@ class Ed25519Test {
 
     private record Case(PublicKey key, Bytes message, Signature signature) {
         boolean isAccepted() {
-            return Ed25519.VERIFIER.verify(key, message, signature);
+            return isAcceptedBy(Ed25519.VERIFIER);
+        }
+
+        boolean isAcceptedBy(SignatureVerifier verifier) {
+            return verifier.verify(key, message, signature);
         }
 
         @Override
@@ -55,8 +60,10 @@ class Ed25519Test {
         List<Boolean> expected = GoProgram.collectVerdicts("signatures.go", file);
 
         assertThat(expected).hasSameSizeAs(cases).contains(true, false);
+        SignatureVerifier precomputed = PrecomputedKeys.createVerifier();
         assertThat(IntStream.range(0, cases.size())
-                        .filter(i -> cases.get(i).isAccepted() != expected.get(i))
+                        .filter(i -> cases.get(i).isAccepted() != expected.get(i)
+                                || cases.get(i).isAcceptedBy(precomputed) != expected.get(i))
                         .mapToObj(cases::get))
                 .isEmpty();
     }

@@ -19,6 +19,7 @@ import org.balvane.auditlog.format.ConfigurationChain;
 import org.balvane.auditlog.format.Evidence;
 import org.balvane.auditlog.format.FormatException;
 import org.balvane.auditlog.format.Handover;
+import org.balvane.auditlog.format.curve.PrecomputingVerifier;
 import org.balvane.auditlog.ledger.LedgerState;
 import org.balvane.auditlog.node.history.DiskReplicaStore;
 import org.balvane.auditlog.node.history.HistoryNetwork;
@@ -63,7 +64,7 @@ final class ReplicaSession implements AutoCloseable {
         NodeSettings settings = context.files().getSettings();
         ReplicaConfig config = new ReplicaConfig(
                 ConfigurationChain.fromGenesis(
-                        context.endpoint().getConfigurations().getConfiguration(0)),
+                        context.endpoint().getConfigurations().getConfiguration(0), PrecomputingVerifier.create()),
                 settings.shard(),
                 settings.member(),
                 context.files().getSigningKeys().getSigners(),

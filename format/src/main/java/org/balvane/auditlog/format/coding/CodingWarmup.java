@@ -2,6 +2,7 @@ package org.balvane.auditlog.format.coding;
 
 import java.util.Arrays;
 import org.balvane.auditlog.format.Bytes;
+import org.balvane.auditlog.format.VectorWarmup;
 
 /** Warms up {@link VectorKernel} on a short-lived thread. Callers use {@link ScalarKernel} until {@link #isComplete}. */
 final class CodingWarmup {

@@ -1,13 +1,15 @@
-package org.balvane.auditlog.format.coding;
+package org.balvane.auditlog.format;
 
 import java.time.Duration;
 import java.util.concurrent.locks.LockSupport;
+import jdk.incubator.vector.ByteVector;
+import jdk.incubator.vector.DoubleVector;
 
 /**
  * Gets a Vector API kernel compiled. Until C2 compiles it, a kernel allocates every vector and is far slower than scalar
  * code, and on a processor without usable SIMD it stays so. See journal/erasure-coding.md.
  */
-final class VectorWarmup {
+public final class VectorWarmup {
     private static final Duration TIMEOUT = Duration.ofMinutes(5);
     private static final Duration COMPILER_POLL_INTERVAL = Duration.ofMillis(20);
 
@@ -17,7 +19,7 @@ final class VectorWarmup {
     private VectorWarmup() {}
 
     /** Returns false in a JVM without the Vector API, which is how one without C2 is started. */
-    static boolean isAvailable() {
+    public static boolean isAvailable() {
         return ModuleLayer.boot().findModule("jdk.incubator.vector").isPresent();
     }
 
@@ -26,7 +28,10 @@ final class VectorWarmup {
      *
      * @param trainingTask raises the kernel's invocation counter
      */
-    static boolean runUntilCompiled(Runnable scalarTask, Runnable vectorTask, Runnable trainingTask) {
+    public static boolean runUntilCompiled(Runnable scalarTask, Runnable vectorTask, Runnable trainingTask) {
+        // Loading a second vector type deoptimizes a compiled kernel, so both load before either kernel is compiled.
+        var _ = ByteVector.zero(ByteVector.SPECIES_PREFERRED);
+        var _ = DoubleVector.zero(DoubleVector.SPECIES_PREFERRED);
         long startNanos = System.nanoTime();
         long fastestScalarNanos = Long.MAX_VALUE;
         for (int round = 0; System.nanoTime() - startNanos < TIMEOUT.toNanos(); round++) {

@@ -1,0 +1,54 @@
+package org.balvane.auditlog.format.curve;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.balvane.auditlog.format.curve.PrecomputingVerifier.MAX_TABLE_COUNT;
+import static org.balvane.auditlog.format.curve.PrecomputingVerifier.PRECOMPUTATION_CHECK_COUNT;
+
+import org.balvane.auditlog.format.Bytes;
+import org.balvane.auditlog.format.Ed25519;
+import org.balvane.auditlog.format.Signature;
+import org.junit.jupiter.api.Test;
+
+class PrecomputingVerifierTest {
+    private final PrecomputingVerifier verifier = new PrecomputingVerifier(Runnable::run);
+
+    @Test
+    void rejectsEveryAlteredSignatureBitBeforeAndAfterItBuildsATable() {
+        Ed25519 key = Ed25519.generate();
+        for (int bit = 0; bit < Signature.LENGTH * Byte.SIZE; bit++) {
+            Bytes message = Bytes.fromUtf8("message " + bit);
+            Signature signature = key.sign(message);
+            byte[] altered = signature.bytes().toByteArray();
+            altered[bit / Byte.SIZE] ^= (byte) (1 << (bit % Byte.SIZE));
+
+            assertThat(verifier.verify(key.getPublicKey(), message, signature)).isTrue();
+            assertThat(verifier.verify(key.getPublicKey(), message, new Signature(Bytes.wrap(altered))))
+                    .isFalse();
+            assertThat(verifier.verify(key.getPublicKey(), Bytes.EMPTY, signature))
+                    .isFalse();
+        }
+        assertThat(verifier.countTables()).isOne();
+    }
+
+    @Test
+    void evictsTablesAtTheLimit() {
+        for (int count = 0; count < MAX_TABLE_COUNT; count++) {
+            useNewKey();
+        }
+        assertThat(verifier.countTables()).isEqualTo(MAX_TABLE_COUNT);
+
+        useNewKey();
+        useNewKey();
+
+        assertThat(verifier.countTables()).isOne();
+    }
+
+    private void useNewKey() {
+        Ed25519 key = Ed25519.generate();
+        Signature signature = key.sign(Bytes.EMPTY);
+        for (int count = 0; count < PRECOMPUTATION_CHECK_COUNT; count++) {
+            assertThat(verifier.verify(key.getPublicKey(), Bytes.EMPTY, signature))
+                    .isTrue();
+        }
+    }
+}
