@@ -12,7 +12,7 @@ import io.netty.channel.EventLoopGroup;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.pool.AbstractChannelPoolHandler;
 import io.netty.channel.pool.ChannelPool;
-import io.netty.channel.pool.SimpleChannelPool;
+import io.netty.channel.pool.FixedChannelPool;
 import io.netty.handler.codec.http.DefaultFullHttpRequest;
 import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.FullHttpResponse;
@@ -62,6 +62,9 @@ final class GatewayPool implements AppendTarget {
         /** Each request has an Idempotency-Key, so the gateway syncs it to its spool first. */
         SPOOLED
     }
+
+    /** Per gateway. Further entries wait, or else a short backlog would use up the local ports and never drain. */
+    private static final int MAX_CONNECTION_COUNT = 2048;
 
     private static final int MAX_RESPONSE_BYTES = 1 << 20;
     private static final int CACHED_CHECKPOINT_COUNT = 64;
@@ -121,12 +124,13 @@ final class GatewayPool implements AppendTarget {
             }
             authorization = "Bearer "
                     + Files.readString(directory.resolve("shipper.token")).strip();
-            connections = new SimpleChannelPool(
+            connections = new FixedChannelPool(
                     new Bootstrap()
                             .group(loop)
                             .channelFactory((ChannelFactory<Channel>) Sockets::createChannel)
                             .remoteAddress(new InetSocketAddress(http.host(), http.port())),
-                    this);
+                    this,
+                    MAX_CONNECTION_COUNT);
         }
 
         @Override
