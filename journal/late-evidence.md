@@ -61,7 +61,7 @@ the mistake. Such a header now gets a retransmission time. Writes of the header 
 
 In the first three cases, throughput, p50 and p99 now equal those from before in every seed.
 
-`LateEvidenceScenarioTest` has 15 more cases, with floods above a node's capacity. Eight fail without the change. They were not run with either half of the change alone.
+`LateEvidenceScenarioTest` has 16 more cases, with floods above a node's capacity. Eight fail without the change. They were not run with either half of the change alone.
 
 What remains cannot be closed in bounded memory, since a signer can sign without limit. Each case needs the shared capacity of `256 n` to be full:
 

@@ -25,3 +25,4 @@ such quorum would need its vote. It also confirms no round below its last endors
 so the honest members alone can finish in one more round.
 
 `RoundStateTest` explores every order of votes for four members, one of them faulty, two proposals and three rounds, and checks both properties in each state.
+It fails without the round check in `confirm`, if any quorum of endorsements releases a lock, and if none does.
