@@ -93,12 +93,22 @@ gateway now also reads `WatchService` events, and reports a matching name that w
 inotify's rename cookie, so a deletion that is directly followed by a creation counts as a rename, unless the new file is written next or is empty. Java also
 reports `chmod` as a modification, so a write that was truncated away is recognized by the modification time of a file that stays empty.
 
-An excerpt is found by searching the stored fingerprints for a new file's first 8 records. An index by content would cost a random write per record; the search
-costs 8 bytes read per stored record and new file, so it ends after the newest 1 GiB. Neither cost was measured.
+## Writes that no poll reads
 
-Considered and not built:
+`WatchService` watches only directories and reports `touch` as a write, so the gateway also calls inotify itself, with one watch per file.
 
-- A gap entry whenever a deleted, superseded file is closed would raise an alert at each routine deletion. An inotify watch on the file itself might show later
-  writes without holding its disk space, but `WatchService` watches only directories.
-- Random stream numbers for each state directory would make two machines with one credential collide rarely, but not never, and a client without a persistent state
-  directory would use up its 128 streams. A nonce in the leaf would settle it, and changes the format.
+| Case | Options | Choice |
+|---|---|---|
+| A deleted file is written after the gateway closed it | A gap entry at every close alerts at each routine deletion. Never closing fills the disk. A read lease shows other writers, but only to the file's owner | An inode watch keeps no disk space, and ends when the last process closes the file. If it outlives the gateway's own close, or reports a write, there is a gap entry |
+| An append is truncated away | A write event without growth is also the late event of a write that the last poll saw. A new modification time without growth is also `touch`, or a write in progress | Both together, and still no growth at the next poll |
+| The file grows again before that poll | Polling on each event would list the directory up to 1,000 times a second | One thread reads only the size after each event, and notes a decrease |
+
+## Excerpts
+
+The first design searched the stored fingerprints of the newest 1 GiB for a new file's first 8 records. It missed older originals, and an excerpt after a title. An index by
+the record's hash has neither bound. Reporting every hit would alert at each recurring stack trace, so a record needs a time in it, or such records must be half of the file.
+Skipping the hits was rejected: a lost event is worse than a reported repetition.
+
+Saving 300,000 records of 300 bytes took the gateway 19.7, 20.0 and 19.3 s of processor time with the index and the file watches, and 16.9, 19.1 and 17.7 s without.
+Spooling them took 8.7, 7.3 and 11.9 s, against 7.7, 8.5 and 8.0 s. The runs alternated, with cold JVMs on a machine with a load of about 80 on 32 cores. A writer with
+random bursts and pauses that rotated its file every 7 s wrote 44,162 records in 60 s. The gateway spooled as many, with no gap entry.

@@ -31,8 +31,6 @@ final class CopyDetector {
     private static final Duration QUIET_TIME = Duration.ofSeconds(3);
     /** A comparison is repeated no sooner than after this multiple of its duration. */
     private static final int BACKOFF_FACTOR = 10;
-    /** Each new file is compared with the fingerprints of this much of the newest files. The source is not polled meanwhile. */
-    private static final long MAX_EXCERPT_SEARCH_BYTES = 1L << 30;
 
     /** {@code shift} is the number of bytes that {@code original} has before the first shared record. */
     private record Candidate(FollowedFile original, long shift, Fingerprints.Match match) {}
@@ -78,14 +76,13 @@ final class CopyDetector {
                 .orElse(null);
         if (!candidates.isEmpty()) {
             possibleOriginal = candidates.getFirst().original();
-        } else if (possibleOriginal == null && cursor.inheritedEnd == 0) {
-            possibleOriginal = findExcerptOriginal(file, head, others);
         }
         if (best != null) {
             inheritRecords(file, best);
         } else if (possibleOriginal != null && cursor.inheritedEnd == 0) {
             SourceBatch batch = file.createBatch();
             file.addGap(batch, Cause.POSSIBLE_DUPLICATE, "it starts with records of " + possibleOriginal.getPath());
+            file.getSpooler().markRepeatsReported();
             batch.submit();
         }
         if (content.openRecords(cursor.inheritedEnd, 1, cursor.size).readTerminated() != null) {
@@ -137,6 +134,9 @@ final class CopyDetector {
                 match.outcome() == Fingerprints.Outcome.DIFFERENT ? Cause.FILE_REWRITTEN : Cause.ASSUMED_DUPLICATE,
                 "its first " + match.recordCount() + " records were saved from "
                         + candidate.original().getPath());
+        if (match.outcome() == Fingerprints.Outcome.DIFFERENT) {
+            file.getSpooler().markRepeatsReported();
+        }
         file.storeCursor(batch).submit();
     }
 
@@ -195,34 +195,6 @@ final class CopyDetector {
         }
         // A rewrite has its gap entry already.
         return 2 * shifts.size() > unshared.size() && original.state != FileCursor.State.REWRITTEN ? predecessor : null;
-    }
-
-    /** Returns one of {@code others} if together they hold every record of {@code head}, not all at their own start, or else null. */
-    private static @Nullable FollowedFile findExcerptOriginal(
-            FollowedFile file, List<Long> head, List<FollowedFile> others) {
-        List<Long> unmatched = new ArrayList<>(head);
-        FollowedFile excerptOriginal = null;
-        long searchedBytes = 0;
-        for (FollowedFile other : others.stream()
-                .sorted(Comparator.comparing(FollowedFile::getModifiedTime).reversed())
-                .toList()) {
-            FileCursor original = other.getCursor();
-            if (unmatched.isEmpty() || searchedBytes >= MAX_EXCERPT_SEARCH_BYTES) {
-                break;
-            }
-            // A rewrite has its gap entry already.
-            if (other.equals(file) || (hadSameName(other, file) && original.state == FileCursor.State.REWRITTEN)) {
-                continue;
-            }
-            searchedBytes += original.offset;
-            unmatched.removeAll(head.subList(0, countShared(head, original)));
-            if (unmatched.removeAll(other.getFingerprints()
-                    .findShifts(unmatched, Math.max(original.size, file.getCursor().size))
-                    .keySet())) {
-                excerptOriginal = other;
-            }
-        }
-        return unmatched.isEmpty() ? excerptOriginal : null;
     }
 
     private static boolean hadSameName(FollowedFile other, FollowedFile file) {

@@ -16,7 +16,9 @@ enum CursorKind {
     FILE,
     FINGERPRINTS,
     WATCH,
-    LAST_GAP;
+    LAST_GAP,
+    /** See {@link ExcerptDetector}. */
+    RECORD_HASH;
 
     /** Starts the name of a row of {@code owner}: a source or a sender. */
     Encoder startName(String owner) {

@@ -58,6 +58,8 @@ final class FileFollower {
     /** One for each stored cursor. */
     private final List<FollowedFile> files = new ArrayList<>();
 
+    private @Nullable FollowedFile lastReadFile;
+
     // The state of the current poll.
     private final Set<String> problems = new HashSet<>();
     private int batchCount;
@@ -108,7 +110,11 @@ final class FileFollower {
     }
 
     private void pollDirectory() throws InterruptedException {
+        context.inodeWatcher().deliverEvents();
+        files.forEach(file -> file.getUnseenWrites().beginPoll());
         SourceDirectory.Scan scan = scanDirectory();
+        // The events of every write that the scan has seen.
+        context.inodeWatcher().deliverEvents();
         List<FollowedFile> listed = matchListings(scan == null ? List.of() : scan.files());
         if (scan != null && !isScanStale) {
             retireUnlisted(scan, listed);
@@ -132,6 +138,9 @@ final class FileFollower {
             if (!file.getSpooler().isFinished() && (!isScanStale || wasScanStale) && hasRoom()) {
                 closeUnless(runStep(file.getPath(), () -> readFile(file)) && entry.getValue(), file);
             }
+        }
+        for (FollowedFile file : selectFiles(FileCursor.State.MISSING)) {
+            file.reportLateWrite();
         }
         deleteExpiredCursors();
     }
@@ -250,6 +259,12 @@ final class FileFollower {
         if (staysOpen) {
             file.openContent();
         }
+        try {
+            file.startWatching();
+        } catch (IOException e) {
+            problems.add("cannot watch the files in " + directory.getPath() + " for truncations and late writes: "
+                    + e.getMessage());
+        }
         FollowedFile current = file;
         if (!file.observeContent()) {
             current = file.replaceRewritten();
@@ -268,6 +283,11 @@ final class FileFollower {
         }
         if (spooler.hasBacklog() && !copyDetector.tryInherit(file, files)) {
             return;
+        }
+        if (spooler.hasBacklog() && !file.equals(lastReadFile)) {
+            // ExcerptDetector reads the index rows of the other files.
+            context.spool().flush();
+            lastReadFile = file;
         }
         while (hasRoom() && spooler.spoolNextBatch()) {
             batchCount++;
@@ -313,6 +333,7 @@ final class FileFollower {
         Set<FollowedFile> expired = new HashSet<>();
         files.stream()
                 .filter(file -> file.getCursor().state != FileCursor.State.PRESENT
+                        && !file.getUnseenWrites().isWatching()
                         && (file.getCursor().isUnread() || file.getCursor().timeMillis < oldestMillis))
                 .forEach(expired::add);
         MAX_RETIRED_CURSOR_COUNTS.forEach((state, maxCount) -> selectFiles(state).stream()

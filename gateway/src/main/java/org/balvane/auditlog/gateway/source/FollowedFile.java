@@ -23,6 +23,7 @@ final class FollowedFile {
     private final FileCursor cursor;
     private final Fingerprints fingerprints;
     private final RecordSpooler spooler;
+    private final UnseenWrites unseenWrites;
     /** Null while the file is not in the directory. */
     private @Nullable FileListing listing;
 
@@ -30,6 +31,8 @@ final class FollowedFile {
     private long listedNanos = System.nanoTime();
     private @Nullable FileContent content;
     private boolean wasObserved;
+    private long previousObservationMillis = System.currentTimeMillis();
+    private long earlierObservationMillis = previousObservationMillis;
     private long observedChangeNanos;
     private long growthNanos = System.nanoTime();
     /** When the file last grew outside the directory, where its modification time is unknown. */
@@ -46,6 +49,7 @@ final class FollowedFile {
         fingerprints = new Fingerprints(context.spool(), source.name(), cursor);
         observedChangeNanos = cursor.verifiedChangeNanos;
         spooler = new RecordSpooler(source, context, this, cursor);
+        unseenWrites = new UnseenWrites(context.inodeWatcher());
     }
 
     FileCursor getCursor() {
@@ -58,6 +62,10 @@ final class FollowedFile {
 
     RecordSpooler getSpooler() {
         return spooler;
+    }
+
+    UnseenWrites getUnseenWrites() {
+        return unseenWrites;
     }
 
     Path getPath() {
@@ -156,9 +164,16 @@ final class FollowedFile {
         return content;
     }
 
+    void startWatching() throws IOException {
+        if (listing != null) {
+            unseenWrites.startWatching(listing);
+        }
+    }
+
     void closeContent() throws IOException {
         FileContent closing = content;
         content = null;
+        unseenWrites.setContent(null);
         if (closing != null) {
             closing.close();
         }
@@ -166,10 +181,13 @@ final class FollowedFile {
 
     /** Takes note of growth. Returns false if bytes that were seen before, read or not, have changed. */
     boolean observeContent() throws IOException, InterruptedException {
+        long startMillis = System.currentTimeMillis();
         long changeNanos = listing == null ? observedChangeNanos : listing.changeNanos();
         boolean isChanged = changeNanos != observedChangeNanos;
         boolean isFirstObservation = !wasObserved;
         wasObserved = false;
+        unseenWrites.setContent(content);
+        boolean isTruncated = unseenWrites.detectTruncation(listing);
         if (content != null
                 || isChanged
                 || unverifiedLength > 0
@@ -197,6 +215,17 @@ final class FollowedFile {
                 return false;
             }
         }
+        if (isTruncated) {
+            // A truncation can take two polls to be confirmed.
+            createBatch()
+                    .addGap(
+                            Cause.NOT_WATCHING,
+                            earlierObservationMillis,
+                            getPath() + ": it was written and truncated between two polls")
+                    .submit();
+        }
+        earlierObservationMillis = previousObservationMillis;
+        previousObservationMillis = startMillis;
         wasObserved = true;
         if (spooler.isFinished()) {
             cursor.timeMillis = System.currentTimeMillis();
@@ -232,7 +261,9 @@ final class FollowedFile {
                 batch,
                 Cause.FILE_REWRITTEN,
                 describeProgress() + "; continuing at byte " + successor.cursor.inheritedEnd);
+        successor.spooler.markRepeatsReported();
         content = null;
+        unseenWrites.stopWatching();
         retireCursor(batch, FileCursor.State.REWRITTEN);
         successor.storeCursor(batch).submit();
         return successor;
@@ -241,15 +272,26 @@ final class FollowedFile {
     /** Retires the cursor of a file that has left the directory. */
     void markMissing(boolean mayHaveWriter) throws IOException, InterruptedException {
         SourceBatch batch = createBatch();
-        if (mayHaveWriter || !isComplete()) {
+        boolean wasOpen = isOpen();
+        closeContent();
+        if (mayHaveWriter || !isComplete() || unseenWrites.mayHaveWriter(wasOpen)) {
             addGap(batch, Cause.FILE_MISSING, describeProgress());
         }
         retireCursor(batch, FileCursor.State.MISSING);
         batch.submit();
-        closeContent();
+    }
+
+    /** Appends a gap entry if this file, which is missing and closed, was written. */
+    void reportLateWrite() throws InterruptedException {
+        if (unseenWrites.detectLateWrite()) {
+            SourceBatch batch = createBatch();
+            addGap(batch, Cause.FILE_MISSING, "it was written after it had left the directory and was closed");
+            batch.submit();
+        }
     }
 
     void deleteCursor() throws InterruptedException {
+        unseenWrites.stopWatching();
         SourceBatch batch = createBatch();
         fingerprints.deleteRows(batch);
         batch.deleteCursor(encodeCursorName()).submit();

@@ -28,6 +28,7 @@ final class RecordSpooler {
     private final SourceContext context;
     private final FollowedFile file;
     private final FileCursor cursor;
+    private final ExcerptDetector excerptDetector;
     /** The size at which the file had no further terminated record. */
     private long scannedSize;
     /** The unterminated record that ends at {@code scannedSize}, until it is in the spool. */
@@ -40,7 +41,13 @@ final class RecordSpooler {
         this.context = context;
         this.file = file;
         this.cursor = cursor;
+        this.excerptDetector = new ExcerptDetector(context.spool(), source.name(), cursor);
         this.scannedSize = cursor.offset;
+    }
+
+    /** Records that a gap entry says already that the next records may repeat saved ones. */
+    void markRepeatsReported() {
+        excerptDetector.markReported();
     }
 
     /** Returns whether the file may have terminated records that are not in the spool. */
@@ -112,6 +119,11 @@ final class RecordSpooler {
         for (InputRecord record; byteCount < MAX_BATCH_BYTES && (record = reader.readTerminated()) != null; ) {
             fingerprints.add(content.computeFingerprint(record));
             recordsEnd = reader.getOffset();
+            excerptDetector.indexRecord(
+                    batch,
+                    record,
+                    fingerprints.getLast(),
+                    !isInherited(record) && fingerprints.getLast() != unterminatedFingerprint);
             int entryCount = 1;
             if (!isInherited(record)) {
                 if (fingerprints.getLast() != unterminatedFingerprint) {
@@ -129,6 +141,12 @@ final class RecordSpooler {
                 last == null || isInherited(last) || content.computeFingerprint(last) == unterminatedFingerprint;
         if (!file.tryAdvance(offset, cursor.size)) {
             return false;
+        }
+        if (recordsEnd > cursor.inheritedEnd && excerptDetector.finishBatch()) {
+            file.addGap(
+                    batch,
+                    Cause.POSSIBLE_DUPLICATE,
+                    "records from line " + cursor.line + " on equal saved ones of another file");
         }
         cursor.line = line;
         cursor.unterminatedFingerprint = unterminatedFingerprint;

@@ -21,6 +21,7 @@ record SourceContext(
         Quarantine quarantine,
         GatewayMetrics metrics,
         LastingProblems problems,
+        InodeWatcher inodeWatcher,
         Duration newlineTimeout) {
     private static final Logger LOG = LoggerFactory.getLogger(SourceContext.class);
 

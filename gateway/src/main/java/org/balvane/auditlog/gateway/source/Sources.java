@@ -28,6 +28,7 @@ public final class Sources {
                 new Quarantine(files.getDataDirectory().resolve("rejected"), settings.spoolBytes()),
                 metrics,
                 new LastingProblems(files.getDataDirectory(), metrics),
+                new InodeWatcher(supervisor),
                 Duration.ofSeconds(settings.newlineTimeoutSeconds()));
         // An alert must also see a gap that was appended just before a crash.
         CursorKind.LAST_GAP.scanRows(

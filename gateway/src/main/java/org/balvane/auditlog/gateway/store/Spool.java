@@ -169,6 +169,11 @@ public final class Spool {
         database.scan(Table.CURSORS, firstName, visitor);
     }
 
+    /** Returns the cursor {@code name}, or null. It may miss what was put since the last {@link #flush}. */
+    public @Nullable Bytes findCursor(Bytes name) {
+        return database.find(Table.CURSORS, name);
+    }
+
     /** Waits until everything that was put is durable. */
     public void flush() {
         CompletableFuture<Void> durable = new CompletableFuture<>();

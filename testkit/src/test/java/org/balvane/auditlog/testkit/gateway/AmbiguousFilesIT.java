@@ -7,11 +7,15 @@ import static org.balvane.auditlog.testkit.gateway.GatewayProcess.waitUntil;
 
 import java.io.IOException;
 import java.io.Writer;
+import java.nio.channels.FileChannel;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.FileTime;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import org.balvane.auditlog.cli.cluster.LaunchHooks;
 import org.balvane.auditlog.cli.cluster.LocalCluster;
@@ -277,6 +281,126 @@ class AmbiguousFilesIT {
         source.appendLines("c.log", excerpt);
 
         gateway.expectSource(source, concatenateLists(records, excerpt), "possible_duplicate");
+    }
+
+    @Test
+    void reportsAnExcerptAfterNewRecords() throws Exception {
+        List<String> records = createRecords("excerpted", 40);
+        FollowedSource source = saveFile("lines", records);
+        List<String> excerpt = concatenateLists(createRecords("title", 10), records.subList(5, 30));
+
+        source.appendLines("b.log", excerpt);
+
+        gateway.expectSource(source, concatenateLists(records, excerpt), "possible_duplicate");
+    }
+
+    @Test
+    void reportsEachExcerptWithTimesButNoRecurringLine() throws Exception {
+        List<String> stackTrace = createRecords("  at", 10);
+        List<String> first = concatenateLists(createRecords("10:00:00", 40), stackTrace);
+        List<String> second = concatenateLists(createRecords("11:00:00", 40), stackTrace);
+        FollowedSource source = saveFile("lines", first);
+        source.appendLines("b.log", second);
+        List<String> saved = concatenateLists(first, second);
+        gateway.expectSource(source, saved);
+
+        source.appendLines("b.log", first.subList(7, 8));
+        saved.add(first.get(7));
+        gateway.expectSource(source, saved, "possible_duplicate");
+        source.appendText("b.log", "new\n");
+        saved.add("new");
+        gateway.expectSource(source, saved, "possible_duplicate");
+
+        gateway.kill();
+        Files.delete(source.getFile("a.log"));
+        source.appendLines("b.log", first.subList(9, 10));
+        saved.add(first.get(9));
+        gateway.start().expectSource(source, saved, "possible_duplicate", "file_missing", "possible_duplicate");
+    }
+
+    @Test
+    void reportsAnAppendThatATruncationUndoesButNoChangeOfAttributes() throws Exception {
+        FollowedSource truncated = saveFile("lines", List.of("one"));
+        FollowedSource touched = saveFile("lines", List.of("one"));
+        int restartGapCount = gateway.readGapCauses(touched.name()).size();
+
+        gateway.sendSignal("STOP");
+        try {
+            FollowedSource.truncateFile(truncated.appendText("a.log", "lost\n"), "one\n".length());
+            Files.setLastModifiedTime(touched.getFile("a.log"), FileTime.from(Instant.now()));
+        } finally {
+            gateway.sendSignal("CONT");
+        }
+
+        waitUntil(
+                "the truncation's gap entry",
+                () -> gateway.readGapCauses(truncated.name()).size() > restartGapCount);
+        touched.appendText("a.log", "two\n");
+        gateway.expectSource(touched, List.of("one", "two"));
+        assertThat(gateway.readGapCauses(touched.name())).hasSize(restartGapCount);
+    }
+
+    @Test
+    void reportsEachAppendThatIsUndoneAndOverwrittenBetweenTwoPolls() throws Exception {
+        FollowedSource source = saveFile("lines", List.of("one"));
+        for (int round = 0; round < 5; round++) {
+            int gapCount = gateway.readGapCauses(source.name()).size();
+            long size = Files.size(source.getFile("a.log"));
+
+            source.appendText("a.log", "lost\n");
+            Thread.sleep(80);
+            FollowedSource.truncateFile(source.getFile("a.log"), size);
+            Thread.sleep(80);
+            source.appendText("a.log", "record " + round + "\n");
+
+            // A poll that sees the first append reports file_rewritten instead of not_watching.
+            waitUntil(
+                    "gap entry " + round,
+                    () -> gateway.readGapCauses(source.name()).size() > gapCount);
+            String last = "record " + round;
+            waitUntil(
+                    last + " is saved",
+                    () -> gateway.readOwnEntries(source.name()).contains(last));
+        }
+    }
+
+    @Test
+    void reportsTheWriterOfAFileThatWasClosedAfterAnHour() throws Exception {
+        FollowedSource deleted = createRotatedSource();
+        FollowedSource moved = createRotatedSource();
+        FollowedSource finished = createRotatedSource();
+        List<String> saved = List.of("old", "successor", "next");
+
+        try (FileChannel deletedWriter = FileChannel.open(deleted.getFile("a.log"), StandardOpenOption.APPEND);
+                FileChannel movedWriter = FileChannel.open(moved.getFile("a.log"), StandardOpenOption.APPEND)) {
+            Files.delete(finished.getFile("a.log"));
+            Files.move(moved.getFile("a.log"), root.resolve("moved.log"));
+            Thread.sleep(WRITER_PAUSE);
+            Files.delete(deleted.getFile("a.log"));
+            Thread.sleep(WRITER_PAUSE);
+            for (FollowedSource source : List.of(finished, moved, deleted)) {
+                source.appendText("b.log", "next\n");
+            }
+            gateway.expectSource(deleted, saved, "file_missing");
+            gateway.expectSource(moved, saved);
+
+            deletedWriter.write(StandardCharsets.UTF_8.encode("late\n"));
+            movedWriter.write(StandardCharsets.UTF_8.encode("late\n"));
+        }
+
+        gateway.expectSource(deleted, saved, "file_missing", "file_missing");
+        gateway.expectSource(moved, saved, "file_missing");
+        gateway.expectSource(finished, saved);
+    }
+
+    /** Returns a source whose file a.log was last written two hours ago, and has the successor b.log. */
+    private static FollowedSource createRotatedSource() throws Exception {
+        FollowedSource source = saveFile("lines", List.of("old"));
+        Files.setLastModifiedTime(
+                source.getFile("a.log"), FileTime.from(Instant.now().minus(Duration.ofHours(2))));
+        source.appendText("b.log", "successor\n");
+        gateway.expectSource(source, List.of("old", "successor"));
+        return source;
     }
 
     /** Returns a source whose file a.log has {@code records}, once they are saved. */

@@ -1,0 +1,103 @@
+package org.balvane.auditlog.gateway.source;
+
+import java.io.IOException;
+import java.nio.file.NoSuchFileException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalInt;
+import java.util.Set;
+import org.balvane.auditlog.gateway.Supervisor;
+import org.jspecify.annotations.Nullable;
+
+/** Delivers the inotify events of the followed files of all sources to their {@link InodeWatch}es. Thread-safe. */
+final class InodeWatcher {
+    /** Bounds the processor time under a writer that writes continuously. The kernel merges its events meanwhile. */
+    private static final Duration MIN_DELIVERY_INTERVAL = Duration.ofMillis(1);
+
+    private final Supervisor supervisor;
+    /** An inode has one descriptor, also if several sources follow it. */
+    private final Map<Integer, List<InodeWatch>> watchesByDescriptor = new HashMap<>();
+
+    private @Nullable Inotify inotify;
+
+    InodeWatcher(Supervisor supervisor) {
+        this.supervisor = supervisor;
+    }
+
+    /** Returns null if the file of {@code listing} is unreadable or no longer at its path. */
+    synchronized @Nullable InodeWatch addWatch(FileListing listing) throws IOException {
+        if (inotify == null) {
+            Inotify created = new Inotify();
+            inotify = created;
+            supervisor.start("file-events", () -> deliverForever(created));
+        }
+        OptionalInt descriptor =
+                inotify.addWatch(listing.path(), Inotify.IN_MODIFY | Inotify.IN_ATTRIB | Inotify.IN_MOVE_SELF);
+        if (descriptor.isEmpty()) {
+            return null;
+        }
+        InodeWatch watch = new InodeWatch(descriptor.getAsInt());
+        watchesByDescriptor
+                .computeIfAbsent(watch.getDescriptor(), _ -> new ArrayList<>())
+                .add(watch);
+        boolean isSameInode = false;
+        try {
+            isSameInode = FileListing.Identity.read(listing.path()).equals(listing.identity());
+        } catch (NoSuchFileException _) {
+            // The file was rotated since the scan.
+        } finally {
+            if (!isSameInode) {
+                removeWatch(watch);
+            }
+        }
+        return isSameInode ? watch : null;
+    }
+
+    synchronized void removeWatch(InodeWatch watch) {
+        List<InodeWatch> watches = watchesByDescriptor.get(watch.getDescriptor());
+        if (inotify != null && watches != null && watches.remove(watch) && watches.isEmpty()) {
+            watchesByDescriptor.remove(watch.getDescriptor());
+            inotify.removeWatch(watch.getDescriptor());
+        }
+    }
+
+    /** Delivers every event that was queued before the call. */
+    void deliverEvents() {
+        // Outside the lock, so that a file system that blocks does not block the other sources.
+        recordEvents().forEach(InodeWatch::sampleSize);
+    }
+
+    /** Returns the watches whose file was written. */
+    private synchronized Set<InodeWatch> recordEvents() {
+        Set<InodeWatch> written = new HashSet<>();
+        for (Inotify.Event event : inotify == null ? List.<Inotify.Event>of() : inotify.readEvents()) {
+            if ((event.mask() & Inotify.IN_Q_OVERFLOW) != 0) {
+                watchesByDescriptor.values().forEach(written::addAll);
+            }
+            for (InodeWatch watch : watchesByDescriptor.getOrDefault(event.watchDescriptor(), List.of())) {
+                if ((event.mask() & Inotify.IN_MODIFY) != 0) {
+                    written.add(watch);
+                } else {
+                    watch.recordInodeEvent(event.mask());
+                }
+            }
+            if ((event.mask() & Inotify.IN_IGNORED) != 0) {
+                watchesByDescriptor.remove(event.watchDescriptor());
+            }
+        }
+        written.forEach(InodeWatch::recordWrite);
+        return written;
+    }
+
+    private void deliverForever(Inotify instance) throws InterruptedException {
+        while (true) {
+            instance.awaitEvents();
+            deliverEvents();
+            Thread.sleep(MIN_DELIVERY_INTERVAL);
+        }
+    }
+}

@@ -1,0 +1,132 @@
+package org.balvane.auditlog.gateway.source;
+
+import static java.lang.foreign.ValueLayout.ADDRESS;
+import static java.lang.foreign.ValueLayout.JAVA_INT;
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
+import static java.lang.foreign.ValueLayout.JAVA_SHORT;
+
+import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.Linker;
+import java.lang.foreign.MemoryLayout;
+import java.lang.foreign.MemorySegment;
+import java.lang.invoke.MethodHandle;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.OptionalInt;
+
+/**
+ * One inotify(7) instance, which is never closed. Unlike {@link java.nio.file.WatchService}, it watches a file's inode, also after
+ * the file is deleted, and tells a write from a change of attributes. Only {@link #awaitEvents} is thread-safe.
+ */
+final class Inotify {
+    static final int IN_MODIFY = 0x2;
+    static final int IN_ATTRIB = 0x4;
+    static final int IN_MOVE_SELF = 0x800;
+    static final int IN_Q_OVERFLOW = 0x4000;
+    static final int IN_IGNORED = 0x8000;
+
+    private static final int IN_NONBLOCK = 0x800;
+    private static final int IN_CLOEXEC = 0x80000;
+    private static final short POLLIN = 1;
+    private static final int ENOMEM = 12;
+    private static final int ENOSPC = 28;
+    /** The size of {@code struct inotify_event} without its name. */
+    private static final int EVENT_BYTES = 16;
+
+    private static final Linker.Option ERRNO = Linker.Option.captureCallState("errno");
+    private static final long ERRNO_OFFSET =
+            Linker.Option.captureStateLayout().byteOffset(MemoryLayout.PathElement.groupElement("errno"));
+
+    record Event(int watchDescriptor, int mask) {}
+
+    private interface Call {
+        long invoke() throws Throwable;
+    }
+
+    private final MethodHandle addWatch =
+            bindFunction("inotify_add_watch", FunctionDescriptor.of(JAVA_INT, JAVA_INT, ADDRESS, JAVA_INT), ERRNO);
+    private final MethodHandle removeWatch =
+            bindFunction("inotify_rm_watch", FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT));
+    private final MethodHandle read =
+            bindFunction("read", FunctionDescriptor.of(JAVA_LONG, JAVA_INT, ADDRESS, JAVA_LONG));
+    private final MethodHandle poll =
+            bindFunction("poll", FunctionDescriptor.of(JAVA_INT, ADDRESS, JAVA_LONG, JAVA_INT));
+    private final MemorySegment buffer = Arena.ofAuto().allocate(4096L * EVENT_BYTES, Integer.BYTES);
+    private final MemorySegment callState = Arena.ofAuto().allocate(Linker.Option.captureStateLayout());
+    private final int descriptor;
+
+    Inotify() throws IOException {
+        MethodHandle create = bindFunction("inotify_init1", FunctionDescriptor.of(JAVA_INT, JAVA_INT), ERRNO);
+        descriptor = (int) invokeCall(() -> (int) create.invokeExact(callState, IN_NONBLOCK | IN_CLOEXEC));
+        if (descriptor < 0) {
+            throw new IOException("inotify_init1 failed with errno " + getErrno()
+                    + "; check fs.inotify.max_user_instances and the limit of open files");
+        }
+    }
+
+    /** Returns the watch descriptor of the inode at {@code path}, or nothing if {@code path} is missing or unreadable. */
+    OptionalInt addWatch(Path path, int mask) throws IOException {
+        try (Arena arena = Arena.ofConfined()) {
+            MemorySegment name = arena.allocateFrom(path.toString());
+            int result = (int) invokeCall(() -> (int) addWatch.invokeExact(callState, descriptor, name, mask));
+            if (result < 0 && (getErrno() == ENOSPC || getErrno() == ENOMEM)) {
+                throw new IOException(
+                        "inotify_add_watch failed with errno " + getErrno() + "; raise fs.inotify.max_user_watches");
+            }
+            return result < 0 ? OptionalInt.empty() : OptionalInt.of(result);
+        }
+    }
+
+    /** Has no effect if the kernel has removed the watch already. */
+    void removeWatch(int watchDescriptor) {
+        var _ = invokeCall(() -> (int) removeWatch.invokeExact(descriptor, watchDescriptor));
+    }
+
+    /** Blocks until an event is queued, or a signal arrives. */
+    void awaitEvents() {
+        try (Arena arena = Arena.ofConfined()) {
+            MemorySegment request = arena.allocate(JAVA_INT, 2);
+            request.set(JAVA_INT, 0, descriptor);
+            request.set(JAVA_SHORT, Integer.BYTES, POLLIN);
+            var _ = invokeCall(() -> (int) poll.invokeExact(request, 1L, -1));
+        }
+    }
+
+    /** Returns the queued events without blocking. */
+    List<Event> readEvents() {
+        List<Event> events = new ArrayList<>();
+        long length;
+        do {
+            length = invokeCall(() -> (long) read.invokeExact(descriptor, buffer, buffer.byteSize()));
+            for (long offset = 0; offset < length; offset += EVENT_BYTES + buffer.get(JAVA_INT, offset + 12)) {
+                events.add(new Event(buffer.get(JAVA_INT, offset), buffer.get(JAVA_INT, offset + 4)));
+            }
+        } while (length == buffer.byteSize());
+        return events;
+    }
+
+    private int getErrno() {
+        return callState.get(JAVA_INT, ERRNO_OFFSET);
+    }
+
+    @SuppressWarnings("restricted")
+    private static MethodHandle bindFunction(String name, FunctionDescriptor signature, Linker.Option... options)
+            throws IOException {
+        Linker linker = Linker.nativeLinker();
+        MemorySegment address = linker.defaultLookup()
+                .find(name)
+                .orElseThrow(() -> new IOException("the C library has no function " + name + "; expected Linux"));
+        return linker.downcallHandle(address, signature, options);
+    }
+
+    private static long invokeCall(Call call) {
+        try {
+            return call.invoke();
+        } catch (Throwable e) {
+            throw new IllegalStateException("a call into the C library failed", e);
+        }
+    }
+}
