@@ -35,8 +35,9 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
+import org.balvane.auditlog.cli.CommandException;
+import org.balvane.auditlog.cli.ExitCode;
 import org.balvane.auditlog.cli.cluster.ClusterDirectory;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.CertifiedCheckpoint;
@@ -88,9 +89,17 @@ final class GatewayPool implements AppendTarget {
     }
 
     @Override
-    public void prepareAppends() throws ExecutionException, InterruptedException {
-        for (Gateway gateway : gateways.values()) {
-            gateway.connections.release(gateway.connections.acquire().get());
+    public void prepareAppends() throws InterruptedException {
+        for (Map.Entry<Integer, Gateway> gateway : gateways.entrySet()) {
+            ChannelPool connections = gateway.getValue().connections;
+            Future<Channel> connection = connections.acquire().await();
+            if (!connection.isSuccess()) {
+                throw new CommandException(
+                        ExitCode.UNAVAILABLE,
+                        "cannot connect to the gateway of member " + gateway.getKey() + ": "
+                                + connection.cause().getMessage());
+            }
+            connections.release(connection.getNow());
         }
     }
 
