@@ -219,23 +219,56 @@ public final class AuditLogClient implements AutoCloseable {
     public Receipt proveInclusion(int shard, long index, Leaf leaf)
             throws IOException, VerificationException, InterruptedException {
         CertifiedCheckpoint known = verified.getNewestCheckpoint(shard);
-        Request request = new Request.ProveInclusion(new Freshness(VerifiedState.getTreeSize(known), true), index);
         try (QuerySession session = new QuerySession(getShard(shard), null)) {
-            Receipt receipt = session.run(connection -> {
-                Response.Inclusion inclusion = session.await(connection.call(request, Response.Inclusion.class));
-                CertifiedCheckpoint head = verified.verifyHead(inclusion.head(), shard, known);
-                // The node names the leaf hash, so that its lie differs from the caller's wrong leaf.
-                MerkleProofs.verifyInclusion(
-                        inclusion.leafHash(),
-                        index,
-                        head.checkpoint().treeSize(),
-                        inclusion.proof(),
-                        head.checkpoint().treeRoot());
-                return new Receipt(index, leaf, inclusion.proof(), head);
-            });
+            Receipt receipt = session.run(connection -> fetchReceipt(session, connection, shard, known, index, leaf));
             receipt.verifyInclusion();
             return receipt;
         }
+    }
+
+    /**
+     * Returns a receipt for each of {@code leaves}, whose indexes are unknown. It works after the entries are pruned. The caller
+     * must know from {@link ProducerStream#fetchState} that the log holds them, because any other answer counts as a lie.
+     */
+    public List<Receipt> findReceipts(int shard, List<Leaf> leaves)
+            throws IOException, VerificationException, InterruptedException {
+        CertifiedCheckpoint known = fetchCheckpoint(shard);
+        List<Receipt> receipts = new ArrayList<>();
+        try (QuerySession session = new QuerySession(getShard(shard), null)) {
+            for (Leaf leaf : leaves) {
+                Request request =
+                        new Request.FindLeaf(VerifiedState.getTreeSize(known), leaf.producer(), leaf.sequence());
+                receipts.add(session.run(connection -> {
+                    long index = session.await(connection.call(request, Response.LeafIndex.class))
+                            .index();
+                    Receipt receipt = fetchReceipt(session, connection, shard, known, index, leaf);
+                    receipt.verifyInclusion();
+                    return receipt;
+                }));
+            }
+        }
+        return receipts;
+    }
+
+    /** Verifies the proof for the leaf hash that the node names, so that its lie differs from a caller's wrong {@code leaf}. */
+    private Receipt fetchReceipt(
+            QuerySession session,
+            NodeConnection connection,
+            int shard,
+            @Nullable CertifiedCheckpoint known,
+            long index,
+            Leaf leaf)
+            throws IOException, VerificationException, InterruptedException {
+        Request request = new Request.ProveInclusion(new Freshness(VerifiedState.getTreeSize(known), true), index);
+        Response.Inclusion inclusion = session.await(connection.call(request, Response.Inclusion.class));
+        CertifiedCheckpoint head = verified.verifyHead(inclusion.head(), shard, known);
+        MerkleProofs.verifyInclusion(
+                inclusion.leafHash(),
+                index,
+                head.checkpoint().treeSize(),
+                inclusion.proof(),
+                head.checkpoint().treeRoot());
+        return new Receipt(index, leaf, inclusion.proof(), head);
     }
 
     /** Learns the epochs that a node of {@code shard} knows, and returns the verified chain. */

@@ -2,6 +2,7 @@ package org.balvane.auditlog.gateway.store;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -14,9 +15,9 @@ import java.util.function.Supplier;
 import org.balvane.auditlog.client.AppendException;
 import org.balvane.auditlog.client.AuditLogClient;
 import org.balvane.auditlog.client.ClientOptions;
-import org.balvane.auditlog.client.LogEntry;
 import org.balvane.auditlog.client.Producer;
 import org.balvane.auditlog.client.ProducerStream;
+import org.balvane.auditlog.client.PrunedException;
 import org.balvane.auditlog.client.SavedEntry;
 import org.balvane.auditlog.client.UnavailableException;
 import org.balvane.auditlog.format.Bytes;
@@ -24,6 +25,7 @@ import org.balvane.auditlog.format.Decoder;
 import org.balvane.auditlog.format.Encoder;
 import org.balvane.auditlog.format.Entry;
 import org.balvane.auditlog.format.FormatException;
+import org.balvane.auditlog.format.Hash;
 import org.balvane.auditlog.format.Leaf;
 import org.balvane.auditlog.format.Limits;
 import org.balvane.auditlog.format.ProducerState;
@@ -46,6 +48,8 @@ final class ShardQueue {
 
     private static final int ENTRY_OVERHEAD_BYTES = 256;
     private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
+    /** An honest home node forwards a bundle for up to 30 s, and a leader keeps it for up to 10 s more. */
+    private static final Duration MAX_BUNDLE_LIFETIME = Duration.ofSeconds(40);
 
     private final Database database;
     private final ReceiptStore receipts;
@@ -240,6 +244,7 @@ final class ShardQueue {
         } catch (IOException | FormatException e) {
             LOG.warn("Shard {}: cannot append as the earlier producer {}: {}", shard, stored.producer(), e.toString());
             // Without a rejection by the shard, a node may still hold these entries and commit them later.
+            awaitExpiry(stored);
             discontinuity.complete(null);
             return false;
         }
@@ -252,16 +257,41 @@ final class ShardQueue {
         throw new ExecutionException(problem);
     }
 
+    /** Waits until the recovered entries are saved, or until the shard has run for so long that no honest node still holds any. */
+    private void awaitExpiry(Progress stored) throws ExecutionException, InterruptedException {
+        long endSequence =
+                stored.state().nextSequence() + recoveredEnd - stored.next().number();
+        // Each answer needs a quorum, so counting them leaves out the time in which the shard was stopped.
+        for (long queryCount = 0;
+                stream.fetchState(shard, stored.producer()).get().nextSequence() < endSequence
+                        && queryCount < MAX_BUNDLE_LIFETIME.dividedBy(RETRY_DELAY);
+                queryCount++) {
+            Thread.sleep(RETRY_DELAY);
+        }
+    }
+
     private static boolean hasReason(Throwable problem, AppendException.Reason reason) {
         return problem instanceof AppendException error && error.getReason() == reason;
     }
 
     /** Stores the receipts of entries that an earlier producer saved, which the new producer would otherwise repeat. */
     private void recoverReceipts(Progress stored) throws ExecutionException, InterruptedException {
-        long endSequence = stream.fetchState(shard, stored.producer()).get().nextSequence();
+        ProducerState end = stream.fetchState(shard, stored.producer()).get();
         try {
-            new ProducerHistory(client, shard, stored.producer(), endSequence)
-                    .visitEntries(stored.state().nextSequence(), this::recoverReceipt);
+            try {
+                new ProducerHistory(client, shard, stored.producer(), end.nextSequence())
+                        .visitEntries(
+                                stored.state().nextSequence(),
+                                saved -> recoverReceipt(saved.getLeaf(), saved.getIndex(), saved::getReceipt));
+            } catch (PrunedException e) {
+                List<Leaf> leaves = rebuildLeaves(Objects.requireNonNull(getProgress()), end);
+                if (leaves == null) {
+                    throw e;
+                }
+                for (Receipt receipt : client.findReceipts(shard, leaves)) {
+                    var _ = recoverReceipt(receipt.leaf(), receipt.index(), () -> receipt);
+                }
+            }
         } catch (UnavailableException | VerificationException e) {
             throw new ExecutionException(e);
         } catch (IOException e) {
@@ -274,14 +304,38 @@ final class ShardQueue {
         }
     }
 
-    /** Returns false unless {@code saved} is the first entry of the queue. */
-    private boolean recoverReceipt(LogEntry saved) {
-        Leaf leaf = saved.getLeaf();
-        Bytes encoded = new Entry(leaf.key(), saved.getData()).encode();
+    /** Returns the leaves of the queued entries from {@code start} up to {@code end}, or null if they do not lead to {@code end}. */
+    private @Nullable List<Leaf> rebuildLeaves(Progress start, ProducerState end) {
+        List<Leaf> leaves = new ArrayList<>();
+        ProducerState state = start.state();
+        for (long number = start.next().number();
+                number < recoveredEnd && state.nextSequence() < end.nextSequence();
+                number++) {
+            Entry entry =
+                    Decoder.decode(database.get(Table.SPOOL, getPosition(number).encode()), Entry::readFrom);
+            leaves.add(new Leaf(
+                    start.producer(),
+                    state.nextSequence(),
+                    state.lastLeafHash(),
+                    Hash.compute(entry.data()),
+                    entry.key()));
+            state = new ProducerState(state.nextSequence() + 1, leaves.getLast().computeHash());
+        }
+        return state.equals(end) ? leaves : null;
+    }
+
+    /** Returns false unless {@code leaf} is that of the first entry of the queue. */
+    private boolean recoverReceipt(Leaf leaf, long index, Supplier<Receipt> receiptSupplier) {
+        Bytes encoded;
         Position position;
         synchronized (this) {
             position = getPosition(savedEnd);
-            if (savedEnd == recoveredEnd || !encoded.equals(database.find(Table.SPOOL, position.encode()))) {
+            if (savedEnd == recoveredEnd) {
+                return false;
+            }
+            encoded = database.get(Table.SPOOL, position.encode());
+            Entry entry = Decoder.decode(encoded, Entry::readFrom);
+            if (!entry.key().equals(leaf.key()) || !Hash.compute(entry.data()).equals(leaf.entryHash())) {
                 return false;
             }
             recordSent(encoded.length());
@@ -290,8 +344,7 @@ final class ShardQueue {
                 getPosition(position.number() + 1),
                 leaf.producer(),
                 new ProducerState(leaf.sequence() + 1, leaf.computeHash()));
-        storeReceipt(after, encoded.length(), saved.getIndex(), saved::getReceipt)
-                .join();
+        storeReceipt(after, encoded.length(), index, receiptSupplier).join();
         return true;
     }
 

@@ -210,6 +210,13 @@ public final class ClientService implements Acceptor, AutoCloseable {
                         requestId,
                         new Freshness(treeSize, false),
                         checkpoint -> KeySearch.findTimeBoundary(context.history(), checkpoint, timeMillis));
+            case Request.FindLeaf(long treeSize, ProducerId producer, long sequence) ->
+                serveProof(
+                        session,
+                        requestId,
+                        new Freshness(treeSize, false),
+                        _ -> new Response.LeafIndex(
+                                ReceiptLookup.findLeafIndex(context.history(), producer, sequence)));
             case Request.GetStatus _ -> session.respond(requestId, replica.getStatus());
             case Request.GetEvidence _ -> session.respond(requestId, new Response.EvidenceList(replica.getEvidence()));
             case Request.SubmitRevocation(ClientRevocation revocation) ->

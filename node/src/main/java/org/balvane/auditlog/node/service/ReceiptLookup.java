@@ -32,9 +32,7 @@ final class ReceiptLookup {
         List<IncludedRun> runs = new ArrayList<>();
         List<Response> answers = new ArrayList<>();
         for (long sequence = firstSequence; sequence < endSequence; ) {
-            long index = history.findLeafIndex(producer, sequence)
-                    .orElseThrow(() -> new RefusalException(
-                            RefusalReason.HISTORY_MISSING, "the node lacks old entries of producer " + producer));
+            long index = findLeafIndex(history, producer, sequence);
             int matchCount = countMatches(
                     history, leaves, sequence, index, (int) Math.min(endSequence - sequence, treeSize - index));
             if (matchCount == 0) {
@@ -53,6 +51,12 @@ final class ReceiptLookup {
             answers.addFirst(new Response.Receipts(certified, runs));
         }
         return answers;
+    }
+
+    static long findLeafIndex(LogHistory history, ProducerId producer, long sequence) {
+        return history.findLeafIndex(producer, sequence)
+                .orElseThrow(() -> new RefusalException(
+                        RefusalReason.HISTORY_MISSING, "the node lacks old entries of producer " + producer));
     }
 
     /**

@@ -43,7 +43,11 @@ public sealed interface Request extends Encodable {
             .register(10, FindKey.class, FindKey::readFrom)
             .register(11, FindTime.class, decoder -> new FindTime(decoder.readU64(), decoder.readU64()))
             .register(12, SubmitEvidence.class, decoder -> new SubmitEvidence(Evidence.readFrom(decoder)))
-            .register(13, SubmitRevocation.class, decoder -> new SubmitRevocation(ClientRevocation.readFrom(decoder)));
+            .register(13, SubmitRevocation.class, decoder -> new SubmitRevocation(ClientRevocation.readFrom(decoder)))
+            .register(
+                    14,
+                    FindLeaf.class,
+                    decoder -> new FindLeaf(decoder.readU64(), ProducerId.readFrom(decoder), decoder.readU64()));
 
     /**
      * The first request of a connection. The node sends each epoch after {@code knownEpoch} as a {@link
@@ -133,6 +137,14 @@ public sealed interface Request extends Encodable {
         @Override
         public void writeTo(Encoder encoder) {
             encoder.writeI64(treeSize).writeI64(timeMillis);
+        }
+    }
+
+    /** Asks a node that covers {@code treeSize} for the {@link Response.LeafIndex} of a leaf, whose entry may be pruned. */
+    record FindLeaf(long treeSize, ProducerId producer, long sequence) implements Request {
+        @Override
+        public void writeTo(Encoder encoder) {
+            encoder.writeI64(treeSize).write(producer).writeI64(sequence);
         }
     }
 

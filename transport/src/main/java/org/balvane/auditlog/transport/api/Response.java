@@ -29,6 +29,7 @@ public sealed interface Response extends Encodable
                 Response.EvidenceList,
                 Response.KeyMatches,
                 Response.TimeBoundary,
+                Response.LeafIndex,
                 NodeStatus {
     int MAX_TEXT_BYTES = 4096;
 
@@ -60,7 +61,8 @@ public sealed interface Response extends Encodable
                     decoder -> new EvidenceList(decoder.readList("evidence", Integer.MAX_VALUE, Evidence::readFrom)))
             .register(10, NodeStatus.class, NodeStatus::readFrom)
             .register(11, KeyMatches.class, KeyMatches::readFrom)
-            .register(12, TimeBoundary.class, decoder -> new TimeBoundary(CertifiedRange.readFrom(decoder)));
+            .register(12, TimeBoundary.class, decoder -> new TimeBoundary(CertifiedRange.readFrom(decoder)))
+            .register(13, LeafIndex.class, decoder -> new LeafIndex(decoder.readU64()));
 
     /** Reads a node's free text, and replaces the control characters with which it could forge terminal or log output. */
     static String readText(Decoder decoder) {
@@ -159,6 +161,14 @@ public sealed interface Response extends Encodable
         @Override
         public void writeTo(Encoder encoder) {
             encoder.writeList(evidence);
+        }
+    }
+
+    /** The unproved position of a leaf. */
+    record LeafIndex(long index) implements Response {
+        @Override
+        public void writeTo(Encoder encoder) {
+            encoder.writeI64(index);
         }
     }
 

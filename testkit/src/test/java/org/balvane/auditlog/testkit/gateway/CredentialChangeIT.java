@@ -1,0 +1,159 @@
+package org.balvane.auditlog.testkit.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.balvane.auditlog.testkit.gateway.GatewayProcess.waitUntil;
+
+import java.io.IOException;
+import java.net.http.HttpResponse;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.balvane.auditlog.cli.cluster.LaunchHooks;
+import org.balvane.auditlog.cli.cluster.LocalCluster;
+import org.balvane.auditlog.cli.cluster.MemberDirectory;
+import org.balvane.auditlog.cli.cluster.NodeId;
+import org.balvane.auditlog.testkit.Auditlog;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/**
+ * A gateway starts with a new credential, without the earlier one, and with the entries b and c in its spool. The data directory
+ * {@code copy} is what a crash leaves while they are in flight. The original directory stands for a node that still holds them.
+ */
+final class CredentialChangeIT {
+    @TempDir
+    private Path root;
+
+    private LocalCluster cluster;
+
+    @BeforeEach
+    void spoolEntriesWithoutSendingThem() throws Exception {
+        cluster = LocalCluster.startNew(root.resolve("cluster"), 4, 1, LaunchHooks.NONE);
+        try (GatewayProcess gateway = new GatewayProcess(cluster, 0, "http.timeout_seconds = 1").start()) {
+            waitUntil("a is saved", () -> postBatch(gateway, "a").statusCode() == 200);
+            cluster.kill(cluster.getNodes());
+            assertThat(postBatch(gateway, "b\nc").body()).contains("stay spooled");
+            gateway.kill();
+            Commands.runSuccessfully(gateway.getFile(""), "cp", "-a", "gateway-data", "copy");
+            Commands.runSuccessfully(gateway.getFile(""), "rm", "-r", "copy/credentials");
+        }
+        startNodes();
+    }
+
+    @AfterEach
+    void stopCluster() throws IOException {
+        cluster.close();
+    }
+
+    @Test
+    void repeatsNoEntryThatCommitsAfterTheChange() throws Exception {
+        try (GatewayProcess changed = startWithNewCredential()) {
+            waitUntil("the earlier producer has failed", () -> changed.readLog().contains("as the earlier producer"));
+            Thread.sleep(Duration.ofSeconds(3));
+            List<Long> originalIndexes = deliverAsEarlierProducer();
+
+            assertThat(readIndexes(postBatch(changed, "b\nc"))).isEqualTo(originalIndexes);
+            postBatch(changed, "d");
+            assertThat(readEntries(changed)).containsExactly("a", "b", "c", "d");
+        }
+    }
+
+    @Test
+    void savesTheEntriesThatNoNodeHolds() throws Exception {
+        try (GatewayProcess changed = startWithNewCredential()) {
+            assertThat(readIndexes(postBatch(changed, "b\nc"))).hasSize(2);
+            assertThat(readEntries(changed)).containsExactly("a", "b", "c");
+        }
+    }
+
+    @Test
+    void findsTheReceiptsOfPrunedEntries() throws Exception {
+        List<Long> originalIndexes = deliverAsEarlierProducer();
+        for (NodeId node : cluster.getNodes()) {
+            waitUntil(
+                    node + " has every entry",
+                    () -> cluster.getProbe(node).readMetrics().contains("auditlog_tree_size 3"));
+        }
+        cluster.stop(cluster.getNodes());
+        for (NodeId node : cluster.getNodes()) {
+            Path genesis = cluster.getDirectory().getGenesisFile();
+            Path archive = root.resolve("archive-" + node.member());
+            Path data = cluster.getDirectory().getMember(node.member()).getDataDirectory(0);
+            Auditlog.runSuccessfully("archive", "--genesis", genesis, "--archive", archive, data);
+            Auditlog.runSuccessfully("prune", "--genesis", genesis, "--archive", archive, "--before-index", 3, data);
+        }
+        startNodes();
+
+        try (GatewayProcess changed = startWithNewCredential()) {
+            assertThat(changed.get("reader", "/v1/shards/0/entries?from=1").body())
+                    .containsIgnoringCase("pruned");
+            assertThat(readIndexes(postBatch(changed, "b\nc"))).isEqualTo(originalIndexes);
+        }
+    }
+
+    /** Runs the original data directory under the earlier credential, and returns the indexes of b and c. */
+    private List<Long> deliverAsEarlierProducer() throws Exception {
+        try (GatewayProcess earlier = new GatewayProcess(cluster, 0, "http.timeout_seconds = 100").start()) {
+            return readIndexes(postBatch(earlier, "b\nc"));
+        }
+    }
+
+    /** Uses the settings file and the port of member 1's gateway, so that it can run beside the original. */
+    private GatewayProcess startWithNewCredential() throws Exception {
+        MemberDirectory member = cluster.getDirectory().getMember(0);
+        Path clientFile = member.getClientFile().resolveSibling("next.toml");
+        Auditlog.runSuccessfully(
+                "member",
+                "client",
+                "--directory",
+                member.path(),
+                "--genesis",
+                cluster.getDirectory().getGenesisFile(),
+                "--number",
+                77,
+                "--output",
+                clientFile);
+        return new GatewayProcess(
+                        cluster,
+                        1,
+                        "client = '" + clientFile + "'",
+                        "data_directory = '" + member.getGatewayDirectory().resolve("copy") + "'",
+                        "http.timeout_seconds = 100")
+                .start();
+    }
+
+    private void startNodes() throws Exception {
+        cluster.start(cluster.getNodes());
+        cluster.waitUntilReady(cluster.getNodes(), Duration.ofMinutes(2));
+    }
+
+    /** The batch's {@code text} is its idempotency key too. */
+    private static HttpResponse<String> postBatch(GatewayProcess gateway, String text) throws Exception {
+        return gateway.post(
+                "/v1/batches",
+                text,
+                "Content-Type",
+                "text/plain",
+                "Routing-Key",
+                "changed",
+                "Idempotency-Key",
+                text.replace('\n', '-'));
+    }
+
+    private static List<Long> readIndexes(HttpResponse<String> response) {
+        assertThat(response.statusCode()).as(response.body()).isEqualTo(200);
+        return response.body()
+                .lines()
+                .map(line -> GatewayProcess.JSON.readTree(line).get("index").asLong())
+                .toList();
+    }
+
+    private static List<String> readEntries(GatewayProcess gateway) throws Exception {
+        return gateway.readAllEntries().stream()
+                .filter(entry -> GatewayProcess.decodeField(entry, "key").equals("changed"))
+                .map(entry -> GatewayProcess.decodeField(entry, "entry"))
+                .toList();
+    }
+}
