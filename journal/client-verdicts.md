@@ -47,3 +47,33 @@ also needs a checkpoint under 7 s old, which is just above the 6.5 s for which a
 
 The first fix for a dead leader let the leader's own answer decide whether it leads. An existing test showed that a lying leader could then mark a
 working shard as leaderless by naming another term, so the majority names the leader, and its answer only shows whether it can vote.
+
+## Today's tests against 3c921f4
+
+The test sources were compiled in a checkout of 3c921f4, with a timeout of 40 s instead of 2 minutes and without the setting `newline_timeout_seconds`.
+
+| Fault | Tests | Result on 3c921f4 |
+|---|---|---|
+| Patients named second or by identifier; arrays; missing keys | `GatewayRecordsIT` | Not found; one entry for an array; receipts instead of 400 |
+| Trailing gzip bytes, UTF-16, CR line ends, transfer codings | `GatewayRecordsIT`, `GatewayConnectionsIT` | Receipts instead of a refusal |
+| `archive` and `download` verdicts; S3 session tokens | `ArchiveVerdictIT` | 8 of 8 fail: "holds every entry", exit 0 |
+| Proofs from genesis alone | `ProofVerdictIT` | 11 of 11 fail |
+| `status`, and log time after an outage | `OutageVerdictIT` | 2 of 2 fail: a dead leader, an available shard |
+| The status page | `StatusPageIT` | 3 of 4 fail: "healthy", zeros, no reload. The fourth tests escaping |
+| A temporary directory that cannot hold libraries; a reissued client number | `OperationsIT` | 2 of 2 fail |
+| Followed files | `FollowedFilesIT` | 15 of 15 fail |
+| An expired sender, broken connections, the cipher suite | `GatewaySourcesIT` | No gap entry; a failed handshake |
+| A resumed `append` with edited input | `ClientCommandsIT.changedCommandCannotContinueAnInterruptedAppend` | Exit 0 |
+| Stalled downloads, `HEAD`, HTTP/1.0, half-closed callers | `GatewayConnectionsIT` | 8 of 8 fail |
+| Key identifiers, host addresses, offload, a shrinking MTU | `CertificateAuthorityTest`, `HostNameTest`, `DatagramPathTest` | 5 of 6 fail. The sixth tests unchanged behavior |
+| Missing test programs | `ReleaseIT.testScriptNamesTheMissingProgramsBeforeItStartsMaven` | None is named before Maven starts |
+
+The tests of the RELP and HTTP shipper recipes fail there only because RELP and `id_pointer` do not exist. Other tests need today's classes, so the commands were run instead:
+
+| Command | 3c921f4 | Now |
+|---|---|---|
+| `lookup --complete` with three other members' sealed entries | "provably complete" | Names the members whose entries may be missing |
+| `check --node` on XFS with 16 KiB blocks | `ok disk` | `FAILED disk`, with the block size |
+| `read` after every node has pruned | Exit 3 after 32 s | Exit 2 after 2 s, naming the archive |
+
+The BBR check as root, the Maven repository and the lost-disk runbook were not run against 3c921f4.
