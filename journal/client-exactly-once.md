@@ -45,4 +45,18 @@ plaintext append writes the same lines to a reused stream in between, the rerun 
 | Receipts on a pipe cannot be read back, so a retry stored lines twice | Copy the receipts to the state directory, which an endless input would fill. Or keep only the marker and the digests there, and resubmit from the start | The latter. The state is found by the key and the submitted lines |
 | An input with an edited first line counted as edited only if it repeated half of a sample | Refuse every other input, which blocks a periodic job after one outage. Or refuse any line that was submitted | The latter, with a hash table on disk. A new input that really repeats such a line is refused too |
 | A gateway with a new credential or stream repeated entries that a stopped shard still held | Read the old producer's state, which cannot see a bundle that commits later. Wait for a revocation, which stops delivery. Or finish as the old producer | The last. It costs a copy of the credential in the data directory |
-| Two machines with one credential can sign identical plaintext leaves | Random stream numbers only make it rarer, and use up the quota of 128. A fresh state query only shortens the race | Unsolved. It needs a nonce in the leaf, and so a new ledger version |
+| Two machines with one credential can sign identical plaintext leaves | See [below](#two-machines-with-one-credential) | Rarer, not solved |
+| The earlier credential is unusable, and a node still holds its entries | Stop until the operator revokes it, which blocks the spool without bound. Or wait out the 40 s for which honest nodes keep a bundle, counted in answered state queries | The latter |
+| The earlier producer's last entries are pruned | Drop them without receipts, which breaks a retry with an `Idempotency-Key`. Or ask nodes for the index of each rebuilt leaf, and prove it from the tree | The latter, at two round trips an entry, and only if a read fails |
+
+## Two machines with one credential
+
+Both can sign the same plaintext leaf, and each takes its receipt. Only the last option was built.
+
+| Option | Outcome |
+|---|---|
+| A nonce in the first leaf of each session | Exact. It changes the bundle's encoding, concatenation, the stored blocks and both independent verifiers |
+| A marker entry at the start of each session | Exact, but every plaintext `append` would add an entry that no user wrote |
+| The home node refuses a first transmission of a leaf that it knows | Misses two machines at different nodes. The client would renumber without a proof, so one lying node could cause duplicates |
+| A random stream of 65,536 for each state directory | 1 collision in 65,536, but a container without a persistent directory is refused after 128 starts, also with sealed entries |
+| One of the 120 streams, from the machine id and the directory's path | Chosen: 1 collision in 120 instead of always, within the quota. The host name is left out, because a container's changes at each start, and a member has only 1,024 producers |

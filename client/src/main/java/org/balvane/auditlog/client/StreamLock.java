@@ -13,6 +13,9 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import org.balvane.auditlog.format.Bytes;
+import org.balvane.auditlog.format.Encoder;
+import org.balvane.auditlog.format.Hash;
 import org.balvane.auditlog.format.Limits;
 import org.balvane.auditlog.format.json.AtomicFiles;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +27,8 @@ final class StreamLock implements AutoCloseable {
 
     /** A used stream occupies the ledger permanently, so only this many stay reserved for processes that have ended. */
     private static final int MAX_ABANDONED_STREAM_COUNT = 16;
+
+    private static final Path MACHINE_ID_FILE = Path.of("/etc/machine-id");
 
     /** Closing any channel of a file drops the process's POSIX locks on it, so a held file must not be opened again. */
     private static final Set<Path> HELD_FILES = ConcurrentHashMap.newKeySet();
@@ -52,14 +57,16 @@ final class StreamLock implements AutoCloseable {
     }
 
     /**
-     * Locks the lowest free stream that is not retained, or else the oldest abandoned one: retained, but not locked.
+     * Locks the first free stream from {@link #computeFirstStream} on that is not retained, or else the oldest abandoned one: retained, but not locked.
      *
      * @param mayRetain whether the caller could abandon the stream too. If {@link #MAX_ABANDONED_STREAM_COUNT} streams are
      *     abandoned, such a caller takes the oldest of them in preference to a stream that was never used
      */
     static StreamLock acquireFree(Path lockDirectory, boolean mayRetain) throws IOException {
         Path directory = Files.createDirectories(lockDirectory).toRealPath();
-        for (int stream = 0; stream < ASSIGNED_STREAM_COUNT; stream++) {
+        int firstStream = computeFirstStream(directory);
+        for (int offset = 0; offset < ASSIGNED_STREAM_COUNT; offset++) {
+            int stream = (firstStream + offset) % ASSIGNED_STREAM_COUNT;
             StreamLock lock = mayRetain && Files.notExists(getFile(directory, stream))
                     ? tryReclaim(directory, MAX_ABANDONED_STREAM_COUNT)
                     : null;
@@ -76,6 +83,19 @@ final class StreamLock implements AutoCloseable {
                     + " are locked by other clients; wait for one to end, or use another credential");
         }
         return lock;
+    }
+
+    /**
+     * Returns a stream number that depends on the machine and on {@code lockDirectory}. Locks do not span machines or directories,
+     * and identical plaintext entries of one stream can become one entry (journal/client-exactly-once.md).
+     */
+    static int computeFirstStream(Path lockDirectory) throws IOException {
+        Bytes machineId =
+                Files.isReadable(MACHINE_ID_FILE) ? Bytes.wrap(Files.readAllBytes(MACHINE_ID_FILE)) : Bytes.EMPTY;
+        Encoder location = new Encoder()
+                .write(machineId)
+                .writeString(Files.createDirectories(lockDirectory).toRealPath().toString());
+        return Math.floorMod(Hash.compute(location.toBytes()).word0(), ASSIGNED_STREAM_COUNT);
     }
 
     /** Locks the oldest abandoned stream, if there are at least {@code minAbandonedCount}. */

@@ -98,7 +98,7 @@ final class AppendTest extends ClientTestBase {
 
     @Test
     void staleProducerStateDoesNotMergeARepeatedEntry() throws Exception {
-        shard.addEntries(FIRST_STREAM, createEntries("same"));
+        shard.addEntries(firstProducer, createEntries("same"));
         setLie(0, Response.ProducerEnd.class, _ -> new Response.ProducerEnd(ProducerState.INITIAL));
         assertThat(append("same").getIndex()).isEqualTo(1);
     }
@@ -126,7 +126,7 @@ final class AppendTest extends ClientTestBase {
         setLie(0, Response.Receipts.class, _ -> {
             Receipt real = shard.createReceipt(0);
             return new Response.Conflict(new Receipt(
-                    0, new Leaf(FIRST_STREAM, 0, Hash.ZERO, Hash.ZERO, Bytes.EMPTY), real.proof(), real.certified()));
+                    0, new Leaf(firstProducer, 0, Hash.ZERO, Hash.ZERO, Bytes.EMPTY), real.proof(), real.certified()));
         });
         append("a");
         assertThat(shard.getTexts()).containsExactly("a");
@@ -135,7 +135,7 @@ final class AppendTest extends ClientTestBase {
     @Test
     void provenConflictRenumbersTheEntry() throws Exception {
         client.prepareAppends().get();
-        shard.addEntries(FIRST_STREAM, createEntries("late entry of the previous process"));
+        shard.addEntries(firstProducer, createEntries("late entry of the previous process"));
         assertThat(append("a").getSequence()).isEqualTo(1);
         assertThat(shard.entries).hasSize(2);
     }
@@ -335,9 +335,9 @@ final class AppendTest extends ClientTestBase {
     @Test
     void clientsOfOneConfigurationTakeDifferentStreams() throws Exception {
         AuditLogClient first = client;
-        assertThat(append("a").getProducer().stream()).isZero();
+        assertThat(append("a").getProducer()).isEqualTo(firstProducer);
         client = shard.openClient(ClientOptions.DEFAULT);
-        assertThat(append("a").getProducer().stream()).isEqualTo(1);
+        assertThat(append("a").getProducer().stream()).isEqualTo((firstProducer.stream() + 1) % 120);
         first.close();
         client = shard.openClient(ClientOptions.DEFAULT);
         assertThat(append("a").getProducerState().nextSequence()).isEqualTo(2);
@@ -359,8 +359,8 @@ final class AppendTest extends ClientTestBase {
 
     @Test
     void explicitSequenceWithOtherBytesFails() throws Exception {
-        shard.addEntries(FIRST_STREAM, createEntries("a", "b"));
-        Producer producer = client.lockStream(0).openProducer(0, ProducerState.INITIAL);
+        shard.addEntries(firstProducer, createEntries("a", "b"));
+        Producer producer = client.lockStream(firstProducer.stream()).openProducer(0, ProducerState.INITIAL);
         CompletableFuture<SavedEntry> same = producer.append(0, createEntry("a"));
         AppendException failure = awaitFailure(producer.append(1, createEntry("different")));
         assertThat(same.get().getIndex()).isZero();

@@ -19,17 +19,19 @@ import org.junit.jupiter.api.io.TempDir;
 /** A {@link MockShard} and a client of it for each test. */
 @Timeout(120)
 abstract class ClientTestBase {
-    static final ProducerId FIRST_STREAM = new ProducerId(0, 0, 0);
     static final ProducerId OTHER_PRODUCER = new ProducerId(1, 0, 0);
     static final ClientOptions SHORT_TIMEOUT = ClientOptions.DEFAULT.withTimeout(Duration.ofSeconds(3));
 
     MockShard shard;
     AuditLogClient client;
+    ProducerId firstProducer;
 
     @BeforeEach
     void startShard(@TempDir Path directory) throws IOException {
         shard = new MockShard(directory, MockShard.MEMBER_COUNT);
         client = shard.openClient(ClientOptions.DEFAULT);
+        firstProducer = new ProducerId(
+                0, 0, StreamLock.computeFirstStream(client.getConfig().getLockDirectory()));
     }
 
     @AfterEach

@@ -26,9 +26,10 @@ final class StreamAllocationTest extends ClientTestBase {
             abandonStream();
         }
         Files.setLastModifiedTime(
-                client.getConfig().getLockDirectory().resolve("stream-5.lock"), FileTime.fromMillis(0));
-        assertThat(abandonStream()).isEqualTo(5);
-        assertThat(abandonStream()).isZero();
+                client.getConfig().getLockDirectory().resolve("stream-" + computeStream(5) + ".lock"),
+                FileTime.fromMillis(0));
+        assertThat(abandonStream()).isEqualTo(computeStream(5));
+        assertThat(abandonStream()).isEqualTo(computeStream(0));
     }
 
     @Test
@@ -37,21 +38,25 @@ final class StreamAllocationTest extends ClientTestBase {
             abandonStream();
         }
         assertThat(client.append(createEntry("data")).get().getProducer().stream())
-                .isEqualTo(16);
+                .isEqualTo(computeStream(16));
     }
 
     @Test
     void runningAppendsDoNotCountAsAbandonedAndStayWithinTheQuota() throws Exception {
         abandonStream();
-        for (int expectedStream = 1; expectedStream < 120; expectedStream++) {
+        for (int offset = 1; offset < 120; offset++) {
             ProducerStream stream = client.lockFreeStream();
             stream.setRetained(true);
-            assertThat(stream.getId().stream()).isEqualTo(expectedStream);
+            assertThat(stream.getId().stream()).isEqualTo(computeStream(offset));
         }
-        assertThat(client.lockFreeStream().getId().stream()).isZero();
+        assertThat(client.lockFreeStream().getId().stream()).isEqualTo(computeStream(0));
         assertThatThrownBy(client::lockFreeStream)
                 .isInstanceOf(UnavailableException.class)
                 .hasMessageContaining("all 120 streams");
+    }
+
+    private int computeStream(int offset) {
+        return (firstProducer.stream() + offset) % 120;
     }
 
     private int abandonStream() throws IOException {

@@ -11,8 +11,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.balvane.auditlog.cli.cluster.ClusterGenerator;
 import org.balvane.auditlog.cli.cluster.LaunchHooks;
@@ -23,6 +25,7 @@ import org.balvane.auditlog.client.ProducerStream;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.Entry;
 import org.balvane.auditlog.format.Limits;
+import org.balvane.auditlog.format.json.Toml;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -278,7 +281,7 @@ final class ClientCommandsIT {
         assertThat(Auditlog.run("append", "--client", otherClient, "--key", "k", "--receipts", receiptsFile, input)
                         .expectExitCode(2)
                         .errors())
-                .contains("credential of producer 0.0.0");
+                .containsPattern("credential of producer 0\\.0\\.[0-9]+;");
         Path tagFile = clientFile.resolveSibling("sealing/tag.secret");
         String tagSecret = Files.readString(tagFile);
         Files.writeString(tagFile, Files.readString(otherClient.resolveSibling("sealing/tag.secret")));
@@ -417,6 +420,34 @@ final class ClientCommandsIT {
     }
 
     @Test
+    void copiesOfACredentialKeepTheirIdenticalEntriesApart() throws Exception {
+        List<AuditLogClient> copies = new ArrayList<>();
+        try {
+            for (int number = 0; number < 6; number++) {
+                Path copy = Files.writeString(
+                        clientFile.resolveSibling("copy-" + number + ".toml"),
+                        Toml.override(Files.readString(clientFile), "state_directory = 'state-" + number + "'"));
+                copies.add(AuditLogClient.open(copy));
+                copies.getLast().prepareAppends().get();
+            }
+            Set<Long> indexes = new HashSet<>();
+            for (AuditLogClient copy : copies) {
+                indexes.add(copy.append(new Entry(Bytes.fromUtf8("shared"), Bytes.fromUtf8("login")))
+                        .get()
+                        .getIndex());
+            }
+
+            // Any two copies share a stream with a probability of 1/120. Fewer than 3 streams have one of 2 in 10
+            // million.
+            assertThat(indexes).hasSizeGreaterThanOrEqualTo(3);
+        } finally {
+            for (AuditLogClient copy : copies) {
+                copy.close();
+            }
+        }
+    }
+
+    @Test
     void interruptedAppendContinuesWhileALaterClientRuns() throws Exception {
         Process process = startAppend(receiptsFile, "-", 120);
         writeLines(process, List.of("a"));
@@ -424,9 +455,9 @@ final class ClientCommandsIT {
         process.destroyForcibly().waitFor();
 
         try (AuditLogClient client = AuditLogClient.open(clientFile)) {
-            assertThat(client.lockFreeStream().getId().stream()).isEqualTo(1);
+            int nextStream = client.lockFreeStream().getId().stream();
             append(writeInput("a\nb\n")).expectExitCode(0);
-            assertThat(client.lockFreeStream().getId().stream()).isZero();
+            assertThat(client.lockFreeStream().getId().stream()).isEqualTo(Math.floorMod(nextStream - 1, 120));
         }
         assertThat(readLog()).containsExactly("a", "b");
     }
