@@ -34,6 +34,9 @@ final class VectorKernel {
         }
     }
 
+    /** The gathered inputs. For a batch of datagrams they are as long as the batch, which is coded once per peer. */
+    private static final ThreadLocal<byte[]> BLOCK = ThreadLocal.withInitial(() -> new byte[0]);
+
     private VectorKernel() {}
 
     /** Has the contract of {@link ScalarKernel#multiply}, for chunks of at least {@link #STRIPE_LENGTH} bytes. */
@@ -41,7 +44,11 @@ final class VectorKernel {
         int length = outputs[0].length();
         int lastRow = outputs.length - 1;
         int blockLength = Math.min(length, BLOCK_LENGTH);
-        byte[] block = new byte[inputs.length * blockLength];
+        byte[] block = BLOCK.get();
+        if (block.length < inputs.length * blockLength) {
+            block = new byte[inputs.length * BLOCK_LENGTH];
+            BLOCK.set(block);
+        }
         for (int next = 0; next < length; next += blockLength) {
             int start = Math.min(next, length - blockLength);
             // Received chunks are rarely in the cache, and the prefetcher cannot follow dozens of interleaved streams.
@@ -60,7 +67,18 @@ final class VectorKernel {
                 int row3 = Math.min(row + 3, lastRow);
                 for (int position = 0; position < blockLength; position += STRIPE_LENGTH) {
                     int offset = Math.min(position, blockLength - STRIPE_LENGTH);
-                    multiplyStripe(matrix, block, blockLength, offset, outputs, row, row1, row2, row3, start + offset);
+                    multiplyStripe(
+                            matrix,
+                            block,
+                            inputs.length,
+                            blockLength,
+                            offset,
+                            outputs,
+                            row,
+                            row1,
+                            row2,
+                            row3,
+                            start + offset);
                 }
             }
         }
@@ -70,6 +88,7 @@ final class VectorKernel {
     private static void multiplyStripe(
             byte[][] matrix,
             byte[] block,
+            int columnCount,
             int blockLength,
             int blockOffset,
             Bytes[] outputs,
@@ -85,7 +104,7 @@ final class VectorKernel {
         ByteVector zero = ByteVector.zero(SPECIES);
         ByteVector left0 = zero, left1 = zero, left2 = zero, left3 = zero;
         ByteVector right0 = zero, right1 = zero, right2 = zero, right3 = zero;
-        for (int column = 0; column < block.length / blockLength; column++) {
+        for (int column = 0; column < columnCount; column++) {
             ByteVector left = ByteVector.fromArray(SPECIES, block, column * blockLength + blockOffset);
             ByteVector right = ByteVector.fromArray(SPECIES, block, column * blockLength + blockOffset + LANE_COUNT);
             // The tables repeat every 16 lanes and selectFrom wraps its indexes, so the nibbles need no mask.
