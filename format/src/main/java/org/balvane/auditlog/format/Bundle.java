@@ -12,12 +12,12 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Bundle implements Encodable {
     private static final int FIXED_LENGTH = 8 + 8 + Hash.LENGTH + 4 + Signature.LENGTH;
-    private static final int TYPICAL_ENTRY_COUNT = 8;
+    private static final int MIN_ENTRY_LENGTH = 7;
 
     /** The bundle's own objects, and the two frontiers of its tree extension. */
     private static final int BUNDLE_HEAP_BYTES = 1024;
 
-    /** An {@link Entry}, its two slices, its leaf hash and its share of the tree extension. */
+    /** The upper bound: an {@link Entry}, its two slices, its leaf hash and its share of the tree extension. */
     public static final int ENTRY_HEAP_BYTES = 128;
 
     private final ProducerId producer;
@@ -44,11 +44,10 @@ public final class Bundle implements Encodable {
         this.entries = entries;
         this.signature = signature;
         this.leafHashes = leafHashes;
-        int length = FIXED_LENGTH;
-        for (Entry entry : entries) {
-            length += entry.getEncodedLength();
-        }
-        this.encodedLength = length;
+        this.encodedLength = FIXED_LENGTH
+                + (entries instanceof EncodedEntries encoded
+                        ? encoded.getEncoding().length()
+                        : entries.stream().mapToInt(Entry::getEncodedLength).sum());
     }
 
     /** Signs {@code entries} as the continuation of the sequence that ends at {@code start}. */
@@ -88,7 +87,7 @@ public final class Bundle implements Encodable {
         return new Bundle(
                 ProducerId.readFrom(decoder),
                 ProducerState.readFrom(decoder),
-                decoder.readList("entry", Limits.MAX_BLOCK_ENTRY_COUNT, Entry::readFrom),
+                EncodedEntries.readFrom(decoder, readEntryCount(decoder), null),
                 Signature.readFrom(decoder),
                 null);
     }
@@ -97,9 +96,9 @@ public final class Bundle implements Encodable {
     static Bundle readAndHash(Decoder decoder) {
         ProducerId producer = ProducerId.readFrom(decoder);
         ProducerState start = ProducerState.readFrom(decoder);
-        LeafChain chain = new LeafChain(producer, start, TYPICAL_ENTRY_COUNT);
-        List<Entry> entries =
-                decoder.readList("entry", Limits.MAX_BLOCK_ENTRY_COUNT, input -> chain.append(Entry.readFrom(input)));
+        int entryCount = readEntryCount(decoder);
+        LeafChain chain = new LeafChain(producer, start, entryCount);
+        List<Entry> entries = EncodedEntries.readFrom(decoder, entryCount, chain);
         return new Bundle(producer, start, entries, Signature.readFrom(decoder), chain.getHashes());
     }
 
@@ -200,9 +199,12 @@ public final class Bundle implements Encodable {
     /** Returns whether the key of every entry routes to the shard of {@code committee}. */
     public boolean routesTo(Committee committee) {
         int shardCount = committee.configuration().shardCount();
+        if (shardCount == 1) {
+            return true;
+        }
         Bytes checkedKey = null;
         for (Entry entry : entries) {
-            if (shardCount > 1 && !entry.key().equals(checkedKey)) {
+            if (!entry.key().equals(checkedKey)) {
                 checkedKey = entry.key();
                 if (Entry.computeShard(checkedKey, shardCount)
                         != committee.origin().shard()) {
@@ -215,7 +217,13 @@ public final class Bundle implements Encodable {
 
     @Override
     public void writeTo(Encoder encoder) {
-        encoder.write(producer).write(start).writeList(entries).write(signature);
+        encoder.write(producer).write(start);
+        if (entries instanceof EncodedEntries encoded) {
+            encoder.writeU32(encoded.size()).writeRaw(encoded.getEncoding());
+        } else {
+            encoder.writeList(entries);
+        }
+        encoder.write(signature);
     }
 
     @Override
@@ -235,6 +243,13 @@ public final class Bundle implements Encodable {
     @Override
     public String toString() {
         return "bundle [" + getFirstSequence() + ", " + getEndSequence() + ") of producer " + producer;
+    }
+
+    /** Rejects a count that the remaining input cannot hold, so the caller may allocate in proportion to the result. */
+    private static int readEntryCount(Decoder decoder) {
+        int entryCount = FormatException.checkRange("entry count", decoder.readU32(), 0, Limits.MAX_BLOCK_ENTRY_COUNT);
+        decoder.checkRemaining(entryCount * MIN_ENTRY_LENGTH);
+        return entryCount;
     }
 
     private Hash getPreviousLeafHash(int entryIndex) {

@@ -116,6 +116,13 @@ public final class Decoder {
         return Bytes.wrap(array, start, getPosition()).slice(position, getPosition() - position);
     }
 
+    /** Throws {@link FormatException} unless {@code byteCount} bytes remain. */
+    void checkRemaining(int byteCount) {
+        if (byteCount < 0 || byteCount > end - offset) {
+            throw createTruncationError(byteCount);
+        }
+    }
+
     /** Joins {@code name} and {@code suffix} only for an error, because this runs for every entry. */
     private int readSize(String name, String suffix, int maxSize) {
         int size = readU32();
@@ -124,9 +131,7 @@ public final class Decoder {
 
     /** Consumes {@code byteCount} bytes and returns the array index of the first. */
     private int advance(int byteCount) {
-        if (byteCount < 0 || byteCount > end - offset) {
-            throw createTruncationError(byteCount);
-        }
+        checkRemaining(byteCount);
         offset += byteCount;
         return offset - byteCount;
     }

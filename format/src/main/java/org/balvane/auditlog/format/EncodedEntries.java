@@ -1,7 +1,6 @@
 package org.balvane.auditlog.format;
 
 import java.util.AbstractList;
-import java.util.Arrays;
 import java.util.RandomAccess;
 import org.jspecify.annotations.Nullable;
 
@@ -10,7 +9,6 @@ import org.jspecify.annotations.Nullable;
  * access, so the collector has no object per entry to copy while a block is in flight. Immutable.
  */
 final class EncodedEntries extends AbstractList<Entry> implements RandomAccess {
-    private static final int MAX_INITIAL_CAPACITY = 256;
 
     private final Bytes encoded;
 
@@ -25,11 +23,9 @@ final class EncodedEntries extends AbstractList<Entry> implements RandomAccess {
     /** Reads and validates {@code entryCount} entries, and appends each to {@code chain} unless that is null. */
     static EncodedEntries readFrom(Decoder decoder, int entryCount, @Nullable LeafChain chain) {
         int startPosition = decoder.getPosition();
-        int[] offsets = new int[Math.min(entryCount, MAX_INITIAL_CAPACITY)];
+        int[] offsets = new int[entryCount];
         for (int index = 0; index < entryCount; index++) {
-            if (index == offsets.length) {
-                offsets = Arrays.copyOf(offsets, Math.min(entryCount, 2 * index));
-            }
+
             offsets[index] = decoder.getPosition() - startPosition;
             Entry entry = Entry.readFrom(decoder);
             if (chain != null) {

@@ -34,8 +34,8 @@ final class LeafChain {
         return chain.getHashes();
     }
 
-    /** Hashes the leaf of {@code entry}, and returns {@code entry}. */
-    Entry append(Entry entry) {
+    /** Hashes the leaf of {@code entry}. */
+    void append(Entry entry) {
         Bytes data = entry.data();
         Bytes key = entry.key();
         BigEndian.LONG.set(preimage, SEQUENCE_OFFSET, sequence++);
@@ -44,7 +44,6 @@ final class LeafChain {
         System.arraycopy(key.array(), key.offset(), preimage, KEY_OFFSET, key.length());
         Hash.computeInto(preimage, 0, KEY_OFFSET + key.length(), preimage, PREVIOUS_HASH_OFFSET);
         hashes.writeRaw(leafHash);
-        return entry;
     }
 
     /** Returns the leaf hashes so far, concatenated. */

@@ -1,6 +1,7 @@
 package org.balvane.auditlog.format;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
 import java.util.stream.Stream;
@@ -40,6 +41,36 @@ class BundleTest {
         for (int index = 0; index < 20; index++) {
             assertThat(read.getLeafHash(index)).isEqualTo(bundle.getLeaf(index).computeHash());
         }
+    }
+
+    @Test
+    void parsedEntriesEqualTheSignedOnesAtAnyOffsetOfTheInput() {
+        List<Entry> entries = List.of(
+                new Entry(Bytes.EMPTY, Bytes.fromUtf8("a")),
+                new Entry(Bytes.wrap(new byte[Limits.MAX_KEY_BYTES]), Bytes.wrap(new byte[Limits.MAX_ENTRY_BYTES])),
+                new Entry(Bytes.fromUtf8("key"), Bytes.fromUtf8("data")));
+        Bytes encoded = Bundle.sign(committee.origin(), new ProducerId(1, 2, 3), ProducerState.INITIAL, entries, key)
+                .encode();
+        Bytes input = new Encoder().writeU32(7).writeRaw(encoded).toBytes().slice(Integer.BYTES, encoded.length());
+
+        Bundle parsed = Decoder.decode(input, Bundle::readFrom);
+
+        assertThat(parsed.getEntries()).isEqualTo(entries);
+        assertThat(parsed.getEncodedLength()).isEqualTo(encoded.length());
+        assertThat(parsed.encode()).isEqualTo(encoded);
+    }
+
+    @Test
+    void rejectsAnEntryCountThatTheInputCannotHold() {
+        Bytes input = new Encoder()
+                .write(new ProducerId(1, 2, 3))
+                .write(ProducerState.INITIAL)
+                .writeU32(Limits.MAX_BLOCK_ENTRY_COUNT)
+                .toBytes();
+
+        assertThatThrownBy(() -> Decoder.decode(input, Bundle::readAndHash))
+                .isInstanceOf(FormatException.class)
+                .hasMessageContaining("expected " + 7 * Limits.MAX_BLOCK_ENTRY_COUNT + " more bytes");
     }
 
     @Test
