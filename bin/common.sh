@@ -29,12 +29,14 @@ MESSAGE
   exit 2
 }
 
-# The cache applies only to the class path that it was created with, and the JVM expands a wildcard in any order. It
-# holds only unsigned classes, so this class path has the crypto provider's unsigned copy, and cannot run a node.
+# Takes the name of a cache. A cache applies only to the class path that it was created with, and the JVM expands a
+# wildcard in any order. It holds only unsigned classes, so all but a node use the crypto provider's unsigned copy.
 get_class_path() {
   local LC_ALL=C IFS=:
   local jars=("$LIBRARY_DIRECTORY"/*.jar)
-  jars=("${jars[@]/%\/AmazonCorrettoCryptoProvider-*//unsigned/AmazonCorrettoCryptoProvider.jar}")
+  if [[ $1 != node ]]; then
+    jars=("${jars[@]/%\/AmazonCorrettoCryptoProvider-*//unsigned/AmazonCorrettoCryptoProvider.jar}")
+  fi
   echo "${jars[*]}"
 }
 

@@ -24,15 +24,53 @@ import org.balvane.auditlog.format.Entry;
 import org.balvane.auditlog.gateway.GatewaySettings;
 import org.balvane.auditlog.gateway.GatewaySetup;
 
-/** The run from which bin/create-cache records the classes that commands or, with the argument "gateway", the gateway load. It needs no cluster. */
+/** The run from which bin/create-cache records the cache that its argument names: commands, gateway or node. It needs no cluster. */
 public final class CacheTraining {
     private static final int RESPONSE_TIMEOUT_MILLIS = 60_000;
+
+    /** The smallest shard that tolerates two faults. Its nodes share this JVM, so their calls add up. */
+    private static final int SHARD_MEMBER_COUNT = 7;
+
+    private static final int LOAD_ENTRIES_PER_SECOND = 3000;
+    private static final int LOAD_SECONDS = 6;
 
     private CacheTraining() {}
 
     public static void main(String[] arguments) throws IOException, InterruptedException {
-        LibraryPreloader.start();
         Path directory = Files.createTempDirectory("auditlog-training-");
+        if (arguments[0].equals("node")) {
+            runShard(directory);
+        } else {
+            runCommands(directory, arguments[0].equals("gateway"));
+        }
+        System.exit(ExitCode.SUCCESS);
+    }
+
+    /** The nodes run until the JVM exits, so the caller of this program deletes {@code directory}. */
+    private static void runShard(Path directory) throws IOException {
+        HostAssignment hosts = HostAssignment.createLoopback(SHARD_MEMBER_COUNT, 1);
+        // Codes every block, as a large shard does.
+        List<String> settings = List.of("tuning.max_uncoded_fan_out_bytes = 0");
+        ClusterGenerator.generate(directory, hosts, ClusterGenerator.findFreeBasePort(hosts), settings, List.of());
+        for (int member = 0; member < SHARD_MEMBER_COUNT; member++) {
+            Path settingsFile =
+                    new ClusterDirectory(directory).getMember(member).getNodeSettingsFile(0);
+            Thread.ofPlatform().daemon().start(() -> runCommand("node", "--config", settingsFile));
+        }
+        runCommand(
+                "bench",
+                "--directory",
+                directory,
+                "--rate",
+                LOAD_ENTRIES_PER_SECOND,
+                "--duration",
+                LOAD_SECONDS,
+                "--timeout",
+                10);
+    }
+
+    private static void runCommands(Path directory, boolean includesGateway) throws IOException, InterruptedException {
+        LibraryPreloader.start();
         HostAssignment hosts = HostAssignment.createLoopback(4, 1);
         int basePort = ClusterGenerator.findFreeBasePort(hosts);
         // A stub of node 0, which never responds.
@@ -44,7 +82,7 @@ public final class CacheTraining {
                     .createSealer(1)
                     .seal(new Entry(Bytes.EMPTY, Bytes.fromUtf8("training ".repeat(100))));
             var _ = member.getSealingDirectory().createOpener().open(sealed.key(), sealed.data());
-            if (arguments[0].equals("gateway")) {
+            if (includesGateway) {
                 runGateway(member.getGatewayDirectory().resolve(GatewaySetup.SETTINGS_FILE_NAME));
             }
             runCommand("read", "--client", member.getClientFile(), "--shard", 0, "--node", 0, "--timeout", 0.5);
@@ -54,7 +92,6 @@ public final class CacheTraining {
         } finally {
             ClusterGenerator.deleteTree(directory);
         }
-        System.exit(ExitCode.SUCCESS);
     }
 
     /** Starts a gateway that follows a file, and returns once it has answered a request or failed. */
@@ -78,7 +115,7 @@ public final class CacheTraining {
         }
     }
 
-    /** Each command fails, after it has loaded most of what it needs. */
+    /** Ignores the exit code: without a cluster a command fails, after it has loaded most of what it needs. */
     private static void runCommand(Object... arguments) {
         Main.createCommandLine()
                 .setErr(new PrintWriter(Writer.nullWriter()))

@@ -10,6 +10,9 @@ import jdk.incubator.vector.DoubleVector;
  * code, and on a processor without usable SIMD it stays so. See journal/erasure-coding.md.
  */
 public final class VectorWarmup {
+    private static final String MODULE_NAME = "jdk.incubator.vector";
+    private static final boolean IS_AVAILABLE =
+            ModuleLayer.boot().findModule(MODULE_NAME).isPresent() || tryLoadModule();
     private static final Duration TIMEOUT = Duration.ofMinutes(5);
     private static final Duration COMPILER_POLL_INTERVAL = Duration.ofMillis(20);
 
@@ -20,7 +23,24 @@ public final class VectorWarmup {
 
     /** Returns false in a JVM without the Vector API, which is how one without C2 is started. */
     public static boolean isAvailable() {
-        return ModuleLayer.boot().findModule("jdk.incubator.vector").isPresent();
+        return IS_AVAILABLE;
+    }
+
+    /** Loads the Vector API if conf/node.jvm.options asks for that. */
+    private static boolean tryLoadModule() {
+        if (!Boolean.getBoolean("auditlog.loadVectorModule")) {
+            return false;
+        }
+        try {
+            // No public API adds a module to the boot class loader, and the vector intrinsics work only there.
+            Class.forName("jdk.internal.module.Modules")
+                    .getMethod("loadModule", String.class)
+                    .invoke(null, MODULE_NAME);
+            return true;
+        } catch (ReflectiveOperationException e) {
+            throw new LinkageError(
+                    "cannot load " + MODULE_NAME + "; add the JVM option --add-modules=" + MODULE_NAME, e);
+        }
     }
 
     /**
