@@ -3,6 +3,7 @@ package main
 const (
 	handoverNone          = 0
 	handoverConfiguration = 6
+	handoverRemote        = 7
 )
 
 type candidacy struct {
@@ -58,7 +59,7 @@ func (d *decoder) readHeader() (h blockHeader) {
 	_, _ = d.readU8(), d.readHash() // data_chunk_count, chunk_root
 	h.treeSize, h.treeRoot, h.stateHash = d.readU64(), d.readHash(), d.readHash()
 	_, _, _, _ = d.readU64(), d.readU64(), d.readMemberSet(), d.readMemberSet() // time_millis, window, eligible, banned
-	h.handover = int(d.readUnsigned(1, handoverConfiguration))
+	h.handover = int(d.readUnsigned(1, handoverRemote))
 	h.message = buildMessage(tagHeader, d.getBytesSince(start))
 	h.hash = computeHash(h.message)
 	return h

@@ -1,8 +1,9 @@
 package main
 
 const (
-	newestLedgerVersion         = 2
+	newestLedgerVersion         = 3
 	firstVersionWithRevocations = 2
+	firstVersionWithRoundTrips  = 3
 	genesisVersionPrefix        = "ledger-version"
 )
 

@@ -40,6 +40,7 @@ type clientRevocation struct {
 
 type report struct {
 	observer, epoch        int
+	roundTripCount         int
 	observation, signature []byte
 }
 
@@ -88,8 +89,13 @@ func (d *decoder) readReport() report {
 	start := d.remaining
 	epoch := d.readU32()
 	_, _, _, _ = d.readU64(), d.readU64(), d.readMemberSet(), d.readMemberSet() // window, clock_millis, fresh, lagging
-	_, _, _ = d.readU64(), d.readBool(), d.readBool()                           // term, leader_slow, rolled_back
-	return report{observer, epoch, d.getBytesSince(start), d.readSignature()}
+	_, _ = d.readU64(), d.readBool()                                            // term, leader_slow
+	roundTripCount := 0
+	if flags := d.readUnsigned(1, 3); flags&2 != 0 {
+		roundTripCount = len(d.readRaw(int(d.readUnsigned(1, maximumMemberCount))))
+		require(roundTripCount > 0, "the report's round trip count is 0")
+	}
+	return report{observer, epoch, roundTripCount, d.getBytesSince(start), d.readSignature()}
 }
 
 func (e election) applyRecord(state *shardState, header *blockHeader) {
@@ -133,6 +139,8 @@ func (r clientRevocation) applyRecord(state *shardState, header *blockHeader) {
 
 func (r report) applyRecord(state *shardState, header *blockHeader) {
 	require(r.epoch == header.epoch, "the report has epoch %d, expected %d", r.epoch, header.epoch)
+	require(r.roundTripCount == 0 || state.ledgerVersion >= firstVersionWithRoundTrips && r.roundTripCount == len(state.chain.getNewest().memberNames),
+		"the report has %d round trips at ledger version %d", r.roundTripCount, state.ledgerVersion)
 	message := buildMessage(tagReport, state.origin.encodeBinary(), r.observation)
 	state.chain.getConfiguration(r.epoch).signingKeys.verifySignature(r.observer, message, r.signature)
 }

@@ -56,8 +56,13 @@ func (s *shardState) restoreSections(sections [][]byte) {
 	if s.ledgerVersion >= firstVersionWithRevocations {
 		sectionsPerMember = 3
 	}
-	require(len(sections) == 3+sectionsPerMember*memberCount, "the state has %d sections for %d members", len(sections), memberCount)
-	for member, section := range sections[3+2*memberCount:] {
+	memberSectionsEnd := 3 + sectionsPerMember*memberCount
+	expectedCount := memberSectionsEnd
+	if s.ledgerVersion >= firstVersionWithRoundTrips {
+		expectedCount++
+	}
+	require(len(sections) == expectedCount, "the state has %d sections, expected %d", len(sections), expectedCount)
+	for member, section := range sections[3+2*memberCount : memberSectionsEnd] {
 		for d := (&decoder{section}); len(d.remaining) > 0; {
 			number, _, _ := d.readU64(), d.readU32(), d.readU32() // number, epoch, index
 			s.revokedClients[clientID{member, int(number)}] = true
@@ -100,6 +105,8 @@ func (s *shardState) verifyHeader(header signedHeader) {
 func (s *shardState) applyPayload(header *blockHeader, p *payload) {
 	startsTerm, hasConfiguration := header.height == header.startHeight, false
 	require(!startsTerm || len(p.records) > 0 && len(p.bundles) == 0, "the first block of a term has bundles or no records")
+	require(header.handover != handoverRemote || s.ledgerVersion >= firstVersionWithRoundTrips && !startsTerm,
+		"handover %d is invalid at ledger version %d or in the first block of a term", header.handover, s.ledgerVersion)
 	for index, r := range p.records {
 		_, isElection := r.(election)
 		require(isElection == (startsTerm && index == 0), "record %d: exactly the first record of a term must be an election", index)

@@ -34,7 +34,9 @@ class FrozenVectorsTest {
     private Path directory;
 
     static List<Path> listSets() {
-        return Stream.of("v1", "v2/new", "v2/upgraded").map(ROOT::resolve).toList();
+        return Stream.of("v1", "v2/new", "v2/upgraded", "v3/new", "v3/upgraded")
+                .map(ROOT::resolve)
+                .toList();
     }
 
     static List<Arguments> listCases() throws IOException {

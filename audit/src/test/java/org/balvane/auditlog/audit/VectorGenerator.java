@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.balvane.auditlog.format.Anchor;
 import org.balvane.auditlog.format.Block;
 import org.balvane.auditlog.format.BlockHeader;
@@ -30,6 +31,7 @@ import org.balvane.auditlog.format.MemberSet;
 import org.balvane.auditlog.format.MemberSignatures;
 import org.balvane.auditlog.format.Payload;
 import org.balvane.auditlog.format.ProducerId;
+import org.balvane.auditlog.format.Report;
 import org.balvane.auditlog.format.SignedConfiguration;
 import org.balvane.auditlog.format.SignedHeader;
 import org.balvane.auditlog.format.Snapshot;
@@ -108,7 +110,31 @@ final class VectorGenerator {
             addInvalidRecord("upgrade-of-another-shard", otherShard.signUpgrade(2));
             chain.appendRecords(List.of(upgrade));
         }
+        if (chain.getState().getVersion() == 2) {
+            addInvalidRecord("round-trips-before-upgrade", signRoundTrips(0, 4));
+            addInvalidBlock(
+                    "remote-handover-before-upgrade",
+                    new Draft(Payload.EMPTY, chain.getState().getHeader().summary(), Handover.REMOTE));
+            chain.appendRecords(List.of(chain.signUpgrade(3)));
+        }
         addInvalidRecord("repeated-upgrade", upgrade);
+        addInvalidRecord("wrong-round-trip-count", signRoundTrips(0, 3));
+    }
+
+    /** Returns a report in which the leader is farther than the other members. */
+    private Report signRoundTrips(int observer, int roundTripCount) {
+        int leader = chain.getState().getHeader().leader();
+        return new TestReports(cluster, chain)
+                .signRoundTrips(observer, roundTripCount, member -> member == leader ? 70 : 20);
+    }
+
+    private void appendRemoteHandover() {
+        while (chain.getState().findCentralSuccessor() < 0) {
+            chain.appendRecords(IntStream.range(0, 4)
+                    .mapToObj(observer -> signRoundTrips(observer, 4))
+                    .toList());
+        }
+        chain.append(List.of(), List.of(), Handover.REMOTE);
     }
 
     private void writeRevocationCases() throws IOException {
@@ -161,12 +187,14 @@ final class VectorGenerator {
         return new BlockBuilder(chain.getState(), chain.getState().getHeader().leadership());
     }
 
-    /** Builds three epochs with every other kind of control record, a handover and two producers. */
+    /** Builds three epochs with every other kind of control record, two handovers and two producers. */
     private void buildLog() {
         chain.appendRecords(new TestReports(cluster, chain).signWindow(_ -> MemberSet.EMPTY));
         chain.appendRecords(
                 List.of(new Anchor(otherShard.certify(2).toCertifiedCheckpoint()), chain.createEvidence(3)));
         chain.append(List.of(), List.of(), Handover.OPERATOR);
+        chain.appendRecords(List.of());
+        appendRemoteHandover();
         chain.appendEntries(new ProducerId(2, 7, 1), chain.createEntries(3, 20));
         TestLogs.rotateSigningKeys(cluster, List.of(chain));
         chain.appendEntries(6, 20);

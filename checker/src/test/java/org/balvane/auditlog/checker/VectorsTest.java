@@ -67,8 +67,8 @@ final class VectorsTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"v2/new", "v2/upgraded"})
-    void acceptsLogsOfLedgerVersion2(String set) throws IOException {
+    @ValueSource(strings = {"v2/new", "v2/upgraded", "v3/new", "v3/upgraded"})
+    void acceptsLogsOfLaterLedgerVersions(String set) throws IOException {
         assertThat(readLog(VECTORS.resolveSibling(set), "data-directory").getLeaves())
                 .hasSize(23);
     }

@@ -242,7 +242,8 @@ public final class Replica {
                 new BlockSchedule(context, progress, tree, uplink, window, dissemination));
         censorship =
                 new CensorshipDetector(context, peers, tree, head, health, timeouts, progress, forwarder, inclusion);
-        reporter = new Reporter(context, progress, tree, votes, head, health, timeouts, records, censorship, recovery);
+        reporter = new Reporter(
+                context, progress, estimator, tree, votes, head, health, timeouts, records, censorship, recovery);
         pacemaker = new Pacemaker(
                 context,
                 reporter,

@@ -13,19 +13,31 @@ import org.balvane.auditlog.format.FormatException;
  * @param maxUncodedFanOutBytes a block is sent whole if all its copies together are this small, which saves all relay
  *     messages and a sync
  * @param snapshotLagBlocks how far behind a node must be to continue from a snapshot
+ * @param preferCentralLeader makes this node hand over as leader if the log shows a more central member
  */
 public record Tuning(
         int blockIntervalMillis,
         int dataChunkPercent,
         boolean sendWholeBlocks,
         int maxUncodedFanOutBytes,
-        int snapshotLagBlocks) {
-    public static final Tuning DEFAULT = new Tuning(0, 64, false, 128 * 1024, 10_000);
+        int snapshotLagBlocks,
+        boolean preferCentralLeader) {
+    public static final Tuning DEFAULT = new Tuning(0, 64, false, 128 * 1024, 10_000, true);
 
     public Tuning {
         FormatException.checkRange("blockIntervalMillis", blockIntervalMillis, 0, 250);
         FormatException.checkRange("dataChunkPercent", dataChunkPercent, 1, 100);
         FormatException.checkRange("maxUncodedFanOutBytes", maxUncodedFanOutBytes, 0, Integer.MAX_VALUE);
         FormatException.checkRange("snapshotLagBlocks", snapshotLagBlocks, 1, Integer.MAX_VALUE);
+    }
+
+    public Tuning withPreferCentralLeader(boolean isPreferred) {
+        return new Tuning(
+                blockIntervalMillis,
+                dataChunkPercent,
+                sendWholeBlocks,
+                maxUncodedFanOutBytes,
+                snapshotLagBlocks,
+                isPreferred);
     }
 }

@@ -15,5 +15,7 @@ public enum Handover {
      */
     ROLLBACK,
     /** The block activates a configuration and is the last of its epoch. */
-    CONFIGURATION
+    CONFIGURATION,
+    /** The round trips in the log show a more central member, which is the first candidate for the next term. */
+    REMOTE
 }

@@ -60,7 +60,7 @@ public final class BlockBuilder {
 
     /**
      * Returns the block so far. Its flag is {@code requested}, unless the rules force VERDICT, CONFIGURATION, or, for a
-     * block of a closed epoch or a ROLLBACK too early in the term, NONE.
+     * block of a closed epoch, a ROLLBACK too early in the term or a REMOTE without a central successor, NONE.
      *
      * @throws IllegalArgumentException if {@code requested} is VERDICT or CONFIGURATION
      * @throws IllegalStateException if a term-start block has no election
@@ -70,8 +70,8 @@ public final class BlockBuilder {
             throw new IllegalArgumentException("requested is " + requested + ", which only the rules can set");
         }
         try {
-            Transition.Result result = transition.computeResult();
-            return new Draft(transition.toPayload(), result.summary(), transition.chooseHandover(result, requested));
+            Transition.Result result = transition.computeResult(requested);
+            return new Draft(transition.toPayload(), result.summary(), result.handover());
         } catch (VerificationException e) {
             throw new IllegalStateException(e.getMessage(), e);
         }

@@ -54,4 +54,24 @@ public final class LeaderRing {
                 .findFirst()
                 .orElseThrow();
     }
+
+    /** Returns the first of {@code candidates} after {@code leader}, or -1 if there is none. */
+    int findFirstAfter(int leader, MemberSet candidates) {
+        return streamMembersAfter(leader)
+                .filter(candidates::contains)
+                .findFirst()
+                .orElse(-1);
+    }
+
+    /** Returns the members after {@code leader} and before {@code successor}. */
+    MemberSet selectBetween(int leader, int successor) {
+        return MemberSet.of(streamMembersAfter(leader)
+                .takeWhile(member -> member != successor)
+                .toArray());
+    }
+
+    private IntStream streamMembersAfter(int leader) {
+        int leaderIndex = members.indexOf(leader);
+        return IntStream.range(1, members.size()).map(offset -> members.get((leaderIndex + offset) % members.size()));
+    }
 }

@@ -10,7 +10,9 @@ public enum LedgerRule {
     /** A member revokes its own clients without a quorum. */
     CLIENT_REVOCATION(2),
     /** A suspension that did not exclude a leader at its election does not exclude it while it leads. */
-    LEADER_SUSPENSION_EXEMPTION(2);
+    LEADER_SUSPENSION_EXEMPTION(2),
+    /** Reports may carry round trips, by which a remote leader may hand over to a central member. */
+    CENTRAL_LEADERS(3);
 
     private final int firstVersion;
 

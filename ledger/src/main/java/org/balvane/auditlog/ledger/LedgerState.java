@@ -188,14 +188,27 @@ public final class LedgerState {
         return contents.reputation().canRenewTerm();
     }
 
+    /** Returns whether round trips can still make the leader hand over, so that reports should carry them. */
+    public boolean needsRoundTrips() {
+        return contents.isUnderEvaluation(header.leader()) && header.handover() != Handover.REMOTE;
+    }
+
+    /** Returns the first candidate after a child block with the flag REMOTE, or -1 if that flag would be invalid. */
+    public int findCentralSuccessor() {
+        return header.handover() == Handover.NONE
+                ? contents.findCentralSuccessor(
+                        header.leader(), header.summary().eligible())
+                : -1;
+    }
+
     public Standing getStanding(int member) {
         LedgerSummary summary = header.summary();
-        return new Gate(summary.eligible(), summary.banned())
-                .getStanding(
-                        member,
-                        contents.reputation().members().get(member),
-                        summary.window(),
-                        member == header.leader());
+        // The members that a REMOTE handover omits from the header still pass the gate.
+        Gate gate = header.handover() == Handover.REMOTE
+                ? contents.computeGate(MemberSet.EMPTY)
+                : new Gate(summary.eligible(), summary.banned());
+        return gate.getStanding(
+                member, contents.reputation().members().get(member), summary.window(), member == header.leader());
     }
 
     /**
@@ -228,14 +241,13 @@ public final class LedgerState {
         for (Bundle bundle : payload.bundles()) {
             transition.addBundle(bundle);
         }
-        Transition.Result result = transition.computeResult();
+        Transition.Result result = transition.computeResult(child.handover());
         if (!child.summary().equals(result.summary())) {
             throw new VerificationException("the summary is " + child.summary() + "; expected " + result.summary());
         }
-        Handover expectedHandover = transition.chooseHandover(result, child.handover());
-        if (child.handover() != expectedHandover) {
+        if (child.handover() != result.handover()) {
             throw new VerificationException(
-                    "the handover flag is " + child.handover() + "; expected " + expectedHandover);
+                    "the handover flag is " + child.handover() + "; expected " + result.handover());
         }
         return new LedgerState(child, result.frontier(), result.contents());
     }

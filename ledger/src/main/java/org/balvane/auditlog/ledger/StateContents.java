@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import org.balvane.auditlog.format.Anchor;
+import org.balvane.auditlog.format.BlockHeader;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.Checkpoint;
 import org.balvane.auditlog.format.ClientCertificate;
@@ -37,6 +38,7 @@ record StateContents(
         ConfigurationChain configurations,
         AnchorTable anchors,
         Reputation reputation,
+        Centrality centrality,
         ClientRegistry clients) {
     private static final int REPUTATION_SECTION_INDEX = 2;
     private static final int FIRST_MEMBER_SECTION_INDEX = 3;
@@ -50,6 +52,7 @@ record StateContents(
                 genesis,
                 AnchorTable.EMPTY,
                 Reputation.createInitial(memberCount),
+                Centrality.createInitial(memberCount, 0),
                 ClientRegistry.create(Collections.nCopies(memberCount, MemberClients.EMPTY), configuration));
     }
 
@@ -63,7 +66,9 @@ record StateContents(
         int version = readVersion(rules);
         boolean hasRevocations = LedgerRule.CLIENT_REVOCATION.isActiveIn(version);
         int firstRevocationIndex = FIRST_MEMBER_SECTION_INDEX + 2 * memberCount;
-        int sectionCount = firstRevocationIndex + (hasRevocations ? memberCount : 0);
+        boolean hasCentrality = LedgerRule.CENTRAL_LEADERS.isActiveIn(version);
+        int centralityIndex = firstRevocationIndex + (hasRevocations ? memberCount : 0);
+        int sectionCount = centralityIndex + (hasCentrality ? 1 : 0);
         FormatException.checkRange("section count", sections.size(), sectionCount, sectionCount);
         if (!rules.equals(encodeRules(configurations, version))) {
             throw new VerificationException("the snapshot's configurations end at epoch " + configurations.getEpoch()
@@ -85,6 +90,9 @@ record StateContents(
                 Decoder.decode(
                         sections.get(REPUTATION_SECTION_INDEX).getBytes(),
                         decoder -> Reputation.readFrom(decoder, memberCount)),
+                hasCentrality
+                        ? Centrality.fromSection(sections.get(centralityIndex), memberCount)
+                        : Centrality.createInitial(memberCount, 0),
                 ClientRegistry.create(members, configuration));
     }
 
@@ -101,6 +109,9 @@ record StateContents(
         if (LedgerRule.CLIENT_REVOCATION.isActiveIn(version)) {
             clients.members()
                     .forEach(member -> sections.add(member.revocations().section()));
+        }
+        if (hasCentrality()) {
+            sections.add(centrality.getSection());
         }
         return sections;
     }
@@ -126,7 +137,7 @@ record StateContents(
         return switch (record) {
             case Election _ -> "an election is valid only as the first record of a term-start block";
             case ClientCertificate certificate -> clients.findViolation(certificate);
-            case Report report -> reputation.windows().findViolation(report, configurations.getNewest());
+            case Report report -> findReportViolation(report);
             case Evidence evidence -> findEvidenceViolation(evidence);
             case SignedConfiguration signed -> configurations.findSuccessorViolation(signed.configuration());
             case Anchor anchor -> findAnchorViolation(anchor.certified().checkpoint());
@@ -179,7 +190,7 @@ record StateContents(
         return switch (record) {
             case Election _ -> throw new IllegalArgumentException("record is an election");
             case ClientCertificate certificate -> withClients(clients.withCertificate(certificate));
-            case Report report -> withReputation(reputation.withReport(report, leadership, configurations.getNewest()));
+            case Report report -> withReport(report, leadership);
             case Evidence evidence ->
                 withReputation(reputation.updateMember(evidence.getAccused(), MemberReputation::withBan));
             case SignedConfiguration signed -> withConfigurations(configurations.extend(signed));
@@ -190,20 +201,86 @@ record StateContents(
                         configurations,
                         anchors.withCheckpoint(anchor.certified().checkpoint()),
                         reputation,
+                        centrality,
                         clients);
-            case LedgerUpgrade upgrade ->
-                new StateContents(origin, upgrade.version(), configurations, anchors, reputation, clients);
+            case LedgerUpgrade upgrade -> withVersion(upgrade.version());
             case ClientRevocation revocation ->
                 withClients(clients.withRevocation(revocation.client(), configurations.getEpoch()));
         };
     }
 
     StateContents withReputation(Reputation newReputation) {
-        return new StateContents(origin, version, configurations, anchors, newReputation, clients);
+        return new StateContents(origin, version, configurations, anchors, newReputation, centrality, clients);
     }
 
     StateContents withClients(ClientRegistry newClients) {
-        return new StateContents(origin, version, configurations, anchors, reputation, newClients);
+        return new StateContents(origin, version, configurations, anchors, reputation, centrality, newClients);
+    }
+
+    /** Starts the term of {@code leader} after {@code parent}. */
+    StateContents withNewTerm(BlockHeader parent, int leader, Configuration configuration) {
+        StateContents next = withReputation(reputation.withNewTerm(parent, leader, configuration));
+        return hasCentrality() && !parent.isTermRenewedBy(leader)
+                ? next.withCentrality(centrality.withNewTenure(getOpenWindow()))
+                : next;
+    }
+
+    StateContents withRemoteHandover(int successor) {
+        return withCentrality(centrality.withHandover(
+                successor, getOpenWindow(), configurations.getNewest().getFaultLimit()));
+    }
+
+    /** Returns whether round trips can still make {@code leader} hand over. */
+    boolean isUnderEvaluation(int leader) {
+        return hasCentrality() && !centrality.isSettled(leader);
+    }
+
+    /** Returns the member to which {@code leader} may hand over with the flag REMOTE, or -1. */
+    int findCentralSuccessor(int leader, MemberSet eligible) {
+        MemberSet candidates = hasCentrality()
+                ? centrality.selectCentralCandidates(leader, eligible, getOpenWindow(), configurations.getNewest())
+                : MemberSet.EMPTY;
+        return candidates.isEmpty() ? -1 : createRing().findFirstAfter(leader, candidates);
+    }
+
+    LeaderRing createRing() {
+        return new LeaderRing(origin, configurations.getNewest().getMemberCount());
+    }
+
+    private boolean hasCentrality() {
+        return LedgerRule.CENTRAL_LEADERS.isActiveIn(version);
+    }
+
+    private long getOpenWindow() {
+        return reputation.windows().openWindow();
+    }
+
+    private StateContents withCentrality(Centrality newCentrality) {
+        return new StateContents(origin, version, configurations, anchors, reputation, newCentrality, clients);
+    }
+
+    private StateContents withVersion(int newVersion) {
+        StateContents next =
+                new StateContents(origin, newVersion, configurations, anchors, reputation, centrality, clients);
+        return next.hasCentrality() && !hasCentrality()
+                ? next.withCentrality(centrality.withNewTenure(getOpenWindow()))
+                : next;
+    }
+
+    private StateContents withReport(Report report, Leadership leadership) {
+        Configuration configuration = configurations.getNewest();
+        StateContents next = withReputation(reputation.withReport(report, leadership, configuration))
+                .withCentrality(centrality.withReport(report));
+        int leader = leadership.leader();
+        boolean settlesLeader = next.getOpenWindow() > getOpenWindow()
+                && isUnderEvaluation(leader)
+                && centrality.isEvaluationOver(next.getOpenWindow())
+                && next.findCentralSuccessor(
+                                leader, next.computeGate(MemberSet.EMPTY).eligible())
+                        < 0;
+        return settlesLeader
+                ? next.withCentrality(next.centrality.withSettled(leader, configuration.getFaultLimit()))
+                : next;
     }
 
     private StateContents withConfigurations(ConfigurationChain extended) {
@@ -216,7 +293,7 @@ record StateContents(
             }
         }
         return new StateContents(
-                origin, version, extended, anchors, updated, clients.withConfiguration(previous, next));
+                origin, version, extended, anchors, updated, centrality, clients.withConfiguration(previous, next));
     }
 
     /** Returns section 0: the newest configuration's hash and, unless it is the oldest, {@code version}. */
@@ -231,6 +308,15 @@ record StateContents(
         return decoder.getRemainingLength() == 0
                 ? LedgerVersion.OLDEST
                 : LedgerVersion.checkSupported(decoder.readU16());
+    }
+
+    private @Nullable String findReportViolation(Report report) {
+        int roundTripCount = report.observation().roundTripsMillis().length();
+        int expectedCount = hasCentrality() ? configurations.getNewest().getMemberCount() : 0;
+        return roundTripCount == 0 || roundTripCount == expectedCount
+                ? reputation.windows().findViolation(report, configurations.getNewest())
+                : "the report of member " + report.observer() + " has " + roundTripCount + " round trips; expected "
+                        + expectedCount + " at ledger version " + version;
     }
 
     private @Nullable String findUpgradeViolation(LedgerUpgrade upgrade) {

@@ -44,8 +44,7 @@ final class Transition {
     private StateContents contents;
     private int entryCount;
 
-    /** @param requiredHandover NONE if the leader may choose the flag */
-    record Result(StateContents contents, MerkleFrontier frontier, LedgerSummary summary, Handover requiredHandover) {}
+    record Result(StateContents contents, MerkleFrontier frontier, LedgerSummary summary, Handover handover) {}
 
     Transition(LedgerState parent, Leadership leadership, Validation validation) throws VerificationException {
         this.parent = parent;
@@ -121,20 +120,40 @@ final class Transition {
         return entryCount;
     }
 
-    /** Returns the valid flag for a leader that asks for {@code requested}. */
-    Handover chooseHandover(Result result, Handover requested) {
-        boolean isEarlyRenewal = requested == Handover.ROLLBACK
-                && !result.contents().reputation().canRenewTerm();
-        return carrier || result.requiredHandover() != Handover.NONE || isReserved(requested) || isEarlyRenewal
-                ? result.requiredHandover()
-                : requested;
-    }
-
     Payload toPayload() {
         return new Payload(records, bundles);
     }
 
-    Result computeResult() throws VerificationException {
+    /** Returns the block's result, with the valid flag for a leader that asks for {@code requested}. */
+    Result computeResult(Handover requested) throws VerificationException {
+        Result result = computeRequiredResult();
+        if (carrier
+                || result.handover() != Handover.NONE
+                || isReserved(requested)
+                || (requested == Handover.ROLLBACK
+                        && !result.contents().reputation().canRenewTerm())) {
+            return result;
+        }
+        return requested == Handover.REMOTE
+                ? applyRemoteHandover(result)
+                : new Result(result.contents(), result.frontier(), result.summary(), requested);
+    }
+
+    /** The header's eligible set omits the members before the successor, which makes it the ring's first candidate. */
+    private Result applyRemoteHandover(Result result) {
+        int successor = termStart ? -1 : parent.findCentralSuccessor();
+        if (successor < 0) {
+            return result;
+        }
+        StateContents next = result.contents().withRemoteHandover(successor);
+        Gate gate = new Gate(
+                result.summary().eligible().subtract(next.createRing().selectBetween(leadership.leader(), successor)),
+                result.summary().banned());
+        return new Result(next, result.frontier(), next.summarize(result.frontier(), gate), Handover.REMOTE);
+    }
+
+    /** Returns the result with the flag that the rules force, which is NONE if the leader may choose. */
+    private Result computeRequiredResult() throws VerificationException {
         if (isElectionMissing()) {
             throw new VerificationException("the term-start block has no election");
         }
@@ -195,8 +214,7 @@ final class Transition {
                         ? committee
                         : new Committee(committee.origin(), committee.configuration(), ACCEPT_ALL));
         if (!carrier) {
-            contents = contents.withReputation(
-                    contents.reputation().withNewTerm(parentHeader, leadership.leader(), committee.configuration()));
+            contents = contents.withNewTerm(parentHeader, leadership.leader(), committee.configuration());
         }
         records.add(election);
     }

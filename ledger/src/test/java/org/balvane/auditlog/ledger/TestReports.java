@@ -2,7 +2,9 @@ package org.balvane.auditlog.ledger;
 
 import java.util.List;
 import java.util.function.IntFunction;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
+import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.MemberSet;
 import org.balvane.auditlog.format.Observation;
 import org.balvane.auditlog.format.Report;
@@ -56,6 +58,19 @@ public final class TestReports {
                         state.getHeader().term(),
                         leaderSlow,
                         false));
+    }
+
+    /** Returns a report that rates all members fresh and has the round trips to members 0 to {@code roundTripCount - 1}. */
+    public Report signRoundTrips(int observer, int roundTripCount, IntUnaryOperator getRoundTripMillis) {
+        byte[] roundTripsMillis = new byte[roundTripCount];
+        for (int member = 0; member < roundTripCount; member++) {
+            roundTripsMillis[member] = (byte) getRoundTripMillis.applyAsInt(member);
+        }
+        return sign(
+                observer,
+                sign(observer, MemberSet.EMPTY, false, getClockMillis())
+                        .observation()
+                        .withRoundTrips(Bytes.wrap(roundTripsMillis)));
     }
 
     public Report sign(int observer, Observation observation) {

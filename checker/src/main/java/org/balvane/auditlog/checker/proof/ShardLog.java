@@ -27,7 +27,8 @@ public final class ShardLog {
     private static final int CLIENT_REVOCATION_TAG = 7;
     private static final int CANDIDACY_LENGTH = 22;
     private static final int BLOCK_ID_LENGTH = 52;
-    private static final int REPORT_LENGTH = 2 + 62 + 64;
+    private static final int REPORT_FLAGS_OFFSET = 2 + 61;
+    private static final int ROUND_TRIPS_FLAG = 2;
     private static final int CHECKPOINT_LENGTH = 118;
 
     /** A producer's newest bundle. Its signature covers all earlier leaves, which are chained by hash. */
@@ -173,7 +174,14 @@ public final class ShardLog {
                         "a client certificate");
                 clientKeys.put(client, Arrays.copyOfRange(certified, 6, certified.length));
             }
-            case REPORT_TAG -> input.readSlice(REPORT_LENGTH);
+            case REPORT_TAG -> {
+                input.readSlice(REPORT_FLAGS_OFFSET);
+                if ((input.readU8() & ROUND_TRIPS_FLAG) != 0) {
+                    ProofException.requireTrue(ledgerVersion >= 3, "round trips precede ledger version 3");
+                    input.readSlice(input.readU8());
+                }
+                input.readSignature();
+            }
             case EVIDENCE_TAG -> {
                 Header first = new Header(input);
                 verifyHeader(first, input.readSignature());

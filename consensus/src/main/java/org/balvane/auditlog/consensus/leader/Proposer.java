@@ -119,7 +119,9 @@ public final class Proposer {
     }
 
     private boolean isResigning() {
-        return requestedHandover != Handover.NONE && requestedHandover != Handover.ROLLBACK;
+        return requestedHandover != Handover.NONE
+                && requestedHandover != Handover.ROLLBACK
+                && requestedHandover != Handover.REMOTE;
     }
 
     private void startTerm(Election election) {
@@ -139,6 +141,9 @@ public final class Proposer {
     }
 
     private void extendTerm(LedgerState parent) {
+        if (requestedHandover == Handover.REMOTE && parent.findCentralSuccessor() < 0) {
+            requestedHandover = Handover.NONE;
+        }
         // Followers judge a new leader by its second block.
         boolean isRequired =
                 requestedHandover != Handover.NONE || parent.getHeader().isTermStart();

@@ -34,7 +34,7 @@ final class UpgradeVoter {
     void onCheckpoint() {
         int nextVersion = tree.getRoot().getVersion() + 1;
         // The windows that a node replays while it catches up must not count toward the tally's grace period.
-        if (nextVersion > LedgerVersion.NEWEST || !context.canVote()) {
+        if (nextVersion > context.getMaxLedgerVersion() || !context.canVote()) {
             tally = null;
             return;
         }

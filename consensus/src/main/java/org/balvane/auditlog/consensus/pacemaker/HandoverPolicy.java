@@ -7,6 +7,7 @@ import org.balvane.auditlog.consensus.congestion.Uplink;
 import org.balvane.auditlog.consensus.leader.Proposer;
 import org.balvane.auditlog.consensus.progress.Debouncer;
 import org.balvane.auditlog.consensus.progress.NetworkEstimator;
+import org.balvane.auditlog.consensus.progress.PeerState;
 import org.balvane.auditlog.consensus.progress.ProgressTracker;
 import org.balvane.auditlog.consensus.runtime.Context;
 import org.balvane.auditlog.consensus.safety.BlockTree;
@@ -20,7 +21,7 @@ import org.balvane.auditlog.format.MemberSet;
 import org.balvane.auditlog.format.Report;
 import org.balvane.auditlog.ledger.LedgerState;
 
-/** Makes the leader hand over when its own disk or link is slow, and renew its term when a node has an old disk. */
+/** Makes the leader hand over when its own disk or link is slow or a central member can lead, and renew its term when a node has an old disk. */
 public final class HandoverPolicy {
 
     /** Degraded time counts up and other time counts down, so occasional stalls never add up to this. */
@@ -110,9 +111,23 @@ public final class HandoverPolicy {
         if (degraded.isSet() && now - tenureStartMillis >= spacingMillis && context.permitsResignation()) {
             proposer.requestHandover(Handover.DEGRADED);
         }
+        if (context.config.tuning().preferCentralLeader()
+                && context.permitsResignation()
+                && isCentralSuccessorReady()) {
+            proposer.requestHandover(Handover.REMOTE);
+        }
         if (!rolledBack.isEmpty() && tree.getRoot().canRenewTerm()) {
             proposer.requestHandover(Handover.ROLLBACK);
         }
+    }
+
+    /** A handover that only lowers the latency waits until the successor is current and no backlog has to move. */
+    private boolean isCentralSuccessorReady() {
+        int successor = tree.getRoot().findCentralSuccessor();
+        return successor >= 0
+                && progress.getPeers(PeerState.CURRENT).contains(successor)
+                && !estimator.isSaturated(successor)
+                && !estimator.areProcessorsSaturated();
     }
 
     /**

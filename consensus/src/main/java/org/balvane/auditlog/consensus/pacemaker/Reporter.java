@@ -6,6 +6,7 @@ import java.util.Deque;
 import org.balvane.auditlog.consensus.mempool.CensorshipDetector;
 import org.balvane.auditlog.consensus.mempool.RecordPool;
 import org.balvane.auditlog.consensus.progress.HealthClock;
+import org.balvane.auditlog.consensus.progress.NetworkEstimator;
 import org.balvane.auditlog.consensus.progress.PeerState;
 import org.balvane.auditlog.consensus.progress.ProgressTracker;
 import org.balvane.auditlog.consensus.recovery.Recovery;
@@ -14,6 +15,7 @@ import org.balvane.auditlog.consensus.safety.BlockTree;
 import org.balvane.auditlog.consensus.safety.CertifiedHead;
 import org.balvane.auditlog.consensus.safety.PendingBlock;
 import org.balvane.auditlog.consensus.safety.VoteJournal;
+import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.MemberSet;
 import org.balvane.auditlog.format.Observation;
 import org.balvane.auditlog.format.Report;
@@ -27,6 +29,7 @@ public final class Reporter {
 
     private final Context context;
     private final ProgressTracker progress;
+    private final NetworkEstimator estimator;
     private final BlockTree tree;
     private final VoteJournal votes;
     private final CertifiedHead head;
@@ -58,6 +61,7 @@ public final class Reporter {
     public Reporter(
             Context context,
             ProgressTracker progress,
+            NetworkEstimator estimator,
             BlockTree tree,
             VoteJournal votes,
             CertifiedHead head,
@@ -68,6 +72,7 @@ public final class Reporter {
             Recovery recovery) {
         this.context = context;
         this.progress = progress;
+        this.estimator = estimator;
         this.tree = tree;
         this.votes = votes;
         this.head = head;
@@ -151,7 +156,8 @@ public final class Reporter {
                 selectMajority(laggingCounts),
                 votes.getTerm(),
                 wasLeaderSlow,
-                recovery.isRolledBack());
+                recovery.isRolledBack(),
+                tree.getRoot().needsRoundTrips() ? encodeRoundTrips() : Bytes.EMPTY);
         Report report = Report.sign(context.getOrigin(), context.self, observation, context.getSigner());
         records.publish(report);
         reportedMillis = health.getMillis();
@@ -164,6 +170,15 @@ public final class Reporter {
         Arrays.fill(laggingCounts, 0);
         sampleCount = 0;
         slowTurnaround = false;
+    }
+
+    private Bytes encodeRoundTrips() {
+        byte[] roundTripsMillis = new byte[freshCounts.length];
+        for (int member : context.others) {
+            roundTripsMillis[member] =
+                    (byte) Math.min(estimator.getLeastRoundTripMillis(member), Observation.MAX_ROUND_TRIP_MILLIS);
+        }
+        return Bytes.wrap(roundTripsMillis);
     }
 
     private MemberSet selectMajority(int[] counts) {

@@ -158,6 +158,11 @@ public final class NetworkEstimator {
         return paths[member].getRoundTripMillis();
     }
 
+    /** Returns the round trip to {@code member} without queues, or {@link Long#MAX_VALUE} if there is no sample. */
+    public long getLeastRoundTripMillis(int member) {
+        return paths[member].getLeastRoundTripMillis();
+    }
+
     /** Like {@link #getHopMillis} for the median peer, without its work. Faulty peers and a few slow ones cannot raise it. */
     public long computeOwnHopMillis(long ownWorkMillis) {
         return Math.min(

@@ -27,6 +27,8 @@ final class PeerPath {
     /** The least one-way delay, plus the unknown difference between the two clocks. */
     private double leastDelayMillis = Double.POSITIVE_INFINITY;
 
+    private double leastRoundTripMillis = Double.POSITIVE_INFINITY;
+
     void countBytes(int byteCount) {
         receivedBytes = (receivedBytes + byteCount) & Integer.MAX_VALUE;
     }
@@ -43,15 +45,17 @@ final class PeerPath {
             return;
         }
         long elapsedMillis = nowMillis - echo.sentMillis();
-        roundTripMillis.add(Math.clamp(
+        long sampleMillis = Math.clamp(
                 elapsedMillis - (heartbeat.sentMillis() - echo.receivedMillis()),
                 0,
-                Math.min(elapsedMillis, 2 * NetworkEstimator.MAX_HOP_MILLIS)));
+                Math.min(elapsedMillis, 2 * NetworkEstimator.MAX_HOP_MILLIS));
+        roundTripMillis.add(sampleMillis);
         if (newestEcho == null || echo.sentMillis() > newestEcho.sentMillis()) {
             double driftMillis = newestEcho == null
                     ? 0
                     : (double) (echo.sentMillis() - newestEcho.sentMillis()) / CLOCK_DRIFT_DIVISOR;
             leastDelayMillis = Math.min(leastDelayMillis + driftMillis, (double) getDelayMillis(echo));
+            leastRoundTripMillis = Math.min(leastRoundTripMillis + driftMillis, (double) sampleMillis);
             previousEcho = newestEcho;
             newestEcho = echo;
             newestCounts = counts;
@@ -74,6 +78,10 @@ final class PeerPath {
 
     long getRoundTripMillis() {
         return roundTripMillis.get();
+    }
+
+    long getLeastRoundTripMillis() {
+        return (long) leastRoundTripMillis;
     }
 
     /** Returns the wait in queues on the way to the peer. The lesser of two samples leaves out the burst of one block. */

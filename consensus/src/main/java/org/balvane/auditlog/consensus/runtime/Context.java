@@ -79,6 +79,10 @@ public final class Context {
         return host.getWallClockMillis();
     }
 
+    public int getMaxLedgerVersion() {
+        return host.getMaxLedgerVersion();
+    }
+
     public boolean permitsResignation() {
         return host.permitsResignation();
     }

@@ -20,7 +20,11 @@ public final class Settings {
     /** The nodes upgrade an older version at once. It is part of genesis, so it also decides the leader ring. */
     public int initialLedgerVersion = LedgerVersion.OLDEST;
 
+    /** The nodes offer no later version. From version 3 on a remote leader hands over, which most scripts do not expect. */
+    public int maxLedgerVersion = 2;
+
     public Tuning tuning = Tuning.DEFAULT;
+
     public NetworkProfile network = NetworkProfile.LAN;
 
     /** Finite links and processors. If set, it replaces {@link #network} and {@link #maxComputeMillis}. */

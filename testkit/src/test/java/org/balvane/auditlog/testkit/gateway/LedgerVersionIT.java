@@ -74,8 +74,8 @@ final class LedgerVersionIT {
         startNodes(node -> node.member() == LATE_MEMBER);
         for (NodeId node : cluster.getNodes()) {
             waitUntil(
-                    node + " is at ledger version 2",
-                    () -> cluster.getProbe(node).readMetrics().contains("auditlog_ledger_version 2.0"));
+                    node + " is at ledger version 3",
+                    () -> cluster.getProbe(node).readMetrics().contains("auditlog_ledger_version 3.0"));
         }
         assertStreamQuota();
         revokeRunningGateway();

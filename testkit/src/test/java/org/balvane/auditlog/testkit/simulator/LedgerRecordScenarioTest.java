@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.function.BiPredicate;
+import org.balvane.auditlog.format.LedgerVersion;
 import org.balvane.auditlog.consensus.message.RecordOffer;
 import org.balvane.auditlog.format.ClientId;
 import org.balvane.auditlog.format.ClientRevocation;
@@ -17,6 +18,7 @@ final class LedgerRecordScenarioTest {
     @Test
     void shardUpgradesOnceEveryMemberSupportsTheVersion() {
         Scenario scenario = startScenario(1, 2);
+        scenario.settings.maxLedgerVersion = LedgerVersion.NEWEST;
         int oldMember = scenario.getFollower();
         dropUpgradeOffers(scenario, (sender, _) -> sender == oldMember);
         scenario.assertStableFor(20_000);
@@ -26,11 +28,11 @@ final class LedgerRecordScenarioTest {
         scenario.waitUntil(() -> scenario.shard.getNewestHeader().epoch() == 1);
         scenario.network.setFilter(null);
         scenario.assertStableFor(10_000);
-        assertThat(listVersions(scenario)).containsOnly(2);
+        assertThat(listVersions(scenario)).containsOnly(LedgerVersion.NEWEST);
 
         scenario.restartAll();
         scenario.simulation.healAndVerify();
-        assertThat(listVersions(scenario)).containsOnly(2);
+        assertThat(listVersions(scenario)).containsOnly(LedgerVersion.NEWEST);
     }
 
     @Test
