@@ -10,8 +10,8 @@ import org.balvane.auditlog.format.Encoder;
  * @param handoverWindow the window of the newest handover
  * @param spacingWindowCount the minimum distance from {@code handoverWindow} to the next one; 0 before the first
  */
-record Backoff(long handoverWindow, int spacingWindowCount) implements Encodable {
-    static final Backoff INITIAL = new Backoff(0, 0);
+public record Backoff(long handoverWindow, int spacingWindowCount) implements Encodable {
+    public static final Backoff INITIAL = new Backoff(0, 0);
     static final int MIN_SPACING_WINDOW_COUNT = 30;
     static final int MAX_SPACING_WINDOW_COUNT = 480;
 
@@ -20,12 +20,12 @@ record Backoff(long handoverWindow, int spacingWindowCount) implements Encodable
     }
 
     /** Returns the first window that permits another handover. */
-    long getEndWindow() {
+    public long getEndWindow() {
         return handoverWindow + spacingWindowCount;
     }
 
     /** Doubles the spacing if this handover comes less than two spacings after the previous one, and resets it otherwise. */
-    Backoff withHandover(long window) {
+    public Backoff withHandover(long window) {
         return new Backoff(
                 window,
                 window < handoverWindow + 2L * spacingWindowCount

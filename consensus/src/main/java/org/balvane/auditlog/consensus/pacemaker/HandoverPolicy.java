@@ -1,5 +1,6 @@
 package org.balvane.auditlog.consensus.pacemaker;
 
+import org.balvane.auditlog.ledger.Backoff;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -27,11 +28,6 @@ public final class HandoverPolicy {
     /** Degraded time counts up and other time counts down, so occasional stalls never add up to this. */
     private static final long DEGRADED_FOR_MILLIS = 2 * LedgerState.WINDOW_MILLIS;
 
-    /** If the previous leader also left for slowness, the cause is probably not this one. */
-    private static final long MIN_SPACING_MILLIS = 60_000;
-
-    private static final long MAX_SPACING_MILLIS = 16 * MIN_SPACING_MILLIS;
-
     /** A liar can claim a rollback, so each member's claim ends at most one term a day. */
     private static final long ROLLBACK_SPACING_MILLIS = 24 * 3_600_000;
 
@@ -46,8 +42,14 @@ public final class HandoverPolicy {
     private final Map<Integer, Long> rollbackHandoverMillis = new HashMap<>();
     private MemberSet rolledBack = MemberSet.EMPTY;
     private BlockHeader previousHeader;
-    private long tenureStartMillis;
-    private long spacingMillis;
+
+    /** If the previous leader also left for slowness, the cause is probably not this one. */
+    private Backoff backoff = Backoff.INITIAL;
+
+    /** For how long each condition has held without interruption. Pauses of this process do not count. */
+    private long slowDiskMillis;
+
+    private long slowLinkMillis;
     private Debouncer degraded = new Debouncer(DEGRADED_FOR_MILLIS);
 
     public HandoverPolicy(
@@ -78,14 +80,11 @@ public final class HandoverPolicy {
             if (handover == Handover.ROLLBACK) {
                 rolledBack.forEach(member -> rollbackHandoverMillis.put(member, now));
             } else if (handover == Handover.DEGRADED || handover == Handover.VERDICT) {
-                spacingMillis = now - tenureStartMillis > 2 * MAX_SPACING_MILLIS
-                        ? MIN_SPACING_MILLIS
-                        : Math.clamp(2 * spacingMillis, MIN_SPACING_MILLIS, MAX_SPACING_MILLIS);
+                backoff = backoff.withHandover(block.header().summary().window());
             }
             if (block.header().isTermStart()) {
                 rolledBack = MemberSet.EMPTY;
                 if (!previousHeader.isTermRenewedBy(block.header().leader())) {
-                    tenureStartMillis = now;
                     degraded = new Debouncer(DEGRADED_FOR_MILLIS);
                 }
             }
@@ -103,12 +102,20 @@ public final class HandoverPolicy {
     }
 
     public void tick() {
-        long now = context.getTimeMillis();
         if (!proposer.isLeader() || tree.getRoot().getHeader().term() != votes.getTerm()) {
+            slowDiskMillis = 0;
+            slowLinkMillis = 0;
             return;
         }
-        degraded.update(isSlow() || uplink.isNarrow() || isPartlyCutOff());
-        if (degraded.isSet() && now - tenureStartMillis >= spacingMillis && context.permitsResignation()) {
+        long writeAgeMillis = context.getOldestWriteAgeMillis();
+        slowDiskMillis = isSlowerThanMost(writeAgeMillis) ? slowDiskMillis + Context.TICK_MILLIS : 0;
+        slowLinkMillis = isLinkSlow() ? slowLinkMillis + Context.TICK_MILLIS : 0;
+        degraded.update(isSlowerThanMost(estimator.computeOwnHopMillis(context.getWorkMillis())) || uplink.isNarrow() || isPartlyCutOff());
+        // Every node writes the same bytes, so leading does not slow a disk, and that cause needs no backoff.
+        boolean isDiskFailing = slowDiskMillis > Context.TICK_MILLIS && Math.max(slowDiskMillis, writeAgeMillis) > Timeouts.MAX_PAUSE_MILLIS;
+        boolean isDegraded = degraded.isSet() || slowLinkMillis > Timeouts.MAX_PAUSE_MILLIS;
+        boolean isBackoffOver = tree.getRoot().getHeader().summary().window() >= backoff.getEndWindow();
+        if ((isDiskFailing || (isDegraded && isBackoffOver)) && context.permitsResignation()) {
             proposer.requestHandover(Handover.DEGRADED);
         }
         if (context.config.tuning().preferCentralLeader()
@@ -141,9 +148,14 @@ public final class HandoverPolicy {
                         < DEGRADED_FOR_MILLIS - ProgressTracker.SILENCE_MILLIS;
     }
 
-    /** Most members reach their quorum, and sync, in under half of this node's time and by a noticeable margin. */
-    private boolean isSlow() {
-        long limitMillis = estimator.computeOwnHopMillis(context.getWorkMillis()) / 2 - Context.TICK_MILLIS;
+    /** Judges by the newest samples, which a pause or an outage that has ended does not raise. */
+    private boolean isLinkSlow() {
+        return uplink.isNarrow() || (!estimator.areProcessorsSaturated() && isSlowerThanMost(estimator.computeNewestRoundTripMillis() / 2));
+    }
+
+    /** Most members reach their quorum, and sync, in under half of {@code ownMillis} and by a noticeable margin. */
+    private boolean isSlowerThanMost(long ownMillis) {
+        long limitMillis = ownMillis / 2 - Context.TICK_MILLIS;
         return 2 * estimator.countPeers(heartbeat -> heartbeat.hopMillis() < limitMillis)
                 > context.getCommittee().getMemberCount();
     }

@@ -22,7 +22,7 @@ public final class Timeouts {
     private static final int YOUNG_TERM_DIVISOR = 4;
 
     /** A leader keeps its term through a pause of this length. */
-    private static final long MAX_PAUSE_MILLIS = 500;
+    static final long MAX_PAUSE_MILLIS = 500;
 
     /** The bytes that a node sends per payload byte, which is about 2, times a margin of 2. */
     private static final int TRANSFER_FACTOR = 4;

@@ -169,6 +169,11 @@ public final class NetworkEstimator {
                 MAX_HOP_MILLIS, selectValue((peers.size() + 1) / 2, PeerPath::getRoundTripMillis) / 2 + ownWorkMillis);
     }
 
+    /** Returns the last sample of the median peer. */
+    public long computeNewestRoundTripMillis() {
+        return selectValue((peers.size() + 1) / 2, PeerPath::getNewestRoundTripMillis);
+    }
+
     /** Returns whether half of the quorum's queue shows on more paths than the faulty peers and one narrow link explain. */
     public boolean isQueueOnMostPaths() {
         int rank = Math.max(1, peers.size() - Math.max(peers.size() / 2, faultLimit + 1));

@@ -17,6 +17,7 @@ final class PeerPath {
     private Heartbeat.@Nullable Echo newestEcho;
     private Heartbeat.@Nullable Echo previousEcho;
     private Heartbeat.@Nullable Echo sampledEcho;
+    private long newestRoundTripMillis;
     private long sampleStartMillis;
     private int receivedBytes;
     private double lastLossRate;
@@ -50,6 +51,7 @@ final class PeerPath {
                 0,
                 Math.min(elapsedMillis, 2 * NetworkEstimator.MAX_HOP_MILLIS));
         roundTripMillis.add(sampleMillis);
+        newestRoundTripMillis = sampleMillis;
         if (newestEcho == null || echo.sentMillis() > newestEcho.sentMillis()) {
             double driftMillis = newestEcho == null
                     ? 0
@@ -78,6 +80,10 @@ final class PeerPath {
 
     long getRoundTripMillis() {
         return roundTripMillis.get();
+    }
+
+    long getNewestRoundTripMillis() {
+        return newestRoundTripMillis;
     }
 
     long getLeastRoundTripMillis() {
