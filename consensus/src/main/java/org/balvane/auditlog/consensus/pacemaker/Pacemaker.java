@@ -193,7 +193,8 @@ public final class Pacemaker {
         boolean isPeer = candidate >= 0 && candidate != context.self;
         boolean isSilent = isPeer && !progress.isReachable(candidate);
         if (election == null) {
-            if (isSilent && health.isRunning()) {
+            boolean isCandidateSilent = isSilent || (isPeer && progress.getSilenceMillis(candidate) >= timeouts.getLongestGapMillis());
+            if (isCandidateSilent && health.isRunning()) {
                 return TermEndCause.CANDIDATE_SILENT;
             }
             if (isPeer && terms.findSuspicion(candidate) != null) {

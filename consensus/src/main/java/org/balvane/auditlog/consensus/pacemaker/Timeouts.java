@@ -98,7 +98,12 @@ public final class Timeouts {
     long getSilenceMillis() {
         boolean isBusy = context.getTimeMillis() - treeGrownMillis < ProgressTracker.SILENCE_MILLIS
                 && checkpointGapMillis.get() <= 2 * Context.TICK_MILLIS;
-        return isBusy ? Context.TICK_MILLIS + MAX_PAUSE_MILLIS + estimator.getHopMillis() : STABLE_MILLIS;
+        return isBusy ? getLongestGapMillis() : STABLE_MILLIS;
+    }
+
+    /** Returns the longest silence that a pause of a peer's process explains. */
+    long getLongestGapMillis() {
+        return Context.TICK_MILLIS + MAX_PAUSE_MILLIS + estimator.getHopMillis();
     }
 
     /** A young term cuts idle blocks more often, so that a leader that stalls right after its start is soon found out. */
