@@ -64,6 +64,9 @@ public final class Pacemaker {
     private long progressMillis;
     private long leaderHeardMillis;
 
+    /** As of {@link #leaderHeardMillis}. The last checkpoints of a failed leader come late, and would hide the load. */
+    private boolean wasShardBusy;
+
     private long sentMillis = Context.NEVER;
 
     public Pacemaker(
@@ -147,7 +150,7 @@ public final class Pacemaker {
 
     /** Silence is only counted while this node could have heard the leader. */
     private boolean hasFallenSilent(int leader) {
-        long timeoutMillis = timeouts.getSilenceMillis();
+        long timeoutMillis = wasShardBusy ? timeouts.getSilenceMillis() : Timeouts.STABLE_MILLIS;
         return progress.getSilenceMillis(leader) >= timeoutMillis
                 && health.getMillis() - Math.max(leaderHeardMillis, getResumedMillis())
                         >= timeoutMillis - Context.TICK_MILLIS;
@@ -156,6 +159,7 @@ public final class Pacemaker {
     private void updateState() {
         if (votes.getLeader() < 0 || progress.getSilenceMillis(votes.getLeader()) <= Context.TICK_MILLIS) {
             leaderHeardMillis = health.getMillis();
+            wasShardBusy = timeouts.isShardBusy();
         }
         if (state == State.ELECTING && votes.getElection() != null) {
             state = State.STARTING;
@@ -193,7 +197,7 @@ public final class Pacemaker {
         boolean isPeer = candidate >= 0 && candidate != context.self;
         boolean isSilent = isPeer && !progress.isReachable(candidate);
         if (election == null) {
-            boolean isCandidateSilent = isSilent || (isPeer && progress.getSilenceMillis(candidate) >= timeouts.getLongestGapMillis());
+            boolean isCandidateSilent = isSilent || (isPeer && progress.getSilenceMillis(candidate) >= timeouts.getSilenceMillis());
             if (isCandidateSilent && health.isRunning()) {
                 return TermEndCause.CANDIDATE_SILENT;
             }

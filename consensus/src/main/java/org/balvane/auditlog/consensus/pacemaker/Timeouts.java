@@ -94,15 +94,14 @@ public final class Timeouts {
                 == TimeoutFunction.MIN_SLACK_MILLIS;
     }
 
-    /** Returns how long the leader may send nothing: in a busy shard a tick, a pause of its process and one hop. */
-    long getSilenceMillis() {
-        boolean isBusy = context.getTimeMillis() - treeGrownMillis < ProgressTracker.SILENCE_MILLIS
+    /** Returns whether checkpoints come so often that a live leader sends in every tick. */
+    boolean isShardBusy() {
+        return context.getTimeMillis() - treeGrownMillis < ProgressTracker.SILENCE_MILLIS
                 && checkpointGapMillis.get() <= 2 * Context.TICK_MILLIS;
-        return isBusy ? getLongestGapMillis() : STABLE_MILLIS;
     }
 
     /** Returns the longest silence that a pause of a peer's process explains. */
-    long getLongestGapMillis() {
+    long getSilenceMillis() {
         return Context.TICK_MILLIS + MAX_PAUSE_MILLIS + estimator.getHopMillis();
     }
 
