@@ -148,9 +148,12 @@ public final class HandoverPolicy {
                         < DEGRADED_FOR_MILLIS - ProgressTracker.SILENCE_MILLIS;
     }
 
-    /** Judges by the newest samples, which a pause or an outage that has ended does not raise. */
+    /**
+     * Judges by the newest samples, which a pause or an outage that has ended does not raise. The leader meets a limit of
+     * all links or processors first, so a queue of its own making has to last for {@link #DEGRADED_FOR_MILLIS}.
+     */
     private boolean isLinkSlow() {
-        return uplink.isNarrow() || (!estimator.areProcessorsSaturated() && isSlowerThanMost(estimator.computeNewestRoundTripMillis() / 2));
+        return !uplink.isSaturated() && !estimator.areProcessorsSaturated() && isSlowerThanMost(estimator.computeNewestRoundTripMillis() / 2);
     }
 
     /** Most members reach their quorum, and sync, in under half of {@code ownMillis} and by a noticeable margin. */

@@ -1,5 +1,9 @@
 package org.balvane.auditlog.testkit.simulator;
 
+import org.balvane.auditlog.format.Handover;
+import org.balvane.auditlog.consensus.TermChange;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Collections;
@@ -33,6 +37,59 @@ class FailoverScenarioTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {250, 450, 60_000})
+    void leaderWithASlowDiskHandsOverBeforeAnyTimeout(int extraSyncMillis) {
+        long waitMillis = measureLongestWait(leader -> scenario.shard.getNode(leader).setExtraSyncMillis(extraSyncMillis));
+
+        assertThat(waitMillis).isLessThan(600);
+        assertThat(listHandovers()).containsExactly(Handover.DEGRADED);
+    }
+
+    @Test
+    void failingDisksOfSuccessiveLeadersCauseAHandoverEach() {
+        for (int count = 0; count < 3; count++) {
+            measureLongestWait(leader -> scenario.shard.getNode(leader).setExtraSyncMillis(60_000));
+        }
+
+        assertThat(listHandovers()).containsExactly(Handover.DEGRADED, Handover.DEGRADED, Handover.DEGRADED);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {300, 400})
+    void leaderWithASlowLinkHandsOverBeforeAnyTimeout(int extraDelayMillis) {
+        long waitMillis = measureLongestWait(leader -> scenario.network.setExtraDelayMillis(leader, extraDelayMillis));
+
+        assertThat(waitMillis).isLessThan(1000);
+        assertThat(listHandovers()).containsExactly(Handover.DEGRADED);
+    }
+
+    @Test
+    void leaderKeepsItsTermThroughDiskStallsOfUnderHalfASecond() {
+        SimulatedNode leader = scenario.shard.getNode(scenario.shard.getLeader());
+        for (int count = 0; count < 10; count++) {
+            leader.setExtraSyncMillis(60_000);
+            scenario.assertStableFor(470);
+            leader.setExtraSyncMillis(0);
+            scenario.assertStableFor(730);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {450, 3000})
+    void leaderKeepsItsTermIfAllDisksAreSlow(int extraSyncMillis) {
+        scenario.shard.getNodes().forEach(node -> node.setExtraSyncMillis(extraSyncMillis));
+
+        scenario.assertStableFor(10_000);
+    }
+
+    @Test
+    void splitThatCutsOffTheLeaderAndTheNextCandidatesCostsUnderOneAndAHalfSeconds() {
+        MemberSet minority = scenario.shard.getNextCandidates(scenario.settings.getFaultLimit() - 1).with(scenario.shard.getLeader());
+
+        assertThat(measureLongestWait(minority, _ -> scenario.network.isolate(minority))).isLessThan(1500);
+    }
+
     @Test
     void closedConnectionsAtAMinorityCauseNoElection() {
         int leader = scenario.shard.getLeader();
@@ -51,10 +108,22 @@ class FailoverScenarioTest {
         return new Scenario(settings);
     }
 
+    private List<Handover> listHandovers() {
+        return scenario.getStatus(scenario.shard.getLeader()).recentTermChanges().stream()
+                .filter(change -> change.previousTerm() > 0)
+                .map(TermChange::handover)
+                .toList();
+    }
+
     private long measureLongestWait(IntConsumer failNode) {
+        return measureLongestWait(MemberSet.of(scenario.shard.getLeader()), failNode);
+    }
+
+    /** Leaves out the producers of the {@code failing} members. */
+    private long measureLongestWait(MemberSet failing, IntConsumer failNode) {
         int leader = scenario.shard.getLeader();
         List<Long> latenciesMillis = Scenario.recordLatencies(scenario.shard.getWorkload().getProducers().stream()
-                .filter(producer -> producer.getId().member() != leader)
+                .filter(producer -> !failing.contains(producer.getId().member()))
                 .toList());
 
         failNode.accept(leader);
