@@ -20,8 +20,8 @@ final class Centrality {
 
     private static final int MARGIN_DIVISOR = 16;
 
-    /** Exceeds the rounding error of a round trip, which is computed from four clock readings in milliseconds. */
-    private static final int MIN_MARGIN_MILLIS = 3;
+    /** The rounding error of a round trip, which is computed from four clock readings in milliseconds. */
+    private static final int MIN_MARGIN_MILLIS = 2;
 
     /** The members that have had their turn in this cycle. As leaders they have no central successor. */
     private final MemberSet settled;
