@@ -29,14 +29,14 @@ A saturated link therefore still has to be narrow for 4 s.
 
 ## Splits
 
-A 31/14 split that cut off the leader took over 2 s, although a silent leader alone takes 0.8 s. All 31 must suspect it, and three rules delayed some of them.
+A 31/14 split that cut off the leader took over 2 s, although a silent leader alone takes 0.8 s. All 31 must suspect it, and two rules delayed some of them.
 The rows add up. 45 members, 12,500/s; slowest in ms, per seed.
 
 | Change | Leader and 13 others cut off | Leader and the next 13 candidates |
 |---|---|---|
 | Before | 2,360, 1,746, 2,134, 2,180 | 4,038, 2,297, 3,105, 3,389 |
-| Members that were cut off looked like stragglers for 1 s, which stopped the health clock. That now needs a leader that is still heard | 2,360, 1,746 | 4,038, 2,297 |
 | A candidate is skipped after the silence that deposes a leader, instead of 1 s | 2,360, 1,177 | 4,038, 1,955 |
 | The short silence timeout needs a busy shard, and the late last checkpoint made it look idle at 15 nodes. The load is now taken from when the leader was last heard | 1,223, 1,177, 1,182, 1,091 | 3,241, 1,955, 1,981, 1,945 |
 
+A wrong guess: members that were cut off look like stragglers for 1 s, which can stop the health clock. Requiring a leader that is still heard changed no figure, and was dropped.
 Each skipped candidate costs about 55 ms. In the seed that takes 3.2 s the shard resumes after 1.6 s, but at half of the offered rate for some seconds.

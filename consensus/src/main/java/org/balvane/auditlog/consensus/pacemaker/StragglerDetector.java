@@ -57,8 +57,7 @@ public final class StragglerDetector {
         BlockHeader certified = head.getHeader();
         MemberSet lagging = progress.getPeers(PeerState.LAGGING).union(progress.getPeers(PeerState.CATCHING_UP));
         stragglers = stragglers.union(lagging).intersect(progress.getReachable());
-        // Peers that a split has cut off look like stragglers at first, and must not excuse a leader that is among them.
-        return (certified.leader() == context.self || progress.getSilenceMillis(certified.leader()) < timeouts.getRetransmissionMillis())
+        return (certified.leader() == context.self || progress.isReachable(certified.leader()))
                 && tree.getBlocks().stream()
                         .filter(block -> block.getHeight() == certified.height() + 1
                                 && block.isDurable()
