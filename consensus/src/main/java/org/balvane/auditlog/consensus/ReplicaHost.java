@@ -1,9 +1,9 @@
 package org.balvane.auditlog.consensus;
 
-import org.balvane.auditlog.format.LedgerVersion;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.balvane.auditlog.consensus.message.Message;
+import org.balvane.auditlog.format.LedgerVersion;
 import org.balvane.auditlog.format.MemberSet;
 
 /**

@@ -4,7 +4,6 @@ import org.balvane.auditlog.consensus.message.RecordOffer;
 import org.balvane.auditlog.consensus.runtime.Context;
 import org.balvane.auditlog.consensus.safety.BlockTree;
 import org.balvane.auditlog.format.LedgerUpgrade;
-import org.balvane.auditlog.format.LedgerVersion;
 import org.balvane.auditlog.ledger.UpgradeTally;
 import org.jspecify.annotations.Nullable;
 

@@ -1,6 +1,5 @@
 package org.balvane.auditlog.consensus.pacemaker;
 
-import org.balvane.auditlog.ledger.Backoff;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -20,6 +19,7 @@ import org.balvane.auditlog.format.ControlRecord;
 import org.balvane.auditlog.format.Handover;
 import org.balvane.auditlog.format.MemberSet;
 import org.balvane.auditlog.format.Report;
+import org.balvane.auditlog.ledger.Backoff;
 import org.balvane.auditlog.ledger.LedgerState;
 
 /** Makes the leader hand over when its own disk or link is slow or a central member can lead, and renew its term when a node has an old disk. */
@@ -110,9 +110,12 @@ public final class HandoverPolicy {
         long writeAgeMillis = context.getOldestWriteAgeMillis();
         slowDiskMillis = isSlowerThanMost(writeAgeMillis) ? slowDiskMillis + Context.TICK_MILLIS : 0;
         slowLinkMillis = isLinkSlow() ? slowLinkMillis + Context.TICK_MILLIS : 0;
-        degraded.update(isSlowerThanMost(estimator.computeOwnHopMillis(context.getWorkMillis())) || uplink.isNarrow() || isPartlyCutOff());
+        degraded.update(isSlowerThanMost(estimator.computeOwnHopMillis(context.getWorkMillis()))
+                || uplink.isNarrow()
+                || isPartlyCutOff());
         // Every node writes the same bytes, so leading does not slow a disk, and that cause needs no backoff.
-        boolean isDiskFailing = slowDiskMillis > Context.TICK_MILLIS && Math.max(slowDiskMillis, writeAgeMillis) > Timeouts.MAX_PAUSE_MILLIS;
+        boolean isDiskFailing = slowDiskMillis > Context.TICK_MILLIS
+                && Math.max(slowDiskMillis, writeAgeMillis) > Timeouts.MAX_PAUSE_MILLIS;
         boolean isDegraded = degraded.isSet() || slowLinkMillis > Timeouts.MAX_PAUSE_MILLIS;
         boolean isBackoffOver = tree.getRoot().getHeader().summary().window() >= backoff.getEndWindow();
         if ((isDiskFailing || (isDegraded && isBackoffOver)) && context.permitsResignation()) {
@@ -153,7 +156,9 @@ public final class HandoverPolicy {
      * all links or processors first, so a queue of its own making has to last for {@link #DEGRADED_FOR_MILLIS}.
      */
     private boolean isLinkSlow() {
-        return !uplink.isSaturated() && !estimator.areProcessorsSaturated() && isSlowerThanMost(estimator.computeNewestRoundTripMillis() / 2);
+        return !uplink.isSaturated()
+                && !estimator.areProcessorsSaturated()
+                && isSlowerThanMost(estimator.computeNewestRoundTripMillis() / 2);
     }
 
     /** Most members reach their quorum, and sync, in under half of {@code ownMillis} and by a noticeable margin. */

@@ -197,7 +197,8 @@ public final class Pacemaker {
         boolean isPeer = candidate >= 0 && candidate != context.self;
         boolean isSilent = isPeer && !progress.isReachable(candidate);
         if (election == null) {
-            boolean isCandidateSilent = isSilent || (isPeer && progress.getSilenceMillis(candidate) >= timeouts.getSilenceMillis());
+            boolean isCandidateSilent =
+                    isSilent || (isPeer && progress.getSilenceMillis(candidate) >= timeouts.getSilenceMillis());
             if (isCandidateSilent && health.isRunning()) {
                 return TermEndCause.CANDIDATE_SILENT;
             }

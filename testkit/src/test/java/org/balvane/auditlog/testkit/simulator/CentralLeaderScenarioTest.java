@@ -1,12 +1,12 @@
 package org.balvane.auditlog.testkit.simulator;
 
-import org.balvane.auditlog.format.LedgerVersion;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import org.balvane.auditlog.format.Handover;
+import org.balvane.auditlog.format.LedgerVersion;
 import org.balvane.auditlog.format.MemberSet;
 import org.balvane.auditlog.testkit.liar.Lie;
 import org.junit.jupiter.api.Test;
@@ -53,7 +53,8 @@ class CentralLeaderScenarioTest {
 
         scenario.assertStableFor(15_000);
 
-        assertThat(scenario.shard.getNode(0).getReplica().getCheckpointedState().findCentralSuccessor() % SITE_COUNT).isEqualTo(CENTRAL_SITE);
+        assertThat(scenario.shard.getNode(0).getReplica().getCheckpointedState().findCentralSuccessor() % SITE_COUNT)
+                .isEqualTo(CENTRAL_SITE);
     }
 
     @Test

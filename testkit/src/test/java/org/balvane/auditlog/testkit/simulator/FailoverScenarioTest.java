@@ -1,16 +1,16 @@
 package org.balvane.auditlog.testkit.simulator;
 
-import org.balvane.auditlog.format.Handover;
-import org.balvane.auditlog.consensus.TermChange;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Collections;
 import java.util.List;
 import java.util.function.IntConsumer;
+import org.balvane.auditlog.consensus.TermChange;
+import org.balvane.auditlog.format.Handover;
 import org.balvane.auditlog.format.MemberSet;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A failed leader is replaced as soon as its failure can be told from a pause. */
 class FailoverScenarioTest {
@@ -40,7 +40,8 @@ class FailoverScenarioTest {
     @ParameterizedTest
     @ValueSource(ints = {250, 450, 60_000})
     void leaderWithASlowDiskHandsOverBeforeAnyTimeout(int extraSyncMillis) {
-        long waitMillis = measureLongestWait(leader -> scenario.shard.getNode(leader).setExtraSyncMillis(extraSyncMillis));
+        long waitMillis =
+                measureLongestWait(leader -> scenario.shard.getNode(leader).setExtraSyncMillis(extraSyncMillis));
 
         assertThat(waitMillis).isLessThan(600);
         assertThat(listHandovers()).containsExactly(Handover.DEGRADED);
@@ -85,9 +86,12 @@ class FailoverScenarioTest {
 
     @Test
     void splitThatCutsOffTheLeaderAndTheNextCandidatesCostsUnderOneAndAHalfSeconds() {
-        MemberSet minority = scenario.shard.getNextCandidates(scenario.settings.getFaultLimit() - 1).with(scenario.shard.getLeader());
+        MemberSet minority = scenario.shard
+                .getNextCandidates(scenario.settings.getFaultLimit() - 1)
+                .with(scenario.shard.getLeader());
 
-        assertThat(measureLongestWait(minority, _ -> scenario.network.isolate(minority))).isLessThan(1500);
+        assertThat(measureLongestWait(minority, _ -> scenario.network.isolate(minority)))
+                .isLessThan(1500);
     }
 
     @Test
