@@ -25,8 +25,6 @@ final class CentralityTest {
     private static final int[][] SITE_ROUND_TRIPS_MILLIS = {
         {20, 30, 40, 55, 70}, {30, 20, 30, 45, 60}, {40, 30, 20, 30, 50}, {55, 45, 30, 20, 35}, {70, 60, 50, 35, 20}
     };
-    private static final IntBinaryOperator TRUE_ROUND_TRIPS =
-            (observer, member) -> SITE_ROUND_TRIPS_MILLIS[observer % 5][member % 5];
 
     private final TestCluster cluster = new TestCluster(MEMBER_COUNT, 1);
     private final TestChain chain = new TestChain(cluster, 0);
@@ -37,9 +35,9 @@ final class CentralityTest {
     @ValueSource(ints = {0, 1, 3, 4})
     void remoteLeaderHandsOverToTheNextCentralMemberOfTheRing(int leader) {
         chain.startTerm(leader);
-        appendWindows(Centrality.MEASUREMENT_WINDOW_COUNT - 1, TRUE_ROUND_TRIPS);
+        appendWindows(Centrality.MEASUREMENT_WINDOW_COUNT - 1, CentralityTest::getTrueRoundTripMillis);
         assertThat(chain.getState().findCentralSuccessor()).isEqualTo(-1);
-        appendWindows(1, TRUE_ROUND_TRIPS);
+        appendWindows(1, CentralityTest::getTrueRoundTripMillis);
         int expectedSuccessor = listCandidates(MEMBER_COUNT).stream()
                 .filter(member -> member % 5 == CENTRAL_SITE)
                 .findFirst()
@@ -61,7 +59,7 @@ final class CentralityTest {
     @Test
     void flagIsInvalidForACentralLeader() {
         chain.startTerm(CENTRAL_SITE);
-        appendWindows(Centrality.MEASUREMENT_WINDOW_COUNT, TRUE_ROUND_TRIPS);
+        appendWindows(Centrality.MEASUREMENT_WINDOW_COUNT, CentralityTest::getTrueRoundTripMillis);
 
         assertThatThrownBy(this::appendUnfilteredRemoteHandover)
                 .hasMessageContaining("the handover flag is REMOTE; expected NONE");
@@ -71,7 +69,7 @@ final class CentralityTest {
     @Test
     void leaderCannotChooseAnotherSuccessor() {
         chain.startTerm(0);
-        appendWindows(Centrality.MEASUREMENT_WINDOW_COUNT, TRUE_ROUND_TRIPS);
+        appendWindows(Centrality.MEASUREMENT_WINDOW_COUNT, CentralityTest::getTrueRoundTripMillis);
 
         assertThatThrownBy(this::appendUnfilteredRemoteHandover).hasMessageContaining("the summary is");
     }
@@ -88,7 +86,7 @@ final class CentralityTest {
     @Test
     void settledLeaderIsNeverRemote() {
         chain.startTerm(CENTRAL_SITE);
-        appendWindows(Centrality.MEASUREMENT_WINDOW_COUNT + Centrality.EVALUATION_WINDOW_COUNT, TRUE_ROUND_TRIPS);
+        appendWindows(Centrality.MEASUREMENT_WINDOW_COUNT + Centrality.EVALUATION_WINDOW_COUNT, CentralityTest::getTrueRoundTripMillis);
 
         appendWindows(2, (_, member) -> member == CENTRAL_SITE ? 255 : 0);
 
@@ -101,7 +99,7 @@ final class CentralityTest {
 
         appendWindows(
                 Centrality.MEASUREMENT_WINDOW_COUNT,
-                (observer, member) -> member < 2 ? 0 : TRUE_ROUND_TRIPS.applyAsInt(observer, member));
+                (observer, member) -> member < 2 ? 0 : getTrueRoundTripMillis(observer, member));
 
         assertThat(chain.getState().findCentralSuccessor()).isEqualTo(-1);
     }
@@ -111,7 +109,7 @@ final class CentralityTest {
         MemberSet faulty = MemberSet.of(0, 4, 5, 9);
         IntBinaryOperator forged = falsify(
                 faulty,
-                (observer, member) -> faulty.contains(member) ? 0 : TRUE_ROUND_TRIPS.applyAsInt(observer, member));
+                (observer, member) -> faulty.contains(member) ? 0 : getTrueRoundTripMillis(observer, member));
         List<Integer> successors = new ArrayList<>();
         List<Long> handoverWindows = new ArrayList<>();
 
@@ -151,7 +149,7 @@ final class CentralityTest {
     @Test
     void ineligibleCentralMembersAreNotSuccessors() {
         chain.startTerm(0);
-        appendWindows(Centrality.MEASUREMENT_WINDOW_COUNT, TRUE_ROUND_TRIPS);
+        appendWindows(Centrality.MEASUREMENT_WINDOW_COUNT, CentralityTest::getTrueRoundTripMillis);
 
         reports.appendWindows(3, MemberSet.of(2, 7, 12));
 
@@ -188,6 +186,10 @@ final class CentralityTest {
                             .getHeader())
                     .isEqualTo(next.header());
         }
+    }
+
+    private static int getTrueRoundTripMillis(int observer, int member) {
+        return SITE_ROUND_TRIPS_MILLIS[observer % 5][member % 5];
     }
 
     /** The {@code faulty} members report each other as near and the others as far. */
