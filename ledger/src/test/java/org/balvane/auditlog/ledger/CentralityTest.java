@@ -86,7 +86,9 @@ final class CentralityTest {
     @Test
     void settledLeaderIsNeverRemote() {
         chain.startTerm(CENTRAL_SITE);
-        appendWindows(Centrality.MEASUREMENT_WINDOW_COUNT + Centrality.EVALUATION_WINDOW_COUNT, CentralityTest::getTrueRoundTripMillis);
+        appendWindows(
+                Centrality.MEASUREMENT_WINDOW_COUNT + Centrality.EVALUATION_WINDOW_COUNT,
+                CentralityTest::getTrueRoundTripMillis);
 
         appendWindows(2, (_, member) -> member == CENTRAL_SITE ? 255 : 0);
 
@@ -108,8 +110,7 @@ final class CentralityTest {
     void faultyMembersThatAppearCentralGetOneTurnEachAtGrowingIntervals() {
         MemberSet faulty = MemberSet.of(0, 4, 5, 9);
         IntBinaryOperator forged = falsify(
-                faulty,
-                (observer, member) -> faulty.contains(member) ? 0 : getTrueRoundTripMillis(observer, member));
+                faulty, (observer, member) -> faulty.contains(member) ? 0 : getTrueRoundTripMillis(observer, member));
         List<Integer> successors = new ArrayList<>();
         List<Long> handoverWindows = new ArrayList<>();
 
