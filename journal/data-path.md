@@ -8,10 +8,10 @@ Both were built, and ranked by p99 with failures and faulty leaders, then by byt
 
 ## The decision
 
-**Leader-coded blocks stay the default.** They have the lower p99 in steady operation and with pausing followers, and they kept their leader in every saturated run here. Lanes deposed an
-honest leader twice under saturation. Lanes save 11 to 18% of the bytes, half of the guess, and no processor time.
+**Leader-coded blocks stay the default.** They have the lower p99 in steady operation and with pausing followers, and they kept their leader in every saturated run here. Lanes deposed
+honest leaders under saturation and with withholding followers. Lanes save 11 to 18% of the bytes, half of the guess, and no processor time.
 
-Lanes win clearly against faulty leaders. **A leader that throttles still holds a leader-coded shard at a third of its load, and was not deposed.** Lanes depose it within 3 s. Their code is not in the product; it is commit 3e54d924, with the sweep options and lies that the table below needs. With withholding or crashed followers the simulator and the machines disagree, so those cases decide nothing.
+Lanes win clearly against faulty leaders. **A leader that throttles still holds a leader-coded shard at a third of its load, and was not deposed.** Lanes depose it within 3 s. Their code is not in the product; it is commit 3e54d924, with the sweep options and lies that the table below needs.
 
 ## In the simulator
 
@@ -42,28 +42,26 @@ On earlier builds, lanes also missed the sweep's limit of 1 s for light members 
 
 ## On machines
 
-45 four-core machines without AVX-512, the same network, MTU 1500, 1 Gbit/s, and `auditlog bench` at 12,500 entries/s. The paths alternated, three shards each. Each figure covers 8 s.
-Faulty members' own entries are left out, and receipts were not checked against the log.
-
-**The leaders differed.** Every lanes shard elected a first leader at the remote site, and every leader-coded one at the central site. Propagation alone makes that 12 ms at the median and 23 ms at worst.
+Commit 3e54d924 on 45 four-core machines, the same network, MTU 1500, 1 Gbit/s, and `auditlog bench` at 12,500 entries/s. Every run had new processes and 18 to 20 s of warm-up,
+and measured 6 to 10 s. The paths alternated, three runs each. The leader was at the central site, except in the runs marked b or e, where it started too late and one at that site was elected.
+Faulty members sent no load, and receipts were not checked against the log. Other tenants took up to 1.8 cores of single machines. "inf" means that over 1% had no receipt within the timeout of 6 s.
 
 | Case | Leader-coded | Lanes |
 |---|---|---|
-| Steady | 146 / 266, 154 / 254, 150 / 206, 144 / 216 | 204 / 327, 221 / 649 |
-| Transport bytes per entry byte, mean / busiest | 1.97 to 1.99 / 2.19 to 2.24 | 1.62 to 1.67 / 1.92 to 1.97 |
-| Datagrams received a second | 20,200 to 20,500 | 17,100 to 17,900 |
-| Cores, mean, in the first minute | 0.81 to 0.86 | 0.96 to 0.98 |
-| Three followers a second pause for 300 ms | 151 / 330, 149 / 197 | 242 / 440, and 284 / 673 without a warm-up |
-| 14 followers are killed | 269 / 2,183 | 241 / 1,182 |
-| 14 followers `WITHHOLD_DATA` | 582 / 3,080, one election | 619 / 1,237 |
-| The leader is killed: p99, slowest | 426, 547 | 359, 906 |
-| The leader censors | 178 / 4,608 | 224 / 2,118 |
-| The leader throttles | 4,278 entries/s, not deposed | 260 / 2,607, deposed |
-| 220 Mbit/s, 12,500 offered: entries/s, p50 | 10,816, 623 | 10,348, 3,260 |
-| 220 Mbit/s, 18,000 offered | 12,307 (44 members' load counted) | 11,707, and an honest leader deposed for censorship |
+| Bursty members, 30% on one key, entries of 100 bytes to 64 KiB: p50 / p99 | **151 / 361, 174 / 321, 153 / 234** | 190 / 401, 214 / 453 e, 197 / 350 |
+| The median member's p99, and the worst's | 201 / 1,372, 301 / 355, 219 / 321 | 285 / 747, 276 / 784, 286 / 450 |
+| Transport bytes per entry byte, mean / busiest | 1.86 to 1.96 / 2.13 to 2.22 | **1.67 to 1.69 / 1.81 to 1.92** |
+| Cores, mean | **0.71 to 0.84** | 0.87 to 0.90 |
+| Three followers a second pause for 300 ms, their own entries included | **180 / 637, 182 / 1,172 e, 160 / 742** | 370 / 2,033, 227 / 968 e, 207 / 957 |
+| 14 followers are down | **267 / 447 b, 187 / 464 b, 173 / 219** | 2,855 / inf b, 254 / 375 e, 268 / 387 |
+| 14 followers `WITHHOLD_DATA` | **272 / 1,328 b, 224 / 526, 248 / 516** | 450 / 826, 354 / 844, inf with an honest leader deposed |
+| The leader is killed: the slowest append | 841, 646, 764 | 708 b, 736, 777 |
+| The leader censors the busiest member: the slowest append | 3,787, 4,102, 3,729 | **2,433, 2,161, 2,865** |
+| The leader throttles | 4,168, 4,585, 4,241 entries/s, not deposed | **Deposed; the slowest append 2,675, 2,804, 2,640** |
+| 220 Mbit/s, 16,000 offered: entries/s | **10,126, 10,682, 12,385** | 3,502 with three elections, 8,618, 8,260 |
+| 1 Gbit/s, 40,000 offered on cold processes: entries/s | 19,756, 28,312, 20,230 b | 25,036 e, 22,289, 18,990 |
 
-Two more steady runs of lanes were lost, because the load began before the nodes were up. In the run with a p99 of 649 ms one node fell 273 blocks behind, and its client never started; the cause was not found.
-The withholding and the killed followers came after the throttling leader in the same shard, which may have hurt the leader-coded figures. The highest rate at 1 Gbit/s and bursty load were not measured.
+In an earlier set of runs a node received 20,200 to 20,500 datagrams a second with leader-coded blocks, and 17,100 to 17,900 with lanes.
 
 ## Why lanes gain less than guessed
 
