@@ -22,7 +22,7 @@ final class SendWindow {
     private static final long MAX_DELAY_STEP_MILLIS = 100;
 
     private final Deque<SignedBundle> sent = new ArrayDeque<>();
-    private final WindowedMax recentDelayMillis = new WindowedMax(MAX_QUEUE_MILLIS);
+    private final RecurringMax recentDelayMillis = new RecurringMax(MAX_QUEUE_MILLIS);
     private final LongSupplier clock;
     private long sentBytes;
     private long limitBytes = INITIAL_LIMIT_BYTES;
@@ -61,12 +61,12 @@ final class SendWindow {
     }
 
     /**
-     * Returns the longest delay of a recent receipt, which rises with the jitter of a busy shard. If the oldest bundle was
+     * Returns how long the oldest bundle may take, which rises with the jitter of a busy shard. If it was
      * resent, it comes with a backlog, so it gets at least as long as it had waited.
      */
     long getExpectedDelayMillis() {
         return Math.max(
-                recentDelayMillis.getMax(),
+                Math.max(steadyDelayMillis, recentDelayMillis.getValue()),
                 sent.isEmpty() ? 0 : sent.getFirst().sentMillis - sent.getFirst().signedMillis);
     }
 
