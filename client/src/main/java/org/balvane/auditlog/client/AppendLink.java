@@ -2,7 +2,6 @@ package org.balvane.auditlog.client;
 
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
-import org.balvane.auditlog.transport.api.Request;
 import org.balvane.auditlog.transport.api.Response;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -59,10 +58,6 @@ final class AppendLink {
             return null;
         }
         return found;
-    }
-
-    void warmStandby(Request.Append saved, long windowBytes) {
-        standby.warmUp(saved, windowBytes);
     }
 
     void replaceStandby() {

@@ -2,9 +2,7 @@ package org.balvane.auditlog.client;
 
 import java.io.IOException;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Deque;
-import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
@@ -14,7 +12,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.balvane.auditlog.client.AppendException.Reason;
 import org.balvane.auditlog.client.SignedSequence.SignedBundle;
-import org.balvane.auditlog.format.Bundle;
 import org.balvane.auditlog.format.CertifiedCheckpoint;
 import org.balvane.auditlog.format.Entry;
 import org.balvane.auditlog.format.MemberSet;
@@ -214,7 +211,12 @@ final class AppendPipeline {
         if (connection == null || paused) {
             return;
         }
-        resendBundles(connection, sequence);
+        for (SignedBundle signed : sequence.getBundlesFrom(window.getEndSequence())) {
+            if (!window.hasRoom()) {
+                return;
+            }
+            sendBundle(connection, sequence, signed);
+        }
         if (automatic && window.hasRoom()) {
             // Under overload the oldest entry is about to expire, so it would be saved and still fail, as would all
             // after it.
@@ -223,38 +225,13 @@ final class AppendPipeline {
         }
         // Entries are signed as late as possible: until then, a timeout can say that they are not saved.
         while (window.hasRoom() && !unsigned.isEmpty()) {
-            SignedBundle signed = sequence.signNext(unsigned, window.getMaxBundleBytes());
-            window.add(signed);
-            sendRun(connection, sequence, List.of(signed));
+            sendBundle(connection, sequence, sequence.signNext(unsigned, window.getMaxBundleBytes()));
         }
     }
 
-    /** Joins short bundles, because a node looks each one up in its log, and answers it with a checkpoint of its own. */
-    private void resendBundles(NodeConnection connection, SignedSequence current) {
-        List<SignedBundle> run = new ArrayList<>();
-        long runBytes = 0;
-        for (SignedBundle signed : current.getBundlesFrom(window.getEndSequence())) {
-            if (!window.hasRoom()) {
-                break;
-            }
-            if (!run.isEmpty() && runBytes + signed.bundle.getEncodedLength() > Math.min(window.getMaxBundleBytes(), Integer.getInteger("join", 0))) {
-                sendRun(connection, current, run);
-                run.clear();
-                runBytes = 0;
-            }
-            window.add(signed);
-            run.add(signed);
-            runBytes += signed.bundle.getEncodedLength();
-        }
-        if (!run.isEmpty()) {
-            sendRun(connection, current, run);
-        }
-    }
-
-    private void sendRun(NodeConnection connection, SignedSequence current, List<SignedBundle> run) {
-        Bundle bundle = Bundle.concatenate(run.stream().map(current::trimSaved).toList());
-        long requestId = connection.send(new Request.Append(credential.certificate(), bundle));
-        run.forEach(signed -> signed.requestId = requestId);
+    private void sendBundle(NodeConnection connection, SignedSequence current, SignedBundle signed) {
+        signed.requestId = connection.send(new Request.Append(credential.certificate(), current.trimSaved(signed)));
+        window.add(signed);
         hedger.startTimer();
     }
 
@@ -298,10 +275,7 @@ final class AppendPipeline {
                         hedger.recordSaved(pending.entry.getEncodedLength());
                         pending.future.complete(Objects.requireNonNull(pending.saved));
                     },
-                    signed -> {
-                        link.warmStandby(new Request.Append(credential.certificate(), signed.bundle), window.getSentBytes());
-                        window.removeSaved(signed);
-                    });
+                    window::removeSaved);
             if (current.getFirstUnsavedSequence() > firstUnsaved) {
                 link.recordProgress();
                 rejectingMembers = MemberSet.EMPTY;

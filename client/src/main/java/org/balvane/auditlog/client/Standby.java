@@ -20,7 +20,6 @@ final class Standby {
     private @Nullable NodeConnection connection;
     private long roundTripMillis;
     private long dialedMillis = Futures.getTimeMillis();
-    private long warmUpBytes;
     private int dialCount;
     private boolean isDialing;
     private boolean isClosed;
@@ -52,13 +51,6 @@ final class Standby {
         if (Futures.getTimeMillis() - dialedMillis >= DIAL_INTERVAL_MILLIS
                 && (findConnection() == null || dialCount < COMPARED_DIAL_COUNT)) {
             dialOther(activeMember, false);
-        }
-    }
-
-    void warmUp(Request.Append saved, long windowBytes) {
-        if (connection != null && warmUpBytes < Integer.getInteger("warm", 0) * windowBytes) {
-            warmUpBytes += saved.bundle().getEncodedLength();
-            connection.send(saved);
         }
     }
 
@@ -98,7 +90,6 @@ final class Standby {
                     }
                     connection = opened;
                     roundTripMillis = measuredMillis;
-                    warmUpBytes = 0;
                 },
                 _ -> {
                     isDialing = false;
