@@ -3,6 +3,7 @@ package org.balvane.auditlog.client;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
@@ -193,8 +194,17 @@ final class AppendPipeline {
         firstUnexpiredSequence = start.nextSequence();
     }
 
+    /** Joins short bundles, because the new node looks each one up in its log, and answers each with a checkpoint. */
     private void resendAll() {
         window.clear();
+        NodeConnection connection = link.getConnection();
+        while (connection != null && sequence != null && !paused && window.hasRoom()) {
+            List<SignedBundle> run = sequence.findJoinableRun(window.getEndSequence(), window.getMaxBundleBytes());
+            if (run.isEmpty()) {
+                break;
+            }
+            sendRun(connection, sequence, run);
+        }
         sendBundles();
     }
 
@@ -215,7 +225,7 @@ final class AppendPipeline {
             if (!window.hasRoom()) {
                 return;
             }
-            sendBundle(connection, sequence, signed);
+            sendRun(connection, sequence, List.of(signed));
         }
         if (automatic && window.hasRoom()) {
             // Under overload the oldest entry is about to expire, so it would be saved and still fail, as would all
@@ -225,13 +235,17 @@ final class AppendPipeline {
         }
         // Entries are signed as late as possible: until then, a timeout can say that they are not saved.
         while (window.hasRoom() && !unsigned.isEmpty()) {
-            sendBundle(connection, sequence, sequence.signNext(unsigned, window.getMaxBundleBytes()));
+            sendRun(connection, sequence, List.of(sequence.signNext(unsigned, window.getMaxBundleBytes())));
         }
     }
 
-    private void sendBundle(NodeConnection connection, SignedSequence current, SignedBundle signed) {
-        signed.requestId = connection.send(new Request.Append(credential.certificate(), current.trimSaved(signed)));
-        window.add(signed);
+    /** Sends the consecutive bundles of {@code run} as one. */
+    private void sendRun(NodeConnection connection, SignedSequence current, List<SignedBundle> run) {
+        long requestId = connection.send(new Request.Append(credential.certificate(), current.joinUnsaved(run)));
+        for (SignedBundle signed : run) {
+            signed.requestId = requestId;
+            window.add(signed);
+        }
         hedger.startTimer();
     }
 

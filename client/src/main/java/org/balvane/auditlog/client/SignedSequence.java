@@ -79,9 +79,35 @@ final class SignedSequence {
                 : bundlesByFirstSequence.tailMap(first == null ? 0 : first).values();
     }
 
-    /** Returns the part of {@code signed} that has no receipt yet. */
-    Bundle trimSaved(SignedBundle signed) {
-        return Objects.requireNonNullElse(signed.bundle.findContinuation(savedEnd), signed.bundle);
+    /**
+     * Returns the bundles from {@code sequence} on that fit into one of {@code maxBytes}, and at least the first. It ends
+     * at a bundle that has a proof already: {@link #verifyRun} ignores a receipt that begins in a drained bundle.
+     */
+    List<SignedBundle> findJoinableRun(long sequence, long maxBytes) {
+        List<SignedBundle> run = new ArrayList<>();
+        long length = 0;
+        int entryCount = 0;
+        for (SignedBundle signed : getBundlesFrom(sequence)) {
+            length += signed.bundle.getEncodedLength();
+            entryCount += signed.entries.size();
+            if (!run.isEmpty()
+                    && (length > Math.min(maxBytes, MAX_BUNDLE_ENTRY_BYTES) || entryCount > MAX_BUNDLE_ENTRY_COUNT)) {
+                break;
+            }
+            run.add(signed);
+            if (signed.entries.getLast().saved != null) {
+                break;
+            }
+        }
+        return run;
+    }
+
+    /** Returns the part of the consecutive bundles {@code run} that has no receipt yet. */
+    Bundle joinUnsaved(List<SignedBundle> run) {
+        Bundle joined = run.size() == 1
+                ? run.getFirst().bundle
+                : Bundle.concatenate(run.stream().map(signed -> signed.bundle).toList());
+        return Objects.requireNonNullElse(joined.findContinuation(savedEnd), joined);
     }
 
     /** Moves as many entries from {@code unsigned}, which is not empty, as fit into a bundle of {@code maxBytes}. */

@@ -2,6 +2,8 @@ package org.balvane.auditlog.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -69,6 +71,21 @@ final class HedgingTest extends ClientTestBase {
             client.append(createEntry("c")).get();
             return shard.appendTargets.getLast() == 0;
         });
+    }
+
+    @Test
+    void hedgeJoinsTheOutstandingBundles() throws Exception {
+        List<CompletableFuture<SavedEntry>> results = new ArrayList<>();
+        for (String text : List.of("a", "b", "c")) {
+            results.add(client.append(createEntry(text)));
+            TestNetwork.waitUntil("the home node gets a bundle", () -> shard.appendTargets.size() == results.size());
+        }
+        setLie(0, NodeStatus.class, _ -> null);
+
+        assertThat(results.stream().map(result -> result.join().getIndex())).containsExactly(0L, 1L, 2L);
+        assertThat(shard.getTexts()).containsExactly("a", "b", "c");
+        assertThat(shard.appendTargets).hasSize(4).startsWith(0, 0, 0);
+        assertThat(client.getHedgeCount()).isOne();
     }
 
     @Test
