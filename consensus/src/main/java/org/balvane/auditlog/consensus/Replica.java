@@ -179,7 +179,7 @@ public final class Replica {
         head = new CertifiedHead(context, tree, votes, health::getMillis);
         window = new BlockWindow(context, estimator);
         peers = new Peers(context, progress, head, window);
-        uplink = new Uplink(context, host, tree, peers, estimator);
+        uplink = new Uplink(context, host, tree, peers, estimator, window);
         context.setOutlet(uplink::send);
         timeouts = new Timeouts(context, estimator, uplink);
         inclusion = new InclusionTimers(context, tree, votes, health, timeouts);
@@ -372,7 +372,7 @@ public final class Replica {
 
     /**
      * Queues a bundle whose signature, size and keys the caller has verified. The replica forwards it until it is
-     * checkpointed, superseded or 30 s old; the result appears only through {@link ReplicaListener#onCheckpoint}.
+     * checkpointed, superseded, or 30 s old while the log takes nothing of its producer; the result appears only through {@link ReplicaListener#onCheckpoint}.
      */
     public Admission submitBundle(ClientCertificate certificate, Bundle bundle) {
         Admission admission = isAvailable() ? forwarder.submit(certificate, bundle) : Admission.UNAVAILABLE;

@@ -62,9 +62,24 @@ public final class BlockWindow {
         return window.getBytes(DeliveryWindow.MIN_BYTES, getPeriodMillis());
     }
 
-    /** Returns the payload bytes that may be in flight. */
+    /**
+     * Returns the payload bytes that may be in flight. While blocks take less than the target time the window exceeds what
+     * that time needs, so that a new load is soon carried, but a full window queues no longer than the target.
+     */
     public long getLimitBytes() {
-        return window.getBytes(getMinBytes(), getPeriodMillis());
+        long targetMillis = baseMillis * 3 / 2 + 2 * Context.TICK_MILLIS + getTransmissionMillis();
+        long windowMillis = targetMillis + 2 * Math.max(0, targetMillis - blockMillis.get());
+        return window.getBytes(getMinBytes(), Math.clamp(windowMillis, 4 * getBatchingMillis(), getPeriodMillis()));
+    }
+
+    /** Returns the bytes per millisecond that spread the window over the time of a block, as TCP's pacing does. */
+    public long getPacingRate() {
+        return 1 + getLimitBytes() / (1 + baseMillis);
+    }
+
+    /** Returns the part of {@link #getQueueMillis} that the transmission of larger blocks does not explain. */
+    long getExcessMillis() {
+        return getQueueMillis() - getTransmissionMillis() / 2;
     }
 
     /** One bundle of the largest size would be a long queue on a narrow link. */
@@ -77,7 +92,7 @@ public final class BlockWindow {
         return 4 * blockBytes.get() / estimator.getQuorumRate();
     }
 
-    /** Returns how long a block takes when the window is full. */
+    /** Returns the longest time that a block takes when the window is full. */
     public long getPeriodMillis() {
         return Math.max(3 * (baseMillis + Context.TICK_MILLIS), 4 * getBatchingMillis()) + getTransmissionMillis();
     }

@@ -9,13 +9,13 @@ import org.balvane.auditlog.consensus.runtime.Context;
 /**
  * Sets the rate at which this node sends (journal/congestion-control.md). It acts once per round, the time that the
  * quorum takes to report on a change. There is no limit until delay or loss shows congestion. The rate then falls below
- * the measured delivery rate until the queue has drained, crosses it in small steps, and probes beyond in growing ones.
+ * the measured delivery rate until the queue has drained, and rises in steps that grow while no queue forms.
  */
 public final class CongestionController {
     /** The rate, in bytes per millisecond, of a node that has met no congestion. */
     public static final long UNLIMITED_RATE = Integer.MAX_VALUE;
 
-    /** More than the jitter of a path and a host that have capacity to spare. A known bottleneck gets two thirds of it. */
+    /** More than the jitter of a path and a host that have capacity to spare. A known bottleneck gets two fifths of it. */
     private static final double QUEUE_THRESHOLD_MILLIS = 25;
 
     /** The highest rate of random loss for which the shard is designed. */
@@ -24,8 +24,8 @@ public final class CongestionController {
     /** The share by which the rate stays below the capacity after congestion, and by which a probe may exceed it. */
     private static final double HEADROOM = 0.1;
 
-    /** The factor by which a step beyond the known capacity exceeds the previous one. */
-    private static final double PROBE_GAIN = 1.25;
+    /** The factor by which a step exceeds the previous one, and by which one round may lower the known capacity. */
+    private static final double GAIN = 1.25;
 
     /** A node may always send this many packets per round trip, as a few new TCP connections would. */
     private static final int MIN_WINDOW_PACKET_COUNT = 32;
@@ -36,15 +36,22 @@ public final class CongestionController {
     private final CongestionSignal queueSignal = new CongestionSignal(QUEUE_THRESHOLD_MILLIS);
     private final CongestionSignal lossSignal = new CongestionSignal(LOSS_THRESHOLD);
     private double rate = UNLIMITED_RATE;
-    private double rateBeforeCongestion = UNLIMITED_RATE;
     private double sendRate;
+    private double peakRate;
+
+    /** Follows {@link #sendRate} up at once and down over several rounds, because a full window pauses the leader. */
+    private double usedRate;
 
     /** The delivery rate at the last congestion, or a higher one since then. */
     private double capacity;
 
-    /** Above this rate, the limit that caused the last congestion has moved. */
-    private double plateauRate;
+    /** The capacity in the first of consecutive congested rounds. */
+    private double initialCapacity;
 
+    /** Decaying sums over the rounds without a known bottleneck, in which loss is random. */
+    private double randomPacketCount;
+
+    private double randomLossCount;
     private double step;
     private boolean isCongested;
 
@@ -56,9 +63,12 @@ public final class CongestionController {
         return (long) Math.ceil(rate);
     }
 
-    /** Returns whether there was congestion recently, and the last round used most of the pacing rate. */
+    /**
+     * Returns whether there was congestion recently, and the last rounds used most of the pacing rate. Congestion that
+     * lasts while this node sends little has another cause.
+     */
     public boolean isSaturated() {
-        return isCapacityKnown() && 2 * sendRate > rate;
+        return isCapacityKnown() && 2 * (isCongested ? sendRate : usedRate) > rate;
     }
 
     /** Returns whether one path with these figures would count as congested. */
@@ -68,20 +78,27 @@ public final class CongestionController {
     }
 
     /**
-     * Ends a round of {@code roundMillis} in which this node sent {@code sentBytes}, at up to {@code peakRate}. Returns
-     * whether the rate fell.
+     * Ends a round of {@code roundMillis} in which this node sent {@code sentBytes}, at up to {@code roundPeakRate} in one
+     * tick. Returns whether the rate fell.
      */
     public boolean finishRound(
-            long roundMillis, long sentBytes, double peakRate, PathSample sample, boolean arePeersSaturated) {
-        double packetRate = (double) Message.PACKET_BYTES / (double) (sample.roundTripMillis() + Context.TICK_MILLIS);
-        double previousSendRate = sendRate;
+            long roundMillis, long sentBytes, double roundPeakRate, PathSample sample, boolean arePeersSaturated) {
+        // A sample reports on this round and the previous one.
+        double sampledSendRate = Math.max(sendRate, (double) sentBytes / roundMillis);
+        double sampledPeakRate = Math.max(peakRate, roundPeakRate);
+        double deliveredShare =
+                Math.min(1, sample.deliveryRate() / Math.max(1, Math.min(sendRate, (double) sentBytes / roundMillis)));
         sendRate = (double) sentBytes / roundMillis;
-        queueSignal.setMinThreshold(isCapacityKnown() ? QUEUE_THRESHOLD_MILLIS * 2 / 3 : QUEUE_THRESHOLD_MILLIS);
+        peakRate = roundPeakRate;
+        usedRate = Math.max(sendRate, sendRate + (usedRate - sendRate) / GAIN);
+        updateThresholds(sample, isCapacityKnown() || arePeersSaturated);
+
+        double packetRate = (double) Message.PACKET_BYTES / (double) (sample.roundTripMillis() + Context.TICK_MILLIS);
         Set<CongestionSignal.Verdict> verdicts = EnumSet.of(
                 queueSignal.update((double) sample.queueMillis()), lossSignal.update(getSignificantLossRate(sample)));
         if (verdicts.contains(CongestionSignal.Verdict.CONGESTED)
-                && Math.max(sendRate, previousSendRate) > MIN_WINDOW_PACKET_COUNT * packetRate) {
-            decreaseRate(roundMillis, sample, packetRate);
+                && sampledSendRate > MIN_WINDOW_PACKET_COUNT * packetRate) {
+            decreaseRate(roundMillis, sample, sampledPeakRate, packetRate);
             return true;
         }
         // The least rate rises again when the round trip shortens.
@@ -89,13 +106,15 @@ public final class CongestionController {
         clearRoundCount += arePeersSaturated ? 0.25 : 1;
         if (isCongested) {
             isCongested = false;
-            rate = Math.max(
-                    rate,
-                    verdicts.contains(CongestionSignal.Verdict.EXTERNAL)
-                            ? rateBeforeCongestion
-                            : capacity * (1 - HEADROOM));
+            if (verdicts.contains(CongestionSignal.Verdict.EXTERNAL)) {
+                // The decreases found no bottleneck, but an unlimited rate would flood one that the other cause hides.
+                capacity = initialCapacity;
+                step = capacity * HEADROOM;
+                clearRoundCount = MEMORY_ROUND_COUNT;
+            }
+            rate = Math.max(rate, capacity * (1 - HEADROOM));
         } else {
-            increaseRate(peakRate, sample, packetRate);
+            increaseRate(sample, peakRate * deliveredShare, packetRate);
         }
         return false;
     }
@@ -104,9 +123,24 @@ public final class CongestionController {
         return clearRoundCount < MEMORY_ROUND_COUNT;
     }
 
+    /** A shallow buffer overflows before either default threshold is reached, so a known bottleneck has lower ones. */
+    private void updateThresholds(PathSample sample, boolean hasBottleneck) {
+        if (!hasBottleneck && !isCongested(sample)) {
+            randomPacketCount += (double) sample.packetCount() - randomPacketCount / MEMORY_ROUND_COUNT;
+            randomLossCount += sample.lossRate() * (double) sample.packetCount() - randomLossCount / MEMORY_ROUND_COUNT;
+        }
+        queueSignal.setMinThreshold(hasBottleneck ? QUEUE_THRESHOLD_MILLIS * 2 / 5 : QUEUE_THRESHOLD_MILLIS);
+        // Samples cover the best paths, and so understate the random loss while they have few packets.
+        lossSignal.setMinThreshold(
+                hasBottleneck && randomPacketCount > 0
+                        ? Math.min(LOSS_THRESHOLD, 2 * randomLossCount / randomPacketCount + LOSS_THRESHOLD / 5)
+                        : LOSS_THRESHOLD);
+    }
+
     /** Three standard deviations keep a few random losses among few packets from counting. */
-    private static double getSignificantLossRate(PathSample sample) {
-        return Math.max(0, sample.lossRate() - 3 * Math.sqrt(LOSS_THRESHOLD / Math.max(1, sample.packetCount())));
+    private double getSignificantLossRate(PathSample sample) {
+        double variance = Math.min(LOSS_THRESHOLD, lossSignal.getThreshold()) / Math.max(1, sample.packetCount());
+        return Math.max(0, sample.lossRate() - 3 * Math.sqrt(variance));
     }
 
     /** The smaller of two senders on one link takes the relatively larger step, so their rates converge. */
@@ -114,40 +148,40 @@ public final class CongestionController {
         return Math.sqrt(rate * packetRate) / 3;
     }
 
-    private void increaseRate(double peakRate, PathSample sample, double packetRate) {
+    private void increaseRate(PathSample sample, double testedRate, double packetRate) {
         capacity = Math.max(capacity, (capacity + Math.min(sample.deliveryRate(), rate)) / 2);
         if (isCapacityKnown() && 3 * sample.queueMillis() > queueSignal.getThreshold()) {
             step = computeSmallStep(packetRate);
         }
-        // A rate that no burst has used is untested, and would overflow the buffer when the load returns.
-        double maxRate = isCapacityKnown() ? Math.max(capacity, peakRate) * (1 + HEADROOM) : UNLIMITED_RATE;
+        // A rate that no burst has used is untested, and would overflow the buffer when the load returns. Bytes that
+        // wait
+        // in a TCP socket delay no heartbeat, so only the delivered share of a burst counts.
+        double maxRate = isCapacityKnown() ? Math.max(capacity, testedRate) * (1 + HEADROOM) : UNLIMITED_RATE;
         if (rate < maxRate) {
             rate = Math.min(rate + step, Math.min(maxRate, UNLIMITED_RATE));
-            if (rate >= plateauRate) {
-                step = Math.min(step * PROBE_GAIN, rate * (PROBE_GAIN - 1));
-            }
+            step = Math.min(step * GAIN, rate * (GAIN - 1));
         }
     }
 
-    private void decreaseRate(long roundMillis, PathSample sample, double packetRate) {
-        // A sample understates the capacity if this node had little to send. Most congestion follows a probe, and the
-        // capacity from before it still holds, unless the congestion persists or much is lost.
-        double knownCapacity = !isCapacityKnown()
-                ? 0
-                : queueSignal.isPersistent()
-                        ? capacity / 2
-                        : capacity * (1 - Math.max(0, sample.lossRate() - LOSS_THRESHOLD));
-        capacity = Math.min(isCongested ? capacity : rate, Math.max(sample.deliveryRate(), knownCapacity));
+    private void decreaseRate(long roundMillis, PathSample sample, double sampledPeakRate, double packetRate) {
+        double maxCapacity = isCongested ? capacity : rate;
+        // The delivery rate understates the capacity if this node was idle in part of the sample. The rate at which the
+        // busiest tick's bytes left the queue does not.
+        double burstRate = sampledPeakRate
+                * (1 - sample.lossRate())
+                * Context.TICK_MILLIS
+                / (double) (Context.TICK_MILLIS + sample.queueMillis());
+        double minCapacity = isCapacityKnown() ? Math.min(capacity, maxCapacity) / GAIN : Math.min(capacity, burstRate);
+        capacity = Math.min(maxCapacity, Math.max(sample.deliveryRate(), minCapacity));
         if (!isCongested) {
             isCongested = true;
-            rateBeforeCongestion = rate;
+            initialCapacity = capacity;
         }
         rate = Math.max(
                 MIN_WINDOW_PACKET_COUNT * packetRate,
                 capacity * (1 - Math.clamp(sample.queueMillis() / (2.0 * roundMillis), HEADROOM, 0.5)));
         // A single congestion may be a pause or a burst, so its capacity is crossed in large steps.
         step = isCapacityKnown() ? computeSmallStep(packetRate) : rate * HEADROOM;
-        plateauRate = capacity * (1 + HEADROOM);
         clearRoundCount = 0;
     }
 }

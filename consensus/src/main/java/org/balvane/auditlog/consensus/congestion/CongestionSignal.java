@@ -33,8 +33,9 @@ final class CongestionSignal {
     }
 
     Verdict update(double value) {
-        unresponsiveRoundCount =
-                value <= threshold ? 0 : unresponsiveRoundCount + (value >= DECAY * previousValue ? 1 : 0);
+        // A deep queue drains by a small share of itself in each round.
+        boolean isReduced = value < Math.max(DECAY * previousValue, previousValue - minThreshold);
+        unresponsiveRoundCount = value <= threshold ? 0 : unresponsiveRoundCount + (isReduced ? 0 : 1);
         previousValue = value;
         if (unresponsiveRoundCount == MAX_UNRESPONSIVE_ROUND_COUNT) {
             unresponsiveRoundCount = 0;
@@ -44,13 +45,9 @@ final class CongestionSignal {
         if (value > threshold) {
             return Verdict.CONGESTED;
         }
-        threshold = Math.min(threshold, Math.max(DECAY * threshold, DECAY * value + minThreshold));
+        double targetThreshold = Math.max(DECAY * value + minThreshold, value + minThreshold / 2);
+        threshold = Math.min(threshold, Math.max(DECAY * threshold, targetThreshold));
         return Verdict.CLEAR;
-    }
-
-    /** Returns whether the value has stayed above the threshold, without falling, after two decreases. */
-    boolean isPersistent() {
-        return unresponsiveRoundCount > 2;
     }
 
     void setMinThreshold(double newMinThreshold) {

@@ -14,17 +14,15 @@ public final class DeliveryWindow {
     /** Bounds the memory of the blocks in flight. */
     public static final long MAX_BYTES = 3L * Limits.MAX_PAYLOAD_BYTES;
 
-    /** A maximum is kept for one to two times this many periods, so that it outlasts a change of leader. */
-    private static final int RETAINED_PERIOD_COUNT = 6;
-
     private final SlidingSum deliveredBytes = new SlidingSum();
     private double maxRate;
     private double previousMaxRate;
     private long rotatedMillis;
 
+    /** A maximum is kept for one to two periods. Only deliveries expire it, so it outlasts a change of leader. */
     public void recordDelivery(long nowMillis, long byteCount, long periodMillis) {
         deliveredBytes.add(nowMillis, byteCount);
-        if (nowMillis - rotatedMillis >= RETAINED_PERIOD_COUNT * periodMillis) {
+        if (nowMillis - rotatedMillis >= periodMillis) {
             rotatedMillis = nowMillis;
             previousMaxRate = maxRate;
             maxRate = 0;

@@ -30,6 +30,7 @@ public final class Uplink {
     private final BlockTree tree;
     private final Peers peers;
     private final NetworkEstimator estimator;
+    private final BlockWindow window;
     private final CongestionController controller;
     private final SendQueue queue = new SendQueue();
     private final ReplyShares replyShares;
@@ -51,10 +52,16 @@ public final class Uplink {
     /** The part of {@link #roundBytes} that had the lowest priority, and so took only what the shard left unused. */
     private long roundSpareBytes;
 
+    /** The part of {@link #roundBytes} in chunks that were too long for datagrams. */
+    private long roundStreamBytes;
+
     private boolean isMostlySpare;
 
     /** Whether the last congestion showed on the paths to most peers. */
     private boolean isCongestionLocal;
+
+    /** How long {@link #isNarrowerThanQuorum} has held. */
+    private long narrowMillis;
 
     /** The peer whose request is being answered, or -1. */
     private int requester = -1;
@@ -62,12 +69,19 @@ public final class Uplink {
     /** Decided once per request, so that an answer in several messages is sent whole or not at all. */
     private boolean isControlShareUsedUp;
 
-    public Uplink(Context context, ReplicaHost host, BlockTree tree, Peers peers, NetworkEstimator estimator) {
+    public Uplink(
+            Context context,
+            ReplicaHost host,
+            BlockTree tree,
+            Peers peers,
+            NetworkEstimator estimator,
+            BlockWindow window) {
         this.context = context;
         this.host = host;
         this.tree = tree;
         this.peers = peers;
         this.estimator = estimator;
+        this.window = window;
         this.controller = new CongestionController();
         this.replyShares = new ReplyShares(context.getCommittee().getMemberCount());
     }
@@ -115,7 +129,7 @@ public final class Uplink {
                 Math.max(peakRate, (double) tickBytes / (double) Math.max(Context.TICK_MILLIS, now - tickStartMillis));
         tickStartMillis = now;
         tickBytes = 0;
-        PathSample sample = estimator.findSample(roundStartMillis, now);
+        PathSample sample = estimator.findSample(roundStartMillis, now, window.getExcessMillis());
         if (sample != null && now > roundStartMillis) {
             if (controller.isCongested(sample)) {
                 isCongestionLocal = estimator.isQueueOnMostPaths();
@@ -126,20 +140,24 @@ public final class Uplink {
                                     now - roundStartMillis,
                                     roundBytes,
                                     peakRate,
-                                    discountUnsharedDelay(sample),
-                                    arePeersSaturated)
+                                    addSocketDelay(sample),
+                                    arePeersSaturated || isLeaderSaturated())
                             ? now
                             : 0);
             roundStartMillis = now;
             isMostlySpare = 2 * roundSpareBytes > roundBytes;
             roundBytes = 0;
             roundSpareBytes = 0;
+            roundStreamBytes = 0;
             peakRate = 0;
             isAnyPathCongested = Arrays.stream(context.others.toArray()).anyMatch(this::isPathCongested);
             arePeersSaturated = estimator.countPeers(Heartbeat::isSaturated)
                     > context.getCommittee().getFaultLimit();
             estimator.setOwnPacingRate(controller.getRate());
         }
+        narrowMillis = isNarrowerThanQuorum()
+                ? Math.min(narrowMillis + Context.TICK_MILLIS, ProgressTracker.SILENCE_MILLIS)
+                : 0;
         sendHeartbeats(tree.getBlocks().isEmpty() ? IDLE_HEARTBEAT_MILLIS : 2 * Context.TICK_MILLIS);
     }
 
@@ -187,12 +205,17 @@ public final class Uplink {
         return queue.getByteCount(Priority.CATCH_UP, member) < DeliveryWindow.MIN_BYTES;
     }
 
-    /** Returns whether this link is saturated, while a whole quorum without this node has met no limit near its rate. */
+    /** Returns whether this link is saturated, and the quorum has met no limit near its rate even in the longest probe. */
     public boolean isNarrow() {
-        return isOwnLinkSaturated()
-                && isCongestionLocal
-                && estimator.countPeers(heartbeat -> heartbeat.pacingRate() > NARROW_LINK_FACTOR * getRate())
-                        >= context.getQuorum();
+        return narrowMillis >= ProgressTracker.SILENCE_MILLIS;
+    }
+
+    /**
+     * Returns how long a block should occupy this link to test the followers' links, or 0. They send a little less than the
+     * leader, so on equal links they meet their limit only in a burst. It grows gradually, to spare shallow buffers.
+     */
+    public long getProbeMillis() {
+        return 2 * Context.TICK_MILLIS * narrowMillis / ProgressTracker.SILENCE_MILLIS;
     }
 
     /** Returns the bytes per millisecond that every node of the quorum can send. */
@@ -200,19 +223,30 @@ public final class Uplink {
         return estimator.getQuorumRate();
     }
 
-    /**
-     * A queue before some peers slows every node. If over f followers are not slowed, faulty peers are reporting it to
-     * the leader alone, whom the others would then depose for its pace.
-     */
-    private PathSample discountUnsharedDelay(PathSample sample) {
-        boolean isUnshared = tree.getRoot().getHeader().leader() == context.self
-                && !estimator.isQueueOnMostPaths()
-                && estimator.countPeers(heartbeat -> heartbeat.pacingRate() == CongestionController.UNLIMITED_RATE)
-                        > context.getCommittee().getFaultLimit();
-        return isUnshared
-                ? new PathSample(
-                        0, sample.lossRate(), sample.packetCount(), sample.deliveryRate(), sample.roundTripMillis())
-                : sample;
+    /** Returns whether this link is saturated, while a whole quorum without this node has met no limit near its rate. */
+    private boolean isNarrowerThanQuorum() {
+        return isOwnLinkSaturated()
+                && isCongestionLocal
+                && estimator.countPeers(heartbeat -> heartbeat.pacingRate() > NARROW_LINK_FACTOR * getRate())
+                        >= context.getQuorum();
+    }
+
+    /** Heartbeats overtake the chunks that wait in the leader's TCP sockets, so that queue shows only in late blocks. */
+    private PathSample addSocketDelay(PathSample sample) {
+        if (2 * roundStreamBytes <= roundBytes || tree.getRoot().getHeader().leader() != context.self) {
+            return sample;
+        }
+        return new PathSample(
+                Math.max(sample.queueMillis(), (window.getExcessMillis() - estimator.getHopMillis()) / 4),
+                sample.lossRate(),
+                sample.packetCount(),
+                sample.deliveryRate(),
+                sample.roundTripMillis());
+    }
+
+    private boolean isLeaderSaturated() {
+        int leader = tree.getRoot().getHeader().leader();
+        return context.others.contains(leader) && estimator.isSaturated(leader);
     }
 
     /** Returns false if {@code message} is a reply beyond the share of {@code peer}. */
@@ -274,6 +308,9 @@ public final class Uplink {
         long byteCount = (long) message.estimateWireBytes() * recipients.size();
         roundBytes += byteCount;
         tickBytes += byteCount;
+        if (message.getPriority() == Priority.LIVE && message.estimateWireBytes() > getMaxBurstBytes()) {
+            roundStreamBytes += byteCount;
+        }
         if (message.getPriority() == Priority.CONTROL) {
             unpaidControlBytes += (double) byteCount;
         } else {

@@ -122,18 +122,14 @@ public final class LeaderCodedDissemination implements Dissemination {
         // Chunks from many peers meet in one buffer, so each should take a millisecond, and at most a burst.
         long chunkBytes = Math.max(
                 uplink.getQuorumRate(), Math.min(uplink.getQuorumRate() * Uplink.BURST_MILLIS, EFFICIENT_CHUNK_BYTES));
-        if (uplink.isNarrow()) {
-            // Followers send a little less than the leader, so on equal links they meet their limit only in a long
-            // burst.
-            chunkBytes = Math.max(chunkBytes, uplink.getRate() * 2 * Context.TICK_MILLIS / context.others.size());
-        }
+        chunkBytes = Math.max(chunkBytes, uplink.getRate() * uplink.getProbeMillis() / context.others.size());
         return redundancy.getDataChunkCount(false) * Math.clamp(chunkBytes, Message.PACKET_BYTES, MAX_CHUNK_BYTES);
     }
 
     @Override
     public long getMinIntervalMillis() {
         return Math.max(
-                uplink.isNarrow() ? 2 * Context.TICK_MILLIS : 0,
+                Math.min(uplink.getProbeMillis(), context.others.size() * MAX_CHUNK_BYTES / uplink.getRate()),
                 Math.min(
                         context.others.size() * Uplink.BURST_MILLIS,
                         context.others.size() * EFFICIENT_CHUNK_BYTES / uplink.getQuorumRate()));

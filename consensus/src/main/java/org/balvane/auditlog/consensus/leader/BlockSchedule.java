@@ -76,9 +76,11 @@ public final class BlockSchedule {
      * lag or are congested get a fifth of the time, and repairs up to half, which bounds what faulty peers can take from limited links.
      */
     long getSendableMillis(long cutMillis, PayloadDescriptor previous) {
-        long sendMillis = (context.others.size() - 1L)
+        // Each follower receives a chunk from every other node.
+        long sendMillis = context.others.size()
                 * (previous.length() / Math.max(1, previous.dataChunkCount()) + (long) Message.PACKET_BYTES)
                 / uplink.getQuorumRate();
+        long pacedMillis = cutMillis + previous.length() / window.getPacingRate();
         long now = context.getTimeMillis();
         boolean hasStraggler = sendMillis > 0 && (!getStragglers().isEmpty() || uplink.isAnyPathCongested());
         long liveMillis = now + uplink.getBacklogMillis(Priority.LIVE);
@@ -87,7 +89,8 @@ public final class BlockSchedule {
                 cutMillis + sendMillis + (hasStraggler ? sendMillis / 4 : 0),
                 cutMillis + 2 * sendMillis);
         // Followers would take a longer gap for a failure.
-        return Math.max(liveMillis, Math.min(freeMillis, cutMillis + Timeouts.IDLE_INTERVAL_MILLIS));
+        return Math.max(
+                liveMillis, Math.min(Math.max(freeMillis, pacedMillis), cutMillis + Timeouts.IDLE_INTERVAL_MILLIS));
     }
 
     /** Returns the bundle bytes that the block after {@code tip} may carry, or 0 if the window is full. */
@@ -100,7 +103,9 @@ public final class BlockSchedule {
                                 .mapToLong(PendingBlock::getRetainedBytes)
                                 .sum()
                         >= DeliveryWindow.MAX_BYTES;
-        return isFull ? 0 : getMaxBlockBytes();
+        return isFull
+                ? 0
+                : Math.min(getMaxBlockBytes(), window.getPacingRate() * getIntervalMillis(tip.getHeader(), 0));
     }
 
     private long getMaxBlockBytes() {

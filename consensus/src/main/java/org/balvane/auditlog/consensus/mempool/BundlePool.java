@@ -71,9 +71,18 @@ public final class BundlePool {
         int takenCount;
         long cost;
 
+        /** The first run is free: in small blocks its cost would exceed the entries of a member that sends little. */
+        boolean hasRun;
+
         Share(int rank, long cost) {
             this.rank = rank;
             this.cost = cost;
+        }
+
+        long getNextBytes() {
+            return runs.isEmpty()
+                    ? 0
+                    : runs.getFirst().bundles().get(takenCount).getEncodedLength();
         }
     }
 
@@ -86,7 +95,10 @@ public final class BundlePool {
     /** By {@link #getAccount}. */
     private final long[] weightByAccount;
 
-    /** By member: how far its last bundle took it past the others. A block holds too few large bundles to even that out. */
+    /**
+     * By member: how far its last bundle took it past the others, or, if negative, what it has saved for its next one. A
+     * block holds too few large bundles to even that out.
+     */
     private final long[] excessCosts;
 
     private long totalWeight;
@@ -196,13 +208,14 @@ public final class BundlePool {
     }
 
     /**
-     * Selects about {@code byteLimit} bytes that continue {@code tip}. The member with the least so far always goes
-     * next, and within a member the producer that has waited longest, so a flood delays only its own member.
+     * Selects about {@code byteLimit} bytes that continue {@code tip}. The member that has the least after its next bundle
+     * goes next (weighted fair queueing), and within a member the producer that has waited longest, so a flood delays only its own member.
      */
     public List<Run> select(LedgerState tip, long byteLimit) {
         Map<Integer, Share> shares = collectShares(tip, byteLimit);
-        PriorityQueue<Share> waiting = new PriorityQueue<>(
-                Comparator.<Share>comparingLong(share -> share.cost).thenComparingInt(share -> share.rank));
+        PriorityQueue<Share> waiting =
+                new PriorityQueue<>(Comparator.<Share>comparingLong(share -> share.cost + share.getNextBytes())
+                        .thenComparingInt(share -> share.rank));
         waiting.addAll(shares.values());
         List<Run> selected = new ArrayList<>();
         long byteCount = 0;
@@ -218,8 +231,9 @@ public final class BundlePool {
                 offered = true;
                 continue;
             }
-            commonCost = share.cost;
-            share.cost += bundle.getEncodedLength() + (share.takenCount == 0 ? RUN_COST_BYTES : 0);
+            commonCost = Math.max(commonCost, share.cost);
+            share.cost += bundle.getEncodedLength() + (share.takenCount == 0 && share.hasRun ? RUN_COST_BYTES : 0);
+            share.hasRun = true;
             byteCount += bundle.getEncodedLength();
             entryCount += bundle.getEntries().size();
             if (++share.takenCount == run.bundles().size()) {
@@ -232,7 +246,9 @@ public final class BundlePool {
         }
         for (int member = 0; member < excessCosts.length; member++) {
             Share share = shares.get(member);
-            excessCosts[member] = Math.max(0, (share == null ? excessCosts[member] : share.cost) - commonCost);
+            excessCosts[member] = share == null
+                    ? Math.max(0, excessCosts[member] - commonCost)
+                    : Math.max(-share.getNextBytes(), share.cost - commonCost);
         }
         for (Share share : shares.values()) {
             if (share.takenCount > 0) {

@@ -166,12 +166,15 @@ public final class Forwarder {
         LedgerState tip = tree.getTipState(votes.getTerm());
 
         queues.forEach((producer, queue) -> {
-            queue.removeOlderThan(now - EXPIRY_MILLIS);
             long nextSequence = tip.getProducerState(producer).nextSequence();
             if (nextSequence > queue.proposedSequence) {
                 queue.proposedMillis = now;
             }
             queue.proposedSequence = nextSequence;
+            // In a long backlog that the log is taking, an expired bundle would be a gap before all the others.
+            if (now - queue.proposedMillis >= Timeouts.RESUME_LIMIT_MILLIS) {
+                queue.removeOlderThan(now - EXPIRY_MILLIS);
+            }
             long timeoutMillis = getResendMillis(queue, nextSequence);
             // While blocks carry the producer's earlier bundles, the later ones are queued at the leader and not lost.
             if (now - queue.proposedMillis >= timeoutMillis) {

@@ -212,8 +212,12 @@ public final class NetworkEstimator {
                 .count();
     }
 
-    /** Returns a sample once the quorum has reported on messages sent at {@code sinceMillis} or later, or else null. */
-    public @Nullable PathSample findSample(long sinceMillis, long nowMillis) {
+    /**
+     * Returns a sample once the quorum has reported on messages sent at {@code sinceMillis} or later, or else null. Faulty
+     * peers and one narrow link can fake a queue before the quorum, so beyond the median path's queue it counts only as
+     * far as blocks are late: up to {@code blockDelayMillis}.
+     */
+    public @Nullable PathSample findSample(long sinceMillis, long nowMillis, long blockDelayMillis) {
         List<PeerPath> best = Arrays.stream(peers.toArray())
                 .mapToObj(member -> paths[member])
                 .sorted(Comparator.comparingDouble(PeerPath::getLossRate))
@@ -228,12 +232,11 @@ public final class NetworkEstimator {
             return null;
         }
         long packetCount = best.stream().mapToLong(PeerPath::getPacketCount).sum();
+        long queueMillis = Math.max(
+                selectValue((peers.size() + 1) / 2, PeerPath::getQueueMillis),
+                Math.min(selectQuorumValue(PeerPath::getQueueMillis), blockDelayMillis));
         return new PathSample(
-                Math.clamp(
-                        selectQuorumValue(PeerPath::getQueueMillis)
-                                - Math.round(LOOP_DELAYS_PER_MESSAGE * getLoopDelayMillis()),
-                        0,
-                        MAX_HOP_MILLIS),
+                Math.clamp(queueMillis - Math.round(LOOP_DELAYS_PER_MESSAGE * getLoopDelayMillis()), 0, MAX_HOP_MILLIS),
                 best.stream()
                                 .mapToDouble(path -> path.getLossRate() * (double) path.getPacketCount())
                                 .sum()

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import org.balvane.auditlog.consensus.progress.PathSample;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Rates are bytes per millisecond. Rounds take 200 ms and round trips 50 ms. */
 class CongestionControllerTest {
@@ -23,7 +25,21 @@ class CongestionControllerTest {
         assertThat(finishRound(3 * CAPACITY, createSample(30, CAPACITY))).isTrue();
         assertThat(controller.getRate()).isEqualTo(9000);
         assertThat(controller.isSaturated()).isTrue();
-        finishRound(1000, createSample(0, 1000));
+    }
+
+    @Test
+    void saturationOutlastsOneIdleRound() {
+        congest();
+        finishIdleRounds(1, false);
+        assertThat(controller.isSaturated()).isTrue();
+        finishIdleRounds(3, false);
+        assertThat(controller.isSaturated()).isFalse();
+    }
+
+    @Test
+    void congestionWhileLittleIsSentIsNoSaturation() {
+        congest();
+        finishRound(2000, createSample(30, 2000));
         assertThat(controller.isSaturated()).isFalse();
     }
 
@@ -60,14 +76,14 @@ class CongestionControllerTest {
         finishClearRounds(2, 0);
         assertThat(controller.getRate()).isEqualTo(9900);
         congest();
-        finishClearRounds(11, 0);
-        assertThat(controller.getRate()).isBetween(10_000L, 10_400L);
+        finishClearRounds(2, 0);
+        assertThat(controller.getRate()).isBetween(9001L, 9200L);
     }
 
     @Test
     void growingQueueShortensTheStep() {
         congest();
-        finishClearRounds(2, 10);
+        finishClearRounds(2, 5);
         assertThat(controller.getRate()).isBetween(9050L, 9200L);
     }
 
@@ -75,15 +91,15 @@ class CongestionControllerTest {
     void knownBottleneckHasALowerThreshold() {
         congest();
         finishClearRounds(1, 0);
-        assertThat(finishRound(CAPACITY, createSample(20, CAPACITY))).isTrue();
+        assertThat(finishRound(CAPACITY, createSample(11, CAPACITY))).isTrue();
     }
 
     @Test
-    void stepsGrowBeyondTheKnownCapacity() {
+    void stepsGrowWhileNoQueueForms() {
         congest();
         congest();
-        finishClearRounds(45, 0);
-        assertThat(controller.getRate()).isGreaterThan(10 * CAPACITY);
+        finishClearRounds(20, 0);
+        assertThat(controller.getRate()).isGreaterThan(2 * CAPACITY);
     }
 
     @Test
@@ -103,19 +119,48 @@ class CongestionControllerTest {
     }
 
     @Test
-    void lowSampleDoesNotReplaceTheKnownCapacityUnlessTheQueuePersists() {
+    void lowSampleLowersTheKnownCapacityByAFifth() {
         congest();
         finishRound(2000, createSample(30, 2000));
-        assertThat(controller.getRate()).isEqualTo(9000);
-        finishRound(2000, createSample(30, 2000));
-        assertThat(controller.getRate()).isEqualTo(4500);
+        assertThat(controller.getRate()).isEqualTo(7200);
     }
 
     @Test
-    void heavyLossLowersTheKnownCapacity() {
+    void firstCapacityIsTheRateAtWhichABurstDrained() {
+        finishUnlimitedRounds(CAPACITY, 0.02);
+        controller.finishRound(200, 200 * 2000, 12_000, new PathSample(50, 0, 1000, 2000, 50), false);
+        assertThat(controller.getRate()).isEqualTo(5250);
+    }
+
+    @Test
+    void firstCapacityExceedsNoRateThatWasDelivered() {
+        finishUnlimitedRounds(4000, 0.02);
+        controller.finishRound(200, 200 * 2000, 50_000, new PathSample(30, 0, 1000, 2000, 50), false);
+        assertThat(controller.getRate()).isBetween(3590L, 3600L);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, true", "0.02, false"})
+    void knownBottleneckHasALossThresholdNearTheRandomLoss(double randomLossRate, boolean isDecreaseExpected) {
+        finishUnlimitedRounds(CAPACITY, randomLossRate);
         congest();
-        finishRound(CAPACITY, new PathSample(0, 0.3, 1000, 2000, 50));
-        assertThat(controller.getRate()).isBetween(4000L, 7000L);
+        assertThat(finishRound(CAPACITY, new PathSample(0, 0.04, 1000, CAPACITY, 50)))
+                .isEqualTo(isDecreaseExpected);
+    }
+
+    @Test
+    void saturatedPeersLowerTheQueueThreshold() {
+        assertThat(controller.finishRound(200, 200 * CAPACITY, CAPACITY, createSample(11, CAPACITY), true))
+                .isTrue();
+    }
+
+    @Test
+    void rateStaysNearTheDeliveriesWhileBytesWaitInSockets() {
+        congest();
+        for (int round = 0; round < 20; round++) {
+            finishRound(controller.getRate(), createSample(0, CAPACITY));
+        }
+        assertThat(controller.getRate()).isLessThan(12_500);
     }
 
     @Test
@@ -127,11 +172,15 @@ class CongestionControllerTest {
     }
 
     @Test
-    void queueThatIgnoresTheDecreaseRestoresTheRate() {
-        for (int round = 0; round < 4; round++) {
-            congest();
+    void queueThatIgnoresTheDecreaseRestoresTheFirstCapacity() {
+        congest();
+        for (int round = 0; round < 2; round++) {
+            finishRound(controller.getRate(), createSample(30, controller.getRate()));
         }
-        assertThat(controller.getRate()).isEqualTo(CongestionController.UNLIMITED_RATE);
+        assertThat(controller.getRate()).isLessThan(8000);
+        finishRound(controller.getRate(), createSample(30, controller.getRate()));
+        assertThat(controller.getRate()).isEqualTo(9000);
+        assertThat(controller.isSaturated()).isFalse();
     }
 
     private void congest() {
@@ -141,6 +190,12 @@ class CongestionControllerTest {
     private void finishClearRounds(int roundCount, long queueMillis) {
         for (int round = 0; round < roundCount; round++) {
             finishRound(controller.getRate(), createSample(queueMillis, controller.getRate()));
+        }
+    }
+
+    private void finishUnlimitedRounds(long sendRate, double lossRate) {
+        for (int round = 0; round < 10; round++) {
+            finishRound(sendRate, new PathSample(0, lossRate, 1000, (double) sendRate, 50));
         }
     }
 

@@ -12,9 +12,15 @@ class CongestionSignalTest {
     void fallingValueStaysCongestion() {
         for (double value = 1000; value > 25; value *= 0.8) {
             assertThat(signal.update(value)).isEqualTo(Verdict.CONGESTED);
-            assertThat(signal.isPersistent()).isFalse();
         }
         assertThat(signal.update(25)).isEqualTo(Verdict.CLEAR);
+    }
+
+    @Test
+    void deepQueueThatDrainsSlowlyStaysCongestion() {
+        for (double value = 1000; value > 25; value -= 50) {
+            assertThat(signal.update(value)).isEqualTo(Verdict.CONGESTED);
+        }
     }
 
     @Test
@@ -22,7 +28,6 @@ class CongestionSignalTest {
         for (int round = 0; round < 3; round++) {
             assertThat(signal.update(100)).isEqualTo(Verdict.CONGESTED);
         }
-        assertThat(signal.isPersistent()).isTrue();
         assertThat(signal.update(100)).isEqualTo(Verdict.EXTERNAL);
         for (int round = 0; round < 50; round++) {
             assertThat(signal.update(100)).isEqualTo(Verdict.CLEAR);
@@ -33,6 +38,16 @@ class CongestionSignalTest {
             signal.update(0);
         }
         assertThat(signal.getThreshold()).isEqualTo(25);
+    }
+
+    @Test
+    void longExternalDelayStaysBelowTheThreshold() {
+        for (int round = 0; round < 4; round++) {
+            signal.update(900);
+        }
+        for (int round = 0; round < 50; round++) {
+            assertThat(signal.update(900)).isEqualTo(Verdict.CLEAR);
+        }
     }
 
     @Test

@@ -15,12 +15,19 @@ class DeliveryWindowTest {
     }
 
     @Test
-    void maximumIsKeptForSixToTwelvePeriods() {
+    void maximumIsKeptForOneToTwoPeriods() {
         deliver(0, 1000, 500);
-        deliver(1000, 1600, 50);
+        deliver(1000, 1100, 50);
         assertThat(window.getRate()).isEqualTo(50);
-        deliver(1600, 2300, 50);
+        deliver(1100, 1300, 50);
         assertThat(window.getRate()).isEqualTo(5);
+    }
+
+    @Test
+    void maximumOutlastsAStall() {
+        deliver(0, 1000, 500);
+        deliver(9000, 9050, 50);
+        assertThat(window.getRate()).isEqualTo(50);
     }
 
     @Test

@@ -39,6 +39,19 @@ class PathSamplingTest {
     }
 
     @Test
+    void queueOnFewPathsCountsOnlyAsFarAsBlocksAreLate() {
+        reportRounds(3);
+        assertThat(getSample(0).queueMillis()).isZero();
+        assertThat(getSample(20).queueMillis()).isEqualTo(20);
+    }
+
+    @Test
+    void queueOnMostPathsCountsAlthoughBlocksAreOnTime() {
+        reportRounds(4);
+        assertThat(getSample(0).queueMillis()).isBetween(59L, 60L);
+    }
+
+    @Test
     void deliveryRateCoversOnlyTheTimeInWhichTheLinkWasBusy() {
         reportRounds(6);
         assertThat(getSample().deliveryRate()).isEqualTo(6 * 100);
@@ -57,21 +70,25 @@ class PathSamplingTest {
     void lateRoundEndsWithHalfOfTheReports() {
         reportRounds(0);
         report(1, 300, false);
-        assertThat(estimator.findSample(300, 1000)).isNull();
+        assertThat(estimator.findSample(300, 1000, 1000)).isNull();
         report(2, 300, false);
-        assertThat(estimator.findSample(300, 400)).isNull();
-        assertThat(estimator.findSample(300, 1000)).isNotNull();
+        assertThat(estimator.findSample(300, 400, 1000)).isNull();
+        assertThat(estimator.findSample(300, 1000, 1000)).isNotNull();
     }
 
     @Test
     void sampleAfterADecreaseLeavesOutEarlierLosses() {
         reportRounds(6);
         estimator.startSample(250);
-        assertThat(estimator.findSample(0, 300)).isNull();
+        assertThat(estimator.findSample(0, 300, 1000)).isNull();
     }
 
     private PathSample getSample() {
-        return Objects.requireNonNull(estimator.findSample(200, 300));
+        return getSample(1000);
+    }
+
+    private PathSample getSample(long blockDelayMillis) {
+        return Objects.requireNonNull(estimator.findSample(200, 300, blockDelayMillis));
     }
 
     private void reportRounds(int badPathCount) {

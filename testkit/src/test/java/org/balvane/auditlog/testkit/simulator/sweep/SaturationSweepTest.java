@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** A saturated shard keeps its leader and its throughput. The cases cover each variant and the ends of most ranges. */
+/** A saturated shard keeps its leader, its throughput and its light members' latency, and recovers. The cases cover each variant and the ends of most ranges. */
 final class SaturationSweepTest {
     @ParameterizedTest
     @CsvSource(textBlock = """
@@ -26,7 +26,7 @@ final class SaturationSweepTest {
             TCP,        7,    50,  70, 0,  100, 1.5, 1
             BURST,      4,   100,  70, 2,   50, 1,   0
             """)
-    void shardKeepsItsLeaderAndItsThroughput(
+    void shardMeetsEveryCriterion(
             Variant variant,
             int memberCount,
             int linkMegabits,
@@ -40,9 +40,8 @@ final class SaturationSweepTest {
                         variant, memberCount, linkMegabits, roundTripMillis, lossPercent, queueMillis, load, skew, 1),
                 new RunOptions());
 
-        // The latency targets are missed in some cases (docs/performance.md), and are left to the sweep command.
         assertThat(result.findFailures())
                 .as("%s%n%s", result, result.timeline())
-                .isSubsetOf("light-p99", "recovery");
+                .isEmpty();
     }
 }
