@@ -1,5 +1,8 @@
 package org.balvane.auditlog.consensus;
 
+import org.balvane.auditlog.consensus.dissemination.VoteParityPolicy;
+import org.balvane.auditlog.consensus.dissemination.RelayBudget;
+import org.balvane.auditlog.consensus.dissemination.CodeRatePolicy;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -11,7 +14,6 @@ import org.balvane.auditlog.consensus.dissemination.ChunkState;
 import org.balvane.auditlog.consensus.dissemination.Dissemination;
 import org.balvane.auditlog.consensus.dissemination.EarlyBlocks;
 import org.balvane.auditlog.consensus.dissemination.LeaderCodedDissemination;
-import org.balvane.auditlog.consensus.dissemination.RedundancyPolicy;
 import org.balvane.auditlog.consensus.leader.BlockSchedule;
 import org.balvane.auditlog.consensus.leader.Proposer;
 import org.balvane.auditlog.consensus.mempool.BundlePool;
@@ -124,7 +126,8 @@ public final class Replica {
     private final Uplink uplink;
     private final BlockWindow window;
     private final Timeouts timeouts;
-    private final RedundancyPolicy redundancy;
+    private final VoteParityPolicy voteParity;
+    private final RelayBudget relayBudget;
     private final Dissemination dissemination;
 
     /** A client's change of node costs several round trips, so a short lag is not worth it. */
@@ -192,17 +195,19 @@ public final class Replica {
         status = new StatusExchange(context, timeouts, peers, tree, votes, head, server);
         validator = new BlockValidator(context, tree);
         BlockTable<ChunkState> chunkStates = tree.createTable(ChunkState::new);
+        CodeRatePolicy codeRate = new CodeRatePolicy(context, progress, estimator, uplink);
+        relayBudget = new RelayBudget(context);
         receiver = new BlockReceiver(
-                context, progress, uplink, peers, chunkStates, tree, votes, head, headers, validator, status);
+                context, progress, uplink, peers, chunkStates, tree, votes, head, headers, validator, status, codeRate, relayBudget);
         tree.addObserver(receiver);
-        redundancy = new RedundancyPolicy(context, progress, estimator, uplink::isSaturated);
+        voteParity = new VoteParityPolicy(context, uplink::isSaturated);
         dissemination = new LeaderCodedDissemination(
                 context,
                 uplink,
-                redundancy,
+codeRate,
                 chunkStates,
                 receiver,
-                new ChunkRepairer(context, peers, tree, votes, estimator, timeouts, redundancy, chunkStates),
+                new ChunkRepairer(context, peers, tree, votes, estimator, timeouts, codeRate, chunkStates),
                 new EarlyBlocks(context, votes, receiver));
         committer = new Committer(context, tree, head, this::recordCommit, this::onCheckpoint);
         stragglers = new StragglerDetector(context, peers, progress, tree, head, committer, timeouts);
@@ -424,12 +429,12 @@ public final class Replica {
 
     /** Returns the peers that keep up with the shard. One that is still catching up is connected, but adds no vote. */
     public MemberSet getVotingPeers() {
-        return progress.getPeers(PeerState.CURRENT);
+        return progress.getVoters();
     }
 
     /** Returns whether lost votes have recently delayed blocks, so that votes are worth their parity. */
     public boolean isLosingVotes() {
-        return redundancy.needsVoteParity();
+        return voteParity.needsVoteParity();
     }
 
     public boolean isLinkSaturated() {
@@ -563,7 +568,7 @@ public final class Replica {
     }
 
     private void recordCommit(List<PendingBlock> chain) {
-        chain.reversed().forEach(redundancy::recordCommit);
+        chain.reversed().forEach(voteParity::recordCommit);
         window.recordCommit(chain);
         chain.forEach(block -> progress.recordCertified(block.getKey()));
     }
@@ -598,6 +603,7 @@ public final class Replica {
         timeouts.onCheckpoint(certified.header());
         server.onCheckpoint(blocks);
         stateSync.onCheckpoint(blocks);
+        relayBudget.onCheckpoint(blocks);
         prepareTally.onCheckpoint();
         checkpointTally.onCheckpoint();
         records.onCheckpoint();

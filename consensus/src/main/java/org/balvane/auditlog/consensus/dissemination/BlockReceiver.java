@@ -48,6 +48,8 @@ public final class BlockReceiver implements BlockTree.Observer {
     private final HeaderRegistry headers;
     private final BlockValidator validator;
     private final StatusExchange status;
+    private final CodeRatePolicy codeRate;
+    private final RelayBudget relayBudget;
 
     public BlockReceiver(
             Context context,
@@ -60,7 +62,7 @@ public final class BlockReceiver implements BlockTree.Observer {
             CertifiedHead head,
             HeaderRegistry headers,
             BlockValidator validator,
-            StatusExchange status) {
+            StatusExchange status, CodeRatePolicy codeRate, RelayBudget relayBudget) {
         this.context = context;
         this.progress = progress;
         this.uplink = uplink;
@@ -72,6 +74,8 @@ public final class BlockReceiver implements BlockTree.Observer {
         this.headers = headers;
         this.validator = validator;
         this.status = status;
+        this.codeRate = codeRate;
+        this.relayBudget = relayBudget;
     }
 
     public void onChunk(int sender, Chunk chunk) {
@@ -82,25 +86,37 @@ public final class BlockReceiver implements BlockTree.Observer {
         BlockHeader header = chunk.header().header();
         boolean isFromLeader = sender == header.leader();
         ChunkSet.Piece piece = new ChunkSet.Piece(sender, chunk.index(), chunk.data(), chunk.proof());
+        boolean isSubstituted = chunk.index() != ChunkSet.getChunkIndex(isFromLeader ? context.self : sender, header.leader());
+        if (isSubstituted && !isSubstituteUseful(registration, chunk.index(), isFromLeader)) {
+            return;
+        }
         if (!isCoded(header)
                 || !ChunkSet.hasExpectedLength(header.payload(), chunk.data())
-                || chunk.index() != ChunkSet.getChunkIndex(isFromLeader ? context.self : sender, header.leader())
-                || (isFromLeader
-                        && !registration.relayed
+                || ((isSubstituted || (isFromLeader && !registration.relayed))
                         && !piece.isProven(header.payload(), context.others.size()))) {
             context.reject(sender, "invalid chunk " + chunk.index() + " at height " + header.height());
             return;
         }
         PendingBlock block = admit(registration);
-        if (isFromLeader && !registration.relayed) {
+        if (isSubstituted) {
+            if (block != null && isFromLeader) {
+                chunkStates.get(block).substitutes = MemberSet.of(context.self);
+                context.send(getFollowersWithout(header), chunk);
+            }
+        } else if (isFromLeader && !registration.relayed) {
             registration.relayed = true;
             Chunk relayed = new Chunk(registration.signedHeader, chunk.index(), chunk.proof(), chunk.data());
-            context.send(getRecipients().without(sender).subtract(peers.selectHolders(header.computeId())), relayed);
+                        context.send(relayBudget.selectRecipients(getFollowersWithout(header), header), relayed);
             if (block != null) {
                 chunkStates.get(block).sentChunks = List.of(relayed);
             }
         }
         if (block != null) {
+            ChunkState state = chunkStates.get(block);
+            if (!isSubstituted && !state.relays.contains(sender) && !state.isShortageReported) {
+                state.relays = state.relays.with(sender);
+                codeRate.recordDelivery(state.relays.size());
+            }
             addPiece(block, piece);
         }
     }
@@ -182,6 +198,23 @@ public final class BlockReceiver implements BlockTree.Observer {
             }
         }
         return recipients;
+    }
+
+    /** Returns the recipients that follow the leader of {@code header} and do not claim to hold its block. */
+    private MemberSet getFollowersWithout(BlockHeader header) {
+        return getRecipients().without(header.leader()).subtract(peers.selectHolders(header.computeId()));
+    }
+
+    /** A follower relays one more chunk at most, and only of a block that the honest relays alone may not deliver. */
+    private boolean isSubstituteUseful(HeaderRegistry.Registration registration, int index, boolean isFromLeader) {
+        PendingBlock block = tree.find(registration.key);
+        if (block == null) {
+            return false;
+        }
+        ChunkState state = chunkStates.get(block);
+        return isFromLeader
+                ? state.substitutes.isEmpty() && registration.signedHeader.header().payload().dataChunkCount() > codeRate.getMinCount()
+                : state.chunks != null && !state.chunks.contains(index);
     }
 
     /** Returns the registration of a header by the current leader, or null for any other header. */

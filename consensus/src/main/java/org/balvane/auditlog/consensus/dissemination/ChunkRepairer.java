@@ -1,5 +1,6 @@
 package org.balvane.auditlog.consensus.dissemination;
 
+import org.balvane.auditlog.consensus.message.RelayReport;
 import java.util.Objects;
 import org.balvane.auditlog.consensus.congestion.DeliveryWindow;
 import org.balvane.auditlog.consensus.message.ChunkReply;
@@ -33,7 +34,7 @@ public final class ChunkRepairer {
     private final VoteJournal votes;
     private final NetworkEstimator estimator;
     private final Timeouts timeouts;
-    private final RedundancyPolicy redundancy;
+    private final CodeRatePolicy codeRate;
     private final BlockTable<ChunkState> chunkStates;
     private final Alarm alarm;
 
@@ -44,7 +45,7 @@ public final class ChunkRepairer {
             VoteJournal votes,
             NetworkEstimator estimator,
             Timeouts timeouts,
-            RedundancyPolicy redundancy,
+            CodeRatePolicy codeRate,
             BlockTable<ChunkState> chunkStates) {
         this.context = context;
         this.peers = peers;
@@ -52,7 +53,7 @@ public final class ChunkRepairer {
         this.votes = votes;
         this.estimator = estimator;
         this.timeouts = timeouts;
-        this.redundancy = redundancy;
+        this.codeRate = codeRate;
         this.chunkStates = chunkStates;
         this.alarm = new Alarm(context);
     }
@@ -66,7 +67,6 @@ public final class ChunkRepairer {
     }
 
     public void advance() {
-        long now = context.getTimeMillis();
         // Senders work in order of height, so a block's chunks are not late while those of a lower one arrive.
         long activeMillis = Context.NEVER;
         for (PendingBlock block : tree.getBlocks()) {
@@ -79,24 +79,58 @@ public final class ChunkRepairer {
             }
             ChunkState state = chunkStates.get(block);
             activeMillis = Math.max(activeMillis, state.activeMillis);
-            boolean isWidelyHeld =
-                    block.getHolders().size() > context.getCommittee().getFaultLimit();
+            boolean isWidelyHeld = findHolders(block).size() > context.getCommittee().getFaultLimit()
+                    && (block.isCommitted() || !findRelayingHolders(block).isEmpty());
             long transferMillis = timeouts.getTransferMillis(block.getPayloadLength());
+            long overdueMillis = Math.max(isWidelyHeld ? state.activeMillis : activeMillis, block.getRequiredMillis())
+                    + estimator.getHopMillis()
+                    + Context.TICK_MILLIS / 2
+                    + transferMillis / 8;
+            // A relay sends its chunk before it votes, so after a quorum's votes few more chunks will come.
+            if (!state.isShortageReported
+                    && (block.getQuorumPreparedMillis() != Context.NEVER || state.requestMillis != Context.NEVER || codeRate.exceedsLimit(block.getHeader()))
+                    && isDue(overdueMillis)) {
+                state.isShortageReported = true;
+                codeRate.recordShortage(block.getHeader(), state.relays);
+            }
             long dueMillis = isWidelyHeld && state.askedHolders.isEmpty()
-                    ? Math.max(state.activeMillis, block.getRequiredMillis())
-                            + estimator.getHopMillis()
-                            + Context.TICK_MILLIS / 2
-                            + transferMillis / 8
-                    : (state.failedRoundCount == 0 ? activeMillis : state.activeMillis)
+                    ? overdueMillis
+                    : Math.max(state.failedRoundCount == 0 ? activeMillis : state.activeMillis, state.requestMillis)
                             + timeouts.getRetransmissionMillis()
                             + transferMillis * (state.failedRoundCount + 1) / 4;
-            if (dueMillis > now) {
-                if (isWidelyHeld && dueMillis < now + Context.TICK_MILLIS) {
-                    alarm.setNoLaterThan(dueMillis);
-                }
-            } else if (++state.failedRoundCount <= MAX_FAILED_ROUND_COUNT) {
-                state.activeMillis = now;
+            if (isDue(dueMillis) && ++state.failedRoundCount <= MAX_FAILED_ROUND_COUNT) {
+                state.requestMillis = context.getTimeMillis();
                 requestChunks(block, state, isWidelyHeld);
+            }
+        }
+    }
+
+    /**
+     * As the leader, gives the chunks of absent relays to other followers to relay. Sending them to every follower
+     * directly would take several times the leader's upload.
+     */
+    public void onReport(int sender, RelayReport report) {
+        codeRate.onReport(sender, report);
+        if (report.absentRelays().isEmpty() || votes.getLeader() != context.self) {
+            return;
+        }
+        MemberSet absent = codeRate.findAbsentRelays();
+        MemberSet relays = context.others.subtract(absent);
+        for (PendingBlock block : tree.getBlocks()) {
+            ChunkState state = chunkStates.get(block);
+            if (state.sentChunks.size() != context.others.size() || block.isCommitted()) {
+                continue;
+            }
+            int neededCount = block.getHeader().payload().dataChunkCount() - codeRate.computeMaxCount(relays.size());
+            for (int member : absent.subtract(state.replacedRelays)) {
+                int[] candidates = relays.intersect(peers.getUsable()).subtract(state.substitutes).toArray();
+                if (state.substitutes.size() >= neededCount || candidates.length == 0) {
+                    break;
+                }
+                int substitute = candidates[context.random.nextInt(candidates.length)];
+                state.replacedRelays = state.replacedRelays.with(member);
+                state.substitutes = state.substitutes.with(substitute);
+                context.send(substitute, state.sentChunks.get(ChunkSet.getChunkIndex(member, context.self)));
             }
         }
     }
@@ -126,10 +160,6 @@ public final class ChunkRepairer {
                     state.sentChunks.get(
                             state.sentChunks.size() == 1 ? 0 : ChunkSet.getChunkIndex(sender, context.self)));
         }
-        state.requesters = state.requesters.with(sender);
-        if (state.requesters.size() > context.getCommittee().getFaultLimit()) {
-            redundancy.recordChunkShortage();
-        }
     }
 
     private void requestChunks(PendingBlock block, ChunkState state, boolean isWidelyHeld) {
@@ -148,14 +178,43 @@ public final class ChunkRepairer {
             // Faulty peers can claim to hold a block and not answer, so the second request goes to its leader.
             MemberSet holders = (state.askedHolders.size() == 1 && !block.isCommitted()
                             ? MemberSet.EMPTY
-                            : block.getHolders())
+                            : findHolders(block))
                     .intersect(usable)
                     .subtract(state.askedHolders);
-            int holder = holders.isEmpty() ? leader : holders.toArray()[context.random.nextInt(holders.size())];
+            int holder = holders.isEmpty() ? leader : selectHolder(holders, findRelayingHolders(block));
             state.askedHolders = state.askedHolders.with(holder);
             context.send(
                     holder, new ChunkRequest(block.getHeight(), block.getKey().hash(), chunks.selectMissingIndexes()));
         }
+    }
+
+    /** Returns whether {@code dueMillis} has come, and otherwise wakes this node then if no tick will. */
+    private boolean isDue(long dueMillis) {
+        long now = context.getTimeMillis();
+        if (dueMillis > now && dueMillis < now + Context.TICK_MILLIS) {
+            alarm.setNoLaterThan(dueMillis);
+        }
+        return dueMillis <= now;
+    }
+
+    /** A node that lost the chunks of a committed block has probably lost its votes too. */
+    private MemberSet findHolders(PendingBlock block) {
+        return block.isCommitted()
+                ? block.getHolders().union(peers.select(peer -> peer.committedHeight >= block.getHeight()))
+                : block.getHolders();
+    }
+
+    /** A follower that has withheld its chunk is likely to withhold a repair too. */
+    private MemberSet findRelayingHolders(PendingBlock block) {
+        return findHolders(block).intersect(chunkStates.get(block).relays).without(block.getHeader().leader());
+    }
+
+    /** Returns the nearer of two random holders, which spreads the requests. */
+    private int selectHolder(MemberSet holders, MemberSet preferred) {
+        int[] candidates = (holders.intersect(preferred).isEmpty() ? holders : holders.intersect(preferred)).toArray();
+        int first = candidates[context.random.nextInt(candidates.length)];
+        int second = candidates[context.random.nextInt(candidates.length)];
+        return estimator.getRoundTripMillis(first) <= estimator.getRoundTripMillis(second) ? first : second;
     }
 
     private void serveCommitted(int sender, ChunkRequest request) {

@@ -15,8 +15,11 @@ public final class ChunkState {
     /** At the leader all chunks, by index; at a follower the one that it relayed. */
     List<Chunk> sentChunks = List.of();
 
-    /** When a new chunk last arrived, or this node last asked for some. */
+    /** When a new chunk last arrived. */
     long activeMillis;
+
+    /** When this node last asked for chunks. */
+    long requestMillis = Context.NEVER;
 
     /** The rounds of requests since a new chunk last arrived. */
     int failedRoundCount;
@@ -24,8 +27,16 @@ public final class ChunkState {
     /** The holders that were asked for data chunks. */
     MemberSet askedHolders = MemberSet.EMPTY;
 
-    /** The peers that have asked this node for chunks of the block. */
-    MemberSet requesters = MemberSet.EMPTY;
+    /** The peers whose chunks arrived before the block was overdue. */
+    MemberSet relays = MemberSet.EMPTY;
+
+    boolean isShortageReported;
+
+    /** At the leader, the absent relays whose chunks were sent to substitutes. */
+    MemberSet replacedRelays = MemberSet.EMPTY;
+
+    /** The followers that relay a second chunk. A follower knows this only of itself. */
+    MemberSet substitutes = MemberSet.EMPTY;
 
     /** The peers that were answered since {@link #answeredMillis}. */
     MemberSet answeredPeers = MemberSet.EMPTY;

@@ -1,5 +1,6 @@
 package org.balvane.auditlog.consensus.dissemination;
 
+import org.balvane.auditlog.consensus.message.RelayReport;
 import java.util.List;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -81,7 +82,7 @@ public final class LeaderCodedDissemination implements Dissemination {
 
     private final Context context;
     private final Uplink uplink;
-    private final RedundancyPolicy redundancy;
+    private final CodeRatePolicy codeRate;
     private final BlockTable<ChunkState> chunkStates;
     private final BlockReceiver receiver;
     private final ChunkRepairer repairer;
@@ -90,14 +91,14 @@ public final class LeaderCodedDissemination implements Dissemination {
     public LeaderCodedDissemination(
             Context context,
             Uplink uplink,
-            RedundancyPolicy redundancy,
+            CodeRatePolicy codeRate,
             BlockTable<ChunkState> chunkStates,
             BlockReceiver receiver,
             ChunkRepairer repairer,
             EarlyBlocks earlyBlocks) {
         this.context = context;
         this.uplink = uplink;
-        this.redundancy = redundancy;
+        this.codeRate = codeRate;
         this.chunkStates = chunkStates;
         this.receiver = receiver;
         this.repairer = repairer;
@@ -108,7 +109,8 @@ public final class LeaderCodedDissemination implements Dissemination {
     public Function<Bytes, Encoding> createEncoder(LedgerState parent, Leadership leadership) {
         Tuning tuning = context.config.tuning();
         boolean isWhole = tuning.sendWholeBlocks() || parent.getHeader().height() < leadership.startHeight();
-        int dataChunkCount = redundancy.getDataChunkCount(parent.getHeader().isTermStart());
+        // The block after a term start has a deadline, so it does not rely on peers that only seem current.
+        int dataChunkCount = parent.getHeader().isTermStart() ? codeRate.getMinCount() : codeRate.getDataChunkCount();
         long maxUncodedBytes = Math.min(
                 tuning.maxUncodedFanOutBytes(),
                 Math.max((long) Message.PACKET_BYTES * context.others.size(), uplink.getRate() * Uplink.BURST_MILLIS));
@@ -123,7 +125,7 @@ public final class LeaderCodedDissemination implements Dissemination {
         long chunkBytes = Math.max(
                 uplink.getQuorumRate(), Math.min(uplink.getQuorumRate() * Uplink.BURST_MILLIS, EFFICIENT_CHUNK_BYTES));
         chunkBytes = Math.max(chunkBytes, uplink.getRate() * uplink.getProbeMillis() / context.others.size());
-        return redundancy.getDataChunkCount(false) * Math.clamp(chunkBytes, Message.PACKET_BYTES, MAX_CHUNK_BYTES);
+        return codeRate.getDataChunkCount() * Math.clamp(chunkBytes, Message.PACKET_BYTES, MAX_CHUNK_BYTES);
     }
 
     @Override
@@ -143,6 +145,7 @@ public final class LeaderCodedDissemination implements Dissemination {
                 earlyBlocks.onProposal(sender, proposal);
                 context.markChanged();
             }
+            case RelayReport report -> repairer.onReport(sender, report);
             case ChunkRequest request -> repairer.onRequest(sender, request);
             case ChunkReply reply -> receiver.onChunkReply(sender, reply);
         }
@@ -157,5 +160,6 @@ public final class LeaderCodedDissemination implements Dissemination {
     public void advance() {
         earlyBlocks.advance();
         repairer.advance();
+        codeRate.advance();
     }
 }

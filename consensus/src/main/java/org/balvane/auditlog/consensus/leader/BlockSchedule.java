@@ -108,7 +108,7 @@ public final class BlockSchedule {
                 : Math.min(getMaxBlockBytes(), window.getPacingRate() * getIntervalMillis(tip.getHeader(), 0));
     }
 
-    private long getMaxBlockBytes() {
+    long getMaxBlockBytes() {
         return Math.min(
                 Math.min(
                         window.getLimitBytes() / (MIN_WINDOW_BLOCK_COUNT - 1),

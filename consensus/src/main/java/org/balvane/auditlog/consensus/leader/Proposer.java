@@ -75,6 +75,11 @@ public final class Proposer {
                 && context.canVote();
     }
 
+    /** Returns whether more bundle bytes wait than one block may carry. */
+    public boolean hasBacklog() {
+        return pool.getQueuedBytes() > schedule.getMaxBlockBytes();
+    }
+
     public boolean requestHandover(Handover cause) {
         if (isLeader() && !isResigning()) {
             requestedHandover = cause;

@@ -166,6 +166,11 @@ public final class ProgressTracker {
         return computeLagMillis(votes.getVotedHeight(member));
     }
 
+    /** Returns the current peers whose votes, and not only their claims, keep up with the checkpoints. */
+    public MemberSet getVoters() {
+        return getPeers(PeerState.CURRENT).intersect(MemberSet.select(heardMillis.length, member -> classify(votes.getVotedHeight(member)) == PeerState.CURRENT));
+    }
+
     public boolean isReachable(int member) {
         return !isDisconnected[member] && heardMillis[member] >= clock.getAsLong() - SILENCE_MILLIS;
     }

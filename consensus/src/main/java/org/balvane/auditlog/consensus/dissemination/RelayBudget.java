@@ -1,0 +1,54 @@
+package org.balvane.auditlog.consensus.dissemination;
+
+import java.util.List;
+import org.balvane.auditlog.consensus.progress.ProgressTracker;
+import org.balvane.auditlog.consensus.runtime.Context;
+import org.balvane.auditlog.consensus.runtime.SlidingSum;
+import org.balvane.auditlog.format.Block;
+import org.balvane.auditlog.format.BlockHeader;
+import org.balvane.auditlog.format.Bundle;
+import org.balvane.auditlog.format.MemberSet;
+
+/**
+ * Equalizes the uplinks: a node relays fewer copies of its chunk by the bytes that it forwards to the leader. The
+ * members' shares of the log add up to one, so a recipient loses at most about one chunk of a block on average.
+ */
+public final class RelayBudget {
+    private final Context context;
+    private final SlidingSum ownBytes = new SlidingSum();
+    private final SlidingSum totalBytes = new SlidingSum();
+    private double ownShare;
+
+    public RelayBudget(Context context) {
+        this.context = context;
+    }
+
+    public void onCheckpoint(List<Block> blocks) {
+        long now = context.getTimeMillis();
+        for (Block block : blocks) {
+            totalBytes.add(now, block.header().payload().length());
+            ownBytes.add(
+                    now,
+                    block.payload().bundles().stream()
+                            .filter(bundle -> bundle.getProducer().member() == context.self)
+                            .mapToLong(Bundle::getEncodedLength)
+                            .sum());
+        }
+        long startMillis = now - ProgressTracker.SILENCE_MILLIS;
+        ownShare = (double) ownBytes.getSince(startMillis) / (double) Math.max(1, totalBytes.getSince(startMillis));
+    }
+
+    /** Returns the {@code followers} that get this node's chunk of the block of {@code header}. */
+    MemberSet selectRecipients(MemberSet followers, BlockHeader header) {
+        int dataChunkCount = header.payload().dataChunkCount();
+        // A small shard has no chunk to spare, and a k below the quorum shows that relays are failing.
+        if (context.getStragglerLimit() == 0 || dataChunkCount < context.getQuorum()) {
+            return followers;
+        }
+        MemberSet recipients = followers;
+        for (long count = Math.round(ownShare * dataChunkCount); count > 0 && !recipients.isEmpty(); count--) {
+            recipients = recipients.without(recipients.toArray()[context.random.nextInt(recipients.size())]);
+        }
+        return recipients;
+    }
+}
