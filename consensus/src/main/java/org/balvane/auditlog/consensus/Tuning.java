@@ -6,8 +6,8 @@ import org.balvane.auditlog.format.FormatException;
  * Settings that affect only speed. Nodes of one shard need not agree on them.
  *
  * @param blockIntervalMillis the shortest time between blocks; 0 derives it from the member count
- * @param dataChunkPercent the share of the live followers whose chunks rebuild a payload. More saves bandwidth and
- *     waits for slower peers
+ * @param dataChunkPercent the share of the current followers whose chunks rebuild a payload. More saves bandwidth and
+ *     waits for slower peers. Overdue blocks lower it, and saturated processors raise it
  * @param sendWholeBlocks makes the leader send every block uncoded. It saves one hop, and is off because the leader then
  *     sends n - 1 bytes per entry byte; turn it on only to compare (journal/dissemination.md)
  * @param maxUncodedFanOutBytes a block is sent whole if all its copies together are this small, which saves all relay
@@ -22,7 +22,7 @@ public record Tuning(
         int maxUncodedFanOutBytes,
         int snapshotLagBlocks,
         boolean preferCentralLeader) {
-    public static final Tuning DEFAULT = new Tuning(0, 64, false, 128 * 1024, 10_000, true);
+    public static final Tuning DEFAULT = new Tuning(0, 75, false, 128 * 1024, 10_000, true);
 
     public Tuning {
         FormatException.checkRange("blockIntervalMillis", blockIntervalMillis, 0, 250);

@@ -111,9 +111,10 @@ public final class LeaderCodedDissemination implements Dissemination {
         boolean isWhole = tuning.sendWholeBlocks() || parent.getHeader().height() < leadership.startHeight();
         // The block after a term start has a deadline, so it does not rely on peers that only seem current.
         int dataChunkCount = parent.getHeader().isTermStart() ? codeRate.getMinCount() : codeRate.getDataChunkCount();
+        // A whole block takes as long on the slowest link of the quorum as k coded ones.
         long maxUncodedBytes = Math.min(
                 tuning.maxUncodedFanOutBytes(),
-                Math.max((long) Message.PACKET_BYTES * context.others.size(), uplink.getRate() * Uplink.BURST_MILLIS));
+                Math.max((long) Message.PACKET_BYTES * context.others.size(), uplink.getQuorumRate() * Uplink.BURST_MILLIS));
         return payload -> new CodedPayload(
                 payload,
                 isWhole || (long) payload.length() * context.others.size() <= maxUncodedBytes ? 0 : dataChunkCount);

@@ -111,7 +111,8 @@ public final class HandoverPolicy {
         slowDiskMillis = isSlowerThanMost(writeAgeMillis) ? slowDiskMillis + Context.TICK_MILLIS : 0;
         slowLinkMillis = isLinkSlow() ? slowLinkMillis + Context.TICK_MILLIS : 0;
         degraded.update(isSlowerThanMost(estimator.computeOwnHopMillis(context.getWorkMillis()))
-                || uplink.isNarrow()
+                // Under a light load only the leader's bursts find the limit of equal links.
+                || (uplink.isNarrow() && proposer.hasBacklog())
                 || isPartlyCutOff());
         // Every node writes the same bytes, so leading does not slow a disk, and that cause needs no backoff.
         boolean isDiskFailing = slowDiskMillis > Context.TICK_MILLIS
