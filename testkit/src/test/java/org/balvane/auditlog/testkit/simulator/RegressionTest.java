@@ -228,13 +228,15 @@ class RegressionTest {
     void deposedLiarLeavesNoStretchedTimeoutsToItsAccomplices() {
         Scenario scenario = Scenario.startWithLiars(45, 1);
         scenario.shard.setLies(Set.of(Lie.INFLATE_TIMEOUTS));
-        scenario.assertStableFor(4000);
+        // The first liar leads for as long as it can.
+        int follower = scenario.getFollower();
+        scenario.waitUntil(() -> scenario.getStatus(follower).term() > 1);
 
         scenario.shard.setLies(Set.of(Lie.STALL_AFTER_ELECTION));
 
         long outageMillis = scenario.waitUntil(() -> !scenario.settings.liars.contains(scenario.shard.getLeader()));
         Scenario.printMeasurement("14 liars in a row, the first inflates timeouts, ms", outageMillis);
-        assertThat(outageMillis).isLessThan(15_000);
+        assertThat(outageMillis).isLessThan(10_000);
     }
 
     @Test
