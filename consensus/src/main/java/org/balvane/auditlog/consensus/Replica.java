@@ -1,8 +1,5 @@
 package org.balvane.auditlog.consensus;
 
-import org.balvane.auditlog.consensus.dissemination.VoteParityPolicy;
-import org.balvane.auditlog.consensus.dissemination.RelayBudget;
-import org.balvane.auditlog.consensus.dissemination.CodeRatePolicy;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -11,9 +8,12 @@ import org.balvane.auditlog.consensus.congestion.Uplink;
 import org.balvane.auditlog.consensus.dissemination.BlockReceiver;
 import org.balvane.auditlog.consensus.dissemination.ChunkRepairer;
 import org.balvane.auditlog.consensus.dissemination.ChunkState;
+import org.balvane.auditlog.consensus.dissemination.CodeRatePolicy;
 import org.balvane.auditlog.consensus.dissemination.Dissemination;
 import org.balvane.auditlog.consensus.dissemination.EarlyBlocks;
 import org.balvane.auditlog.consensus.dissemination.LeaderCodedDissemination;
+import org.balvane.auditlog.consensus.dissemination.RelayBudget;
+import org.balvane.auditlog.consensus.dissemination.VoteParityPolicy;
 import org.balvane.auditlog.consensus.leader.BlockSchedule;
 import org.balvane.auditlog.consensus.leader.Proposer;
 import org.balvane.auditlog.consensus.mempool.BundlePool;
@@ -198,13 +198,25 @@ public final class Replica {
         CodeRatePolicy codeRate = new CodeRatePolicy(context, progress, estimator, uplink);
         relayBudget = new RelayBudget(context);
         receiver = new BlockReceiver(
-                context, progress, uplink, peers, chunkStates, tree, votes, head, headers, validator, status, codeRate, relayBudget);
+                context,
+                progress,
+                uplink,
+                peers,
+                chunkStates,
+                tree,
+                votes,
+                head,
+                headers,
+                validator,
+                status,
+                codeRate,
+                relayBudget);
         tree.addObserver(receiver);
         voteParity = new VoteParityPolicy(context, uplink::isSaturated);
         dissemination = new LeaderCodedDissemination(
                 context,
                 uplink,
-codeRate,
+                codeRate,
                 chunkStates,
                 receiver,
                 new ChunkRepairer(context, peers, tree, votes, estimator, timeouts, codeRate, chunkStates),

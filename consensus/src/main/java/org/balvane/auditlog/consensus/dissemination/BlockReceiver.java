@@ -62,7 +62,9 @@ public final class BlockReceiver implements BlockTree.Observer {
             CertifiedHead head,
             HeaderRegistry headers,
             BlockValidator validator,
-            StatusExchange status, CodeRatePolicy codeRate, RelayBudget relayBudget) {
+            StatusExchange status,
+            CodeRatePolicy codeRate,
+            RelayBudget relayBudget) {
         this.context = context;
         this.progress = progress;
         this.uplink = uplink;
@@ -86,7 +88,8 @@ public final class BlockReceiver implements BlockTree.Observer {
         BlockHeader header = chunk.header().header();
         boolean isFromLeader = sender == header.leader();
         ChunkSet.Piece piece = new ChunkSet.Piece(sender, chunk.index(), chunk.data(), chunk.proof());
-        boolean isSubstituted = chunk.index() != ChunkSet.getChunkIndex(isFromLeader ? context.self : sender, header.leader());
+        boolean isSubstituted =
+                chunk.index() != ChunkSet.getChunkIndex(isFromLeader ? context.self : sender, header.leader());
         if (isSubstituted && !isSubstituteUseful(registration, chunk.index(), isFromLeader)) {
             return;
         }
@@ -106,7 +109,7 @@ public final class BlockReceiver implements BlockTree.Observer {
         } else if (isFromLeader && !registration.relayed) {
             registration.relayed = true;
             Chunk relayed = new Chunk(registration.signedHeader, chunk.index(), chunk.proof(), chunk.data());
-                        context.send(relayBudget.selectRecipients(getFollowersWithout(header), header), relayed);
+            context.send(relayBudget.selectRecipients(getFollowersWithout(header), header), relayed);
             if (block != null) {
                 chunkStates.get(block).sentChunks = List.of(relayed);
             }
@@ -213,7 +216,8 @@ public final class BlockReceiver implements BlockTree.Observer {
         }
         ChunkState state = chunkStates.get(block);
         return isFromLeader
-                ? state.substitutes.isEmpty() && registration.signedHeader.header().payload().dataChunkCount() > codeRate.getMinCount()
+                ? state.substitutes.isEmpty()
+                        && registration.signedHeader.header().payload().dataChunkCount() > codeRate.getMinCount()
                 : state.chunks != null && !state.chunks.contains(index);
     }
 

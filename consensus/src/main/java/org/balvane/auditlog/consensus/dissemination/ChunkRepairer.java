@@ -1,10 +1,10 @@
 package org.balvane.auditlog.consensus.dissemination;
 
-import org.balvane.auditlog.consensus.message.RelayReport;
 import java.util.Objects;
 import org.balvane.auditlog.consensus.congestion.DeliveryWindow;
 import org.balvane.auditlog.consensus.message.ChunkReply;
 import org.balvane.auditlog.consensus.message.ChunkRequest;
+import org.balvane.auditlog.consensus.message.RelayReport;
 import org.balvane.auditlog.consensus.pacemaker.Timeouts;
 import org.balvane.auditlog.consensus.progress.NetworkEstimator;
 import org.balvane.auditlog.consensus.progress.Peers;
@@ -79,7 +79,8 @@ public final class ChunkRepairer {
             }
             ChunkState state = chunkStates.get(block);
             activeMillis = Math.max(activeMillis, state.activeMillis);
-            boolean isWidelyHeld = findHolders(block).size() > context.getCommittee().getFaultLimit()
+            boolean isWidelyHeld = findHolders(block).size()
+                            > context.getCommittee().getFaultLimit()
                     && (block.isCommitted() || !findRelayingHolders(block).isEmpty());
             long transferMillis = timeouts.getTransferMillis(block.getPayloadLength());
             long overdueMillis = Math.max(isWidelyHeld ? state.activeMillis : activeMillis, block.getRequiredMillis())
@@ -88,7 +89,9 @@ public final class ChunkRepairer {
                     + transferMillis / 8;
             // A relay sends its chunk before it votes, so after a quorum's votes few more chunks will come.
             if (!state.isShortageReported
-                    && (block.getQuorumPreparedMillis() != Context.NEVER || state.requestMillis != Context.NEVER || codeRate.exceedsLimit(block.getHeader()))
+                    && (block.getQuorumPreparedMillis() != Context.NEVER
+                            || state.requestMillis != Context.NEVER
+                            || codeRate.exceedsLimit(block.getHeader()))
                     && isDue(overdueMillis)) {
                 state.isShortageReported = true;
                 codeRate.recordShortage(block.getHeader(), state.relays);
@@ -123,7 +126,9 @@ public final class ChunkRepairer {
             }
             int neededCount = block.getHeader().payload().dataChunkCount() - codeRate.computeMaxCount(relays.size());
             for (int member : absent.subtract(state.replacedRelays)) {
-                int[] candidates = relays.intersect(peers.getUsable()).subtract(state.substitutes).toArray();
+                int[] candidates = relays.intersect(peers.getUsable())
+                        .subtract(state.substitutes)
+                        .toArray();
                 if (state.substitutes.size() >= neededCount || candidates.length == 0) {
                     break;
                 }
@@ -206,7 +211,9 @@ public final class ChunkRepairer {
 
     /** A follower that has withheld its chunk is likely to withhold a repair too. */
     private MemberSet findRelayingHolders(PendingBlock block) {
-        return findHolders(block).intersect(chunkStates.get(block).relays).without(block.getHeader().leader());
+        return findHolders(block)
+                .intersect(chunkStates.get(block).relays)
+                .without(block.getHeader().leader());
     }
 
     /** Returns the nearer of two random holders, which spreads the requests. */

@@ -1,12 +1,11 @@
 package org.balvane.auditlog.consensus.dissemination;
 
-import org.balvane.auditlog.consensus.progress.NetworkEstimator;
-import org.balvane.auditlog.consensus.congestion.Uplink;
-import java.util.TreeMap;
-import java.util.Map;
 import java.util.Arrays;
-import java.util.function.BooleanSupplier;
+import java.util.Map;
+import java.util.TreeMap;
+import org.balvane.auditlog.consensus.congestion.Uplink;
 import org.balvane.auditlog.consensus.message.RelayReport;
+import org.balvane.auditlog.consensus.progress.NetworkEstimator;
 import org.balvane.auditlog.consensus.progress.PeerState;
 import org.balvane.auditlog.consensus.progress.ProgressTracker;
 import org.balvane.auditlog.consensus.runtime.Context;
@@ -77,7 +76,8 @@ public final class CodeRatePolicy {
         return MemberSet.select(
                         context.getCommittee().getMemberCount(),
                         member -> reportsByPeer.values().stream()
-                                        .filter(received -> received.report().absentRelays().contains(member))
+                                        .filter(received ->
+                                                received.report().absentRelays().contains(member))
                                         .count()
                                 > context.getCommittee().getFaultLimit())
                 .without(context.self);
@@ -89,7 +89,9 @@ public final class CodeRatePolicy {
             return;
         }
         reportMillis = context.getTimeMillis();
-        reportsByPeer.values().removeIf(received -> reportMillis - received.timeMillis() > 2 * ProgressTracker.SILENCE_MILLIS);
+        reportsByPeer
+                .values()
+                .removeIf(received -> reportMillis - received.timeMillis() > 2 * ProgressTracker.SILENCE_MILLIS);
         if (ownLimit < computeMaxCount(context.others.size())) {
             ownLimit = Math.max(ownLimit, Math.ceilDiv(ownLimit + computeMaxCount(maxDeliveredCount), 2));
             context.broadcast(new RelayReport(ownLimit, MemberSet.EMPTY));

@@ -1,6 +1,5 @@
 package org.balvane.auditlog.consensus.dissemination;
 
-import org.balvane.auditlog.consensus.message.RelayReport;
 import java.util.List;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -12,6 +11,7 @@ import org.balvane.auditlog.consensus.message.ChunkRequest;
 import org.balvane.auditlog.consensus.message.DisseminationMessage;
 import org.balvane.auditlog.consensus.message.Message;
 import org.balvane.auditlog.consensus.message.Proposal;
+import org.balvane.auditlog.consensus.message.RelayReport;
 import org.balvane.auditlog.consensus.runtime.Context;
 import org.balvane.auditlog.consensus.safety.BlockTable;
 import org.balvane.auditlog.consensus.safety.PendingBlock;
@@ -114,7 +114,9 @@ public final class LeaderCodedDissemination implements Dissemination {
         // A whole block takes as long on the slowest link of the quorum as k coded ones.
         long maxUncodedBytes = Math.min(
                 tuning.maxUncodedFanOutBytes(),
-                Math.max((long) Message.PACKET_BYTES * context.others.size(), uplink.getQuorumRate() * Uplink.BURST_MILLIS));
+                Math.max(
+                        (long) Message.PACKET_BYTES * context.others.size(),
+                        uplink.getQuorumRate() * Uplink.BURST_MILLIS));
         return payload -> new CodedPayload(
                 payload,
                 isWhole || (long) payload.length() * context.others.size() <= maxUncodedBytes ? 0 : dataChunkCount);

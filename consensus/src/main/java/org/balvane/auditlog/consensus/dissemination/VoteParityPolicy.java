@@ -1,12 +1,8 @@
 package org.balvane.auditlog.consensus.dissemination;
 
 import java.util.function.BooleanSupplier;
-import org.balvane.auditlog.consensus.progress.NetworkEstimator;
-import org.balvane.auditlog.consensus.progress.PeerState;
-import org.balvane.auditlog.consensus.progress.ProgressTracker;
 import org.balvane.auditlog.consensus.runtime.Context;
 import org.balvane.auditlog.consensus.safety.PendingBlock;
-import org.balvane.auditlog.format.MemberSet;
 
 /**
  * Decides whether votes get parity. Faulty peers can seem current and yet send no votes, which leaves the honest quorum

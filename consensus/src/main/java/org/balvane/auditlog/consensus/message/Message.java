@@ -72,7 +72,7 @@ public sealed interface Message extends Encodable
             .register(29, EarlyPrepare.class, EarlyPrepare::readFrom)
             .register(30, Heartbeat.class, Heartbeat::readFrom)
             .register(50, RelayReport.class, RelayReport::readFrom)
-.register(31, ChunkRequest.class, ChunkRequest::readFrom);
+            .register(31, ChunkRequest.class, ChunkRequest::readFrom);
 
     int PACKET_BYTES = 1500;
 

@@ -168,7 +168,9 @@ public final class ProgressTracker {
 
     /** Returns the current peers whose votes, and not only their claims, keep up with the checkpoints. */
     public MemberSet getVoters() {
-        return getPeers(PeerState.CURRENT).intersect(MemberSet.select(heardMillis.length, member -> classify(votes.getVotedHeight(member)) == PeerState.CURRENT));
+        return getPeers(PeerState.CURRENT)
+                .intersect(MemberSet.select(
+                        heardMillis.length, member -> classify(votes.getVotedHeight(member)) == PeerState.CURRENT));
     }
 
     public boolean isReachable(int member) {

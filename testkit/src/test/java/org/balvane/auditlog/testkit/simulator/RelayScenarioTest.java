@@ -41,8 +41,8 @@ final class RelayScenarioTest {
 
     @Test
     void substitutesDeliverTheBlocksInFlightWhenRelaysCrash() {
-        List<Long> latenciesMillis = Scenario.recordLatencies(
-                List.of(scenario.shard.getWorkload().addProducer(home, 10)));
+        List<Long> latenciesMillis =
+                Scenario.recordLatencies(List.of(scenario.shard.getWorkload().addProducer(home, 10)));
         scenario.network.setFilter((_, _, message) -> !(message instanceof ChunkReply));
 
         faulty.forEach(scenario.shard::crash);
