@@ -26,3 +26,14 @@ so the honest members alone can finish in one more round.
 
 `RoundStateTest` explores every order of votes for four members, one of them faulty, two proposals and three rounds, and checks both properties in each state.
 It fails without the round check in `confirm`, if any quorum of endorsements releases a lock, and if none does.
+
+## Faults of the commands
+
+An independent check ran the documented commands on a cluster that had been upgraded from 0.2.0.
+
+| Fault | Fix |
+|---|---|
+| One truncated, rival or stale file among `endorsed/*.json` stopped the step. A file with a false signature under another member's number replaced that member's, and the error blamed the honest member | `VoteCollector` verifies each file, and names and ignores the unusable ones |
+| `--output mercy/admin.key` replaced the key, with exit code 0 | Only a proposal or a vote is replaced. Refusing every existing file would make an interrupted command unrepeatable |
+| The documented `--output endorsed/mercy.json` failed on the missing directory, after the vote was recorded | The directory is created first |
+| `--endorsements FILE PROPOSAL` took both files and reported a missing proposal | The endorsements contain the proposal, so it is optional |

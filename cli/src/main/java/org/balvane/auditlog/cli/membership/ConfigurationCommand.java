@@ -79,6 +79,7 @@ public final class ConfigurationCommand {
         ConfigurationChain chain = genesis.readChain();
         Configuration successor = changes.createSuccessor(chain);
         printChanges(chain, successor);
+        ProposalFile.prepareOutput(output);
         ProposalFile.write(output, new SignedConfiguration(successor, MemberSignatures.EMPTY));
     }
 
@@ -104,12 +105,22 @@ public final class ConfigurationCommand {
                                     + " member that confirmed another proposal before that round.")
                     @Nullable
                     List<Path> endorsementFiles,
-            @Parameters(paramLabel = "PROPOSAL") Path file)
+            @Parameters(arity = "0..1", paramLabel = "PROPOSAL", description = "Optional with --endorsements.")
+                    @Nullable
+                    Path file)
             throws IOException, VerificationException {
-        Configuration successor = ProposalFile.read(file).configuration();
-        SuccessorSigner signer = createSigner(options, successor);
         SuccessorVotes endorsements =
-                endorsementFiles == null ? null : VoteFile.merge(Phase.ENDORSEMENT, endorsementFiles);
+                endorsementFiles == null ? null : collectVotes(options, Phase.ENDORSEMENT, endorsementFiles);
+        Configuration successor;
+        if (file != null) {
+            successor = ProposalFile.read(file).configuration();
+            ProposalFile.checkHash(file, successor, options.hash);
+        } else if (endorsements != null) {
+            successor = endorsements.successor();
+        } else {
+            throw new FormatException("expected PROPOSAL or --endorsements");
+        }
+        SuccessorSigner signer = createSigner(options, successor);
         VoteFile.write(options.output, signer.endorseSuccessor(successor, round, endorsements));
         printLine("endorsed in round " + round + " as member " + signer.getMemberNumber());
     }
@@ -120,7 +131,7 @@ public final class ConfigurationCommand {
             @Parameters(arity = "1..*", paramLabel = "ENDORSED", description = "The outputs of endorse.")
                     List<Path> files)
             throws IOException, VerificationException {
-        SuccessorVotes endorsements = VoteFile.merge(Phase.ENDORSEMENT, files);
+        SuccessorVotes endorsements = collectVotes(options, Phase.ENDORSEMENT, files);
         SuccessorSigner signer = createSigner(options, endorsements.successor());
         VoteFile.write(options.output, signer.confirmSuccessor(endorsements));
         printLine("confirmed in round " + endorsements.round() + " as member " + signer.getMemberNumber());
@@ -132,7 +143,7 @@ public final class ConfigurationCommand {
             @Parameters(arity = "1..*", paramLabel = "CONFIRMED", description = "The outputs of confirm.")
                     List<Path> files)
             throws IOException, VerificationException {
-        SuccessorVotes confirmations = VoteFile.merge(Phase.CONFIRMATION, files);
+        SuccessorVotes confirmations = collectVotes(options, Phase.CONFIRMATION, files);
         SuccessorSigner signer = createSigner(options, confirmations.successor());
         ProposalFile.write(options.output, signer.signSuccessor(confirmations));
         printLine("signed as member " + signer.getMemberNumber());
@@ -146,8 +157,9 @@ public final class ConfigurationCommand {
             @Mixin ClientMixin clientOptions,
             @Parameters(arity = "1..*", paramLabel = "SIGNED", description = "The outputs of sign.") List<Path> files)
             throws IOException, VerificationException, InterruptedException, TimeoutException {
-        SignedConfiguration successor = ProposalFile.merge(files);
-        ConfigurationChain chain = genesis.readChain().extendAll(List.of(successor));
+        ConfigurationChain known = genesis.readChain();
+        SignedConfiguration successor = new VoteCollector(known, this::printWarning).collectSignatures(files);
+        ConfigurationChain chain = known.extendAll(List.of(successor));
         try (AuditLogClient client = clientOptions.openClient()) {
             checkSameCluster(chain, client);
             Instant deadline = Instant.now().plus(clientOptions.getTimeout(ClientOptions.DEFAULT.timeout()));
@@ -170,15 +182,19 @@ public final class ConfigurationCommand {
         GenesisFile.writeSuccessors(genesis.getFile(), chain);
     }
 
-    /** Prints the changes of {@code successor}, and checks that it has the agreed hash. */
+    private SuccessorVotes collectVotes(VoteOptions options, Phase phase, List<Path> files)
+            throws IOException, VerificationException {
+        return new VoteCollector(options.genesis.readChain(), this::printWarning)
+                .collectVotes(phase, options.hash, files);
+    }
+
+    /** Prints the changes of {@code successor}, and checks the output file before any vote is recorded. */
     private SuccessorSigner createSigner(VoteOptions options, Configuration successor) throws IOException {
         ConfigurationChain chain = options.genesis.readChain();
         printChanges(chain, successor);
-        if (!successor.computeHash().toString().equalsIgnoreCase(options.hash)) {
-            throw new FormatException(
-                    "the proposal's hash " + successor.computeHash() + " differs from --hash " + options.hash);
-        }
-        return new SuccessorSigner(chain, options.member);
+        SuccessorSigner signer = new SuccessorSigner(chain, options.member);
+        ProposalFile.prepareOutput(options.output);
+        return signer;
     }
 
     private void printChanges(ConfigurationChain chain, Configuration successor) {
@@ -198,6 +214,10 @@ public final class ConfigurationCommand {
         if (!chain.getGenesisHash().equals(client.getConfigurations().getGenesisHash())) {
             throw new FormatException("--genesis and --client belong to different clusters");
         }
+    }
+
+    private void printWarning(String message) {
+        spec.commandLine().getErr().println("auditlog: " + message);
     }
 
     private void printLine(String line) {

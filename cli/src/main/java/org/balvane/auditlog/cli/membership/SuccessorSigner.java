@@ -28,6 +28,8 @@ import org.jspecify.annotations.Nullable;
  * which only one successor can get.
  */
 final class SuccessorSigner {
+    static final String RECORD_DIRECTORY_NAME = "signed-successors";
+
     private final ConfigurationChain chain;
     private final int memberNumber;
     private final Signer adminKey;
@@ -45,21 +47,17 @@ final class SuccessorSigner {
                 .readAdminKeys()
                 .get(chain.getNewest().members().get(memberNumber).adminKey()));
         memberDirectory = member.getDirectory().path();
-        recordDirectory = memberDirectory.resolve("signed-successors");
+        recordDirectory = memberDirectory.resolve(RECORD_DIRECTORY_NAME);
     }
 
     int getMemberNumber() {
         return memberNumber;
     }
 
-    /** {@code endorsements} of an earlier round release a member that confirmed another successor before that round. */
+    /** {@code endorsements} must be for {@code successor}. Those of an earlier round release a member that confirmed another successor before that round. */
     SuccessorVotes endorseSuccessor(Configuration successor, int round, @Nullable SuccessorVotes endorsements)
             throws IOException, VerificationException {
         if (endorsements != null) {
-            if (!endorsements.successor().equals(successor)) {
-                throw new FormatException("--endorsements are for configuration "
-                        + endorsements.successor().computeHash() + "; expected " + successor.computeHash());
-            }
             endorsements.verifyQuorum(chain);
         }
         int certifiedRound = endorsements == null ? 0 : endorsements.round();

@@ -15,6 +15,7 @@ import org.balvane.auditlog.cli.Main;
 import org.balvane.auditlog.format.ConfigurationChain;
 import org.balvane.auditlog.format.VerificationException;
 import org.balvane.auditlog.format.json.GenesisFile;
+import org.junit.jupiter.api.Assertions;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -77,7 +78,7 @@ class RivalProposalsTest {
         assertThat(runVote(2, "endorse --round 3", first, List.of(first.file(), "--endorsements", round1), 1))
                 .contains("confirmed configuration " + second.hash() + " in round 2");
         assertThat(runVote(2, "endorse --round 3", first, List.of(first.file(), "--endorsements", round2), 1))
-                .contains("--endorsements are for configuration " + second.hash());
+                .contains(second.hash() + " differs from --hash " + first.hash());
         assertThat(runVote(
                         1, "endorse --round 3", second, List.of(second.file(), "--endorsements", round2.getFirst()), 0))
                 .contains("found 1 distinct signers");
@@ -120,10 +121,106 @@ class RivalProposalsTest {
         castVotes("endorse --round 1", first, List.of(first.file()), 0);
     }
 
+    @Test
+    void filesOfAFaultyMemberAreNamedAndIgnored() throws Exception {
+        List<Path> endorsements = castVotes("endorse --round 1", first, List.of(first.file()), 0, 1, 2);
+        Path own = castVotes("endorse --round 1", first, List.of(first.file()), 3).getFirst();
+        List<Path> faulty = new ArrayList<>(createInvalidCopies(own));
+        faulty.addAll(castVotes("endorse --round 2", first, List.of(first.file()), 3));
+        faulty.addAll(castVotes("endorse --round 3", second, List.of(second.file()), 3));
+
+        String output = runVote(0, "confirm", first, List.of(endorsements, faulty), 0);
+        assertThat(output).contains(faulty.stream().map(Path::toString).toList());
+        assertThat(runVote(2, "confirm", first, List.of(endorsements.subList(0, 2), faulty), 1))
+                .contains("found 2 distinct signers");
+
+        List<Path> confirmations = castVotes("confirm", first, List.of(faulty, endorsements), 0, 1, 2);
+        List<Path> signed = castVotes("sign", first, List.of(faulty, confirmations), 0, 1, 2);
+        List<Path> submitted = Stream.of(signed, createInvalidCopies(signed.getLast()), confirmations)
+                .flatMap(List::stream)
+                .toList();
+        List<String> warnings = new ArrayList<>();
+        ConfigurationChain known = GenesisFile.read(genesis);
+        assertThat(known.extend(new VoteCollector(known, warnings::add).collectSignatures(submitted))
+                        .getNewestHash())
+                .hasToString(first.hash());
+        assertThat(warnings).hasSize(submitted.size() - signed.size());
+    }
+
+    @Test
+    void theHighestRoundWithAQuorumCounts() {
+        List<Path> round1 = castVotes("endorse --round 1", first, List.of(first.file()), 0, 1, 2, 3);
+        List<Path> round2 = castVotes("endorse --round 2", first, List.of(first.file()), 0, 1, 2);
+
+        assertThat(runVote(0, "confirm", first, List.of(round1, round2), 0)).contains("confirmed in round 2");
+    }
+
+    @Test
+    void endorsementsMayPrecedeOrReplaceTheProposal() throws Exception {
+        List<Path> round1 = castVotes("endorse --round 1", first, List.of(first.file()), 0, 1, 2);
+
+        castVotes("endorse --round 2", first, List.of("--endorsements", round1, first.file()), 3);
+        assertIsSigned(first, castVotes("endorse --round 2", first, List.of("--endorsements", round1), 0, 1, 2), 0, 1, 2);
+        assertThat(runVote(2, "endorse", first, List.of(), 3)).contains("expected PROPOSAL or --endorsements");
+    }
+
+    @Test
+    void outputReplacesNoKeyOrRecord() throws IOException {
+        castVotes("confirm", first, castVotes("endorse", first, List.of(first.file()), 0, 1, 2), 0);
+
+        for (Path file : List.of(
+                getHome(0).resolve("admin.key"),
+                genesis,
+                getRecordFile(0, ".state.json"),
+                getRecordFile(0, ".round-1.json"))) {
+            String content = Files.readString(file);
+            assertThat(endorseFirstProposal(2, file, 3)).contains("--output " + file);
+            runCommand(2, "configuration", "propose", "--genesis", genesis, "--revoke", "1:7", "--output", file);
+            assertThat(file).hasContent(content);
+        }
+        assertThat(getRecordFile(3, ".state.json")).doesNotExist();
+    }
+
+    @Test
+    void outputDirectoryIsCreatedAndARepeatedVoteReplacesItsOutput() throws IOException {
+        Path output = directory.resolve("endorsed/m0.json");
+
+        endorseFirstProposal(0, output, 0);
+        String content = Files.readString(output);
+        endorseFirstProposal(0, output, 0);
+
+        assertThat(output).hasContent(content);
+    }
+
+    private String endorseFirstProposal(int expectedExitCode, Path output, int member) {
+        return runCommand(
+                expectedExitCode,
+                List.of("configuration", "endorse", "--genesis", genesis, "--directory", getHome(member)),
+                List.of("--hash", first.hash(), "--output", output, first.file()));
+    }
+
+    /** Returns copies of a file with one signature: truncated, of an unknown version, and under other member numbers. */
+    private List<Path> createInvalidCopies(Path file) throws IOException {
+        String content = Files.readString(file);
+        String signerPattern = "\"member\" : \\d+(,\\s+\"signature\")";
+        List<Path> copies = new ArrayList<>();
+        for (String changed : List.of(
+                content.substring(0, content.length() / 2),
+                content.replaceFirst("\"version\" : 1", "\"version\" : 9"),
+                content.replaceFirst(signerPattern, "\"member\" : 0$1"),
+                content.replaceFirst(signerPattern, "\"member\" : 50$1"),
+                content.replaceFirst(signerPattern, "\"member\" : -1$1"))) {
+            assertThat(changed).isNotEqualTo(content);
+            copies.add(Files.writeString(directory.resolve("output-" + ++outputCount), changed));
+        }
+        return copies;
+    }
+
     private void assertIsSigned(Proposal proposal, List<Path> endorsements, int... members)
             throws IOException, VerificationException {
         List<Path> signed = castVotes("sign", proposal, castVotes("confirm", proposal, endorsements, members), members);
-        ConfigurationChain chain = GenesisFile.read(genesis).extend(ProposalFile.merge(signed));
+        ConfigurationChain known = GenesisFile.read(genesis);
+        ConfigurationChain chain = known.extend(new VoteCollector(known, Assertions::fail).collectSignatures(signed));
         assertThat(chain.getNewestHash()).hasToString(proposal.hash());
     }
 
