@@ -70,3 +70,13 @@ What remains cannot be closed in bounded memory, since a signer can sign without
 - Neither half of the pair is committed, both arrive late, and the signer has displaced the first.
 
 A crash also loses a header that the node has not voted for: within a tick and a sync, or within a second if its payload seems to be arriving.
+
+## Offers that a flood postponed
+
+An independent check found that offers went first to the headers with the fewest offers. A signer that sent two fillers a second therefore postponed every repeated offer for ever, also
+of other signers' and senders' headers, and with it the node's own second comparison after it had fetched a missing block. One lost offer then meant no ban, far below the capacity.
+Offers now go to each group in turn, and within a group by due time. `lostOfferIsRepeatedWhileTheSignerKeepsSendingOtherHeaders` fails without this.
+
+`LateEvidenceFuzzTest` sends one of five kinds of conflicting header amid random restarts, snapshots, handovers and key rotations. 120 seeds passed before this change.
+
+Discarding the headers of terms that another member led would not close the remaining limit: a signer can use any skipped term, or any height above the end of its own term.

@@ -10,6 +10,7 @@ import java.util.NavigableSet;
 import java.util.SequencedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.balvane.auditlog.format.BlockHeader;
 import org.balvane.auditlog.format.Evidence;
@@ -60,7 +61,7 @@ final class ComparisonQueue {
     private final HeaderIndex index = new HeaderIndex();
     private final NavigableMap<BlockHeader, Entry> entriesBySlot = new TreeMap<>(HeaderIndex.SLOT_ORDER);
 
-    /** No group is empty. They are in the order of their turns to read. */
+    /** No group is empty. They are in the order of their turns to read or to offer. */
     private final SequencedMap<GroupKey, NavigableSet<HeldHeader>> groups = new LinkedHashMap<>();
 
     ComparisonQueue(int capacity) {
@@ -115,6 +116,25 @@ final class ComparisonQueue {
             if (group.getKey().cause == Cause.READ) {
                 groups.putLast(group.getKey(), group.getValue());
                 return entriesBySlot.get(group.getValue().first().getHeader());
+            }
+        }
+        return null;
+    }
+
+    /** Returns the header that has been due the longest, of each group that offers in turn. It stays queued. */
+    @Nullable
+    HeldHeader selectNextOffer(Predicate<HeldHeader> isDue) {
+        for (Map.Entry<GroupKey, NavigableSet<HeldHeader>> group : groups.entrySet()) {
+            Cause cause = group.getKey().cause;
+            HeldHeader next = cause == Cause.MISSING_BLOCK || cause == Cause.OTHER_HEADER
+                    ? group.getValue().stream()
+                            .filter(isDue)
+                            .min(HeldHeader.OFFER_ORDER)
+                            .orElse(null)
+                    : null;
+            if (next != null) {
+                groups.putLast(group.getKey(), group.getValue());
+                return next;
             }
         }
         return null;

@@ -1,10 +1,10 @@
 package org.balvane.auditlog.consensus.safety;
 
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.balvane.auditlog.consensus.message.HeaderOffer;
 import org.balvane.auditlog.consensus.runtime.Context;
@@ -38,12 +38,6 @@ public final class EquivocationDetector {
     /** Reads and writes are each outstanding for one part in this many of the time. */
     private static final int DISK_TIME_DIVISOR = 10;
 
-    private static final Comparator<HeldHeader> OFFER_ORDER = Comparator.<HeldHeader, Boolean>comparing(
-                    held -> !held.isProposed)
-            .thenComparingInt(held -> held.offerCount)
-            .thenComparing(held -> held.isComparedWithLog)
-            .thenComparingLong(held -> held.sequence);
-
     private final Context context;
     private final BlockTree tree;
     private final Convictions convictions;
@@ -53,6 +47,8 @@ public final class EquivocationDetector {
     private final HeaderWriter writer;
     private long nextSequence;
     private long nextOfferMillis = Context.NEVER;
+
+    private boolean wasLastOfferProposed;
 
     /** Whether a read, or the pause after it, is in progress. */
     private boolean isReading;
@@ -249,13 +245,7 @@ public final class EquivocationDetector {
     /** Each offer also starts or repeats the header's own comparison, because a missing block may have been fetched. */
     private void offerNextHeader() {
         long nowMillis = context.getTimeMillis();
-        Stream<HeldHeader> queuedHeaders = streamOnlyQueued()
-                .filter(entry -> entry.cause() == Cause.MISSING_BLOCK || entry.cause() == Cause.OTHER_HEADER)
-                .map(ComparisonQueue.Entry::held);
-        HeldHeader next = Stream.concat(proposed.streamHeaders(), queuedHeaders)
-                .filter(held -> held.nextOfferMillis <= nowMillis && isPassed(held.getHeader()))
-                .min(OFFER_ORDER)
-                .orElse(null);
+        HeldHeader next = selectNextOffer(held -> held.nextOfferMillis <= nowMillis && isPassed(held.getHeader()));
         if (next == null) {
             return;
         }
@@ -267,6 +257,17 @@ public final class EquivocationDetector {
             queue.remove(next.getHeader());
             applyVerdict(queued == null ? context.self : queued.sender(), next, terms.compareWithLog(next));
         }
+    }
+
+    /** Proposed and queued headers alternate, so neither kind delays the other by more than one offer. */
+    private @Nullable HeldHeader selectNextOffer(Predicate<HeldHeader> isDue) {
+        HeldHeader nextProposed =
+                proposed.streamHeaders().filter(isDue).min(HeldHeader.OFFER_ORDER).orElse(null);
+        HeldHeader nextQueued = nextProposed == null || wasLastOfferProposed
+                ? queue.selectNextOffer(isDue.and(held -> !proposed.isSlotOccupied(held.getHeader())))
+                : null;
+        wasLastOfferProposed = nextQueued == null && nextProposed != null;
+        return nextQueued == null ? nextProposed : nextQueued;
     }
 
     /** Earlier reads may have decided a waiting header, which then needs none. */

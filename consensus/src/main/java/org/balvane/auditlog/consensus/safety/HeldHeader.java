@@ -1,11 +1,15 @@
 package org.balvane.auditlog.consensus.safety;
 
-import org.balvane.auditlog.consensus.runtime.Context;
+import java.util.Comparator;
 import org.balvane.auditlog.format.BlockHeader;
 import org.balvane.auditlog.format.SignedHeader;
 
 /** An authentic header that is not known to be committed, and the progress of its comparison. */
 final class HeldHeader {
+    /** By due time, so that a stream of new headers cannot postpone a repeated offer without limit. */
+    static final Comparator<HeldHeader> OFFER_ORDER =
+            Comparator.<HeldHeader>comparingLong(held -> held.nextOfferMillis).thenComparingLong(held -> held.sequence);
+
     final SignedHeader signed;
     final BlockKey key;
 
@@ -25,7 +29,7 @@ final class HeldHeader {
 
     boolean isComparedWithLog;
     int offerCount;
-    long nextOfferMillis = Context.NEVER;
+    long nextOfferMillis;
 
     /** The blocks read since its search began or last met a missing block. */
     int readCount;
@@ -39,6 +43,7 @@ final class HeldHeader {
         this.isProposed = isProposed;
         this.sequence = sequence;
         this.arrivalMillis = arrivalMillis;
+        nextOfferMillis = arrivalMillis;
     }
 
     BlockHeader getHeader() {

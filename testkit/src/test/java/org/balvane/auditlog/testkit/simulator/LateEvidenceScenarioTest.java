@@ -220,6 +220,44 @@ class LateEvidenceScenarioTest {
         assertLiarIsBanned();
     }
 
+    /** The witness lacks the committed block, so only a repeated offer brings the two headers together. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void lostOfferIsRepeatedWhileTheSignerKeepsSendingOtherHeaders(boolean isRelayed) {
+        scenario.network.isolate(MemberSet.of(witness));
+        waitForLongDistance();
+        BlockHeader root = scenario.shard.getNewestHeader();
+        BlockHeader fork = forkHeader(root, 0);
+        scenario.simulation.rotateKeys(MemberSet.of(liar));
+        waitForLongDistance();
+        AtomicBoolean isOfferLost = new AtomicBoolean();
+        scenario.network.setFilter((_, _, message) -> {
+            boolean isForkOffer = message instanceof HeaderOffer offer
+                    && offer.header().header().equals(fork);
+            isOfferLost.compareAndSet(false, isForkOffer);
+            return !isForkOffer;
+        });
+        scenario.network.heal();
+        long height = scenario.shard.getNewestHeader().height();
+        scenario.waitUntil(() -> scenario.getStatus(witness).recovered() && scenario.shard.getNode(witness).getReplica().getCheckpointedState().getHeader().height() > height);
+        int sender = isRelayed ? scenario.getFollowers(2).without(witness).toArray()[0] : liar;
+        scenario.shard.getNode(witness).receive(sender, new HeaderOffer(SignedHeader.sign(fork, key)));
+        scenario.waitUntil(isOfferLost::get);
+        if (isRelayed) {
+            sendFlood(witness, Flood.ENDED_EPOCH, root, 0);
+        }
+        scenario.runFor(100);
+        scenario.network.setFilter(null);
+
+        for (int index = 0; index < 40; index++) {
+            sendHeader(witness, createUnelectedHeader(root, 10_000 + index, 1));
+            scenario.runFor(250);
+        }
+
+        assertThat(scenario.getStanding(liar).banned()).isTrue();
+        assertLiarIsBanned();
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {1, 10, 400})
     void headerSurvivesACrashAfterOneTickAndOneSync(int distanceBlocks) {
