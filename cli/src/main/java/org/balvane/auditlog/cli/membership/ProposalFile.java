@@ -38,7 +38,8 @@ record ProposalFile(int version, SignedConfigurationJson proposal) {
 
     /** Creates the directory of {@code file}. An existing file must be empty or hold a proposal, so that no key or record is replaced. */
     static void prepareOutput(Path file) throws IOException {
-        Path directory = Files.createDirectories(Objects.requireNonNullElse(file.toAbsolutePath().getParent(), file));
+        Path directory = Files.createDirectories(
+                Objects.requireNonNullElse(file.toAbsolutePath().getParent(), file));
         if (directory.toRealPath().endsWith(SuccessorSigner.RECORD_DIRECTORY_NAME)) {
             throw new FormatException("--output " + file + " is among a member's records; expected another directory");
         }

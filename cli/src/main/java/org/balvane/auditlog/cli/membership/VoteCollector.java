@@ -111,8 +111,8 @@ final class VoteCollector {
         if (best != null && best.getSignerCount() >= quorum) {
             return best;
         }
-        String shortage =
-                "found " + (best == null ? 0 : best.getSignerCount()) + " distinct signers; expected at least " + quorum;
+        String shortage = "found " + (best == null ? 0 : best.getSignerCount())
+                + " distinct signers; expected at least " + quorum;
         if (!inputProblems.isEmpty()) {
             throw new FormatException(shortage);
         }

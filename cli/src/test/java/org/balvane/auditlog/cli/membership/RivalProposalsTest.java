@@ -124,7 +124,8 @@ class RivalProposalsTest {
     @Test
     void filesOfAFaultyMemberAreNamedAndIgnored() throws Exception {
         List<Path> endorsements = castVotes("endorse --round 1", first, List.of(first.file()), 0, 1, 2);
-        Path own = castVotes("endorse --round 1", first, List.of(first.file()), 3).getFirst();
+        Path own =
+                castVotes("endorse --round 1", first, List.of(first.file()), 3).getFirst();
         List<Path> faulty = new ArrayList<>(createInvalidCopies(own));
         faulty.addAll(castVotes("endorse --round 2", first, List.of(first.file()), 3));
         faulty.addAll(castVotes("endorse --round 3", second, List.of(second.file()), 3));
@@ -160,7 +161,8 @@ class RivalProposalsTest {
         List<Path> round1 = castVotes("endorse --round 1", first, List.of(first.file()), 0, 1, 2);
 
         castVotes("endorse --round 2", first, List.of("--endorsements", round1, first.file()), 3);
-        assertIsSigned(first, castVotes("endorse --round 2", first, List.of("--endorsements", round1), 0, 1, 2), 0, 1, 2);
+        assertIsSigned(
+                first, castVotes("endorse --round 2", first, List.of("--endorsements", round1), 0, 1, 2), 0, 1, 2);
         assertThat(runVote(2, "endorse", first, List.of(), 3)).contains("expected PROPOSAL or --endorsements");
     }
 

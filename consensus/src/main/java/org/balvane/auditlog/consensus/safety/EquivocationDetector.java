@@ -261,8 +261,10 @@ public final class EquivocationDetector {
 
     /** Proposed and queued headers alternate, so neither kind delays the other by more than one offer. */
     private @Nullable HeldHeader selectNextOffer(Predicate<HeldHeader> isDue) {
-        HeldHeader nextProposed =
-                proposed.streamHeaders().filter(isDue).min(HeldHeader.OFFER_ORDER).orElse(null);
+        HeldHeader nextProposed = proposed.streamHeaders()
+                .filter(isDue)
+                .min(HeldHeader.OFFER_ORDER)
+                .orElse(null);
         HeldHeader nextQueued = nextProposed == null || wasLastOfferProposed
                 ? queue.selectNextOffer(isDue.and(held -> !proposed.isSlotOccupied(held.getHeader())))
                 : null;

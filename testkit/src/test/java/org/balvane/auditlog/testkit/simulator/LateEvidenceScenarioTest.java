@@ -239,7 +239,14 @@ class LateEvidenceScenarioTest {
         });
         scenario.network.heal();
         long height = scenario.shard.getNewestHeader().height();
-        scenario.waitUntil(() -> scenario.getStatus(witness).recovered() && scenario.shard.getNode(witness).getReplica().getCheckpointedState().getHeader().height() > height);
+        scenario.waitUntil(() -> scenario.getStatus(witness).recovered()
+                && scenario.shard
+                                .getNode(witness)
+                                .getReplica()
+                                .getCheckpointedState()
+                                .getHeader()
+                                .height()
+                        > height);
         int sender = isRelayed ? scenario.getFollowers(2).without(witness).toArray()[0] : liar;
         scenario.shard.getNode(witness).receive(sender, new HeaderOffer(SignedHeader.sign(fork, key)));
         scenario.waitUntil(isOfferLost::get);
