@@ -112,3 +112,17 @@ Skipping the hits was rejected: a lost event is worse than a reported repetition
 Saving 300,000 records of 300 bytes took the gateway 19.7, 20.0 and 19.3 s of processor time with the index and the file watches, and 16.9, 19.1 and 17.7 s without.
 Spooling them took 8.7, 7.3 and 11.9 s, against 7.7, 8.5 and 8.0 s. The runs alternated, with cold JVMs on a machine with a load of about 80 on 32 cores. A writer with
 random bursts and pauses that rotated its file every 7 s wrote 44,162 records in 60 s. The gateway spooled as many, with no gap entry.
+
+## An independent check of unscanned files
+
+25 scripted cases and 24 random sequences of rotations, copies and truncations, with three kills of the gateway, were compared with the log. The random ones lost none of 61,000 records, and
+repeated one, with a gap entry. Six scripted ones lost records that no gap entry covered:
+
+| Case | Cause | Fix |
+|---|---|---|
+| A new file, and then its directory is renamed or deleted (three cases) | No event names the file again, and a new directory has no watch before the next poll | A replaced directory is a gap entry |
+| A new file is moved out, and another moved in | `WatchService` shows a rename as a deletion and a creation, so this looked like one rename | inotify's cookie pairs the two events |
+| A new file is written and emptied | `WatchService` does not tell a write from `chmod`, so a modified empty file was no sign | inotify does |
+| A preallocated file is overwritten beyond its first 4 KiB | Its size and all three samples stay the same, so the records waited until the file grew or shrank | A file that ends in a zero byte has the bytes after its cursor hashed at each poll |
+
+`UnscannedFilesIT` has one test for each.

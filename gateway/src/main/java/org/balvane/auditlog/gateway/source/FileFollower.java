@@ -2,10 +2,8 @@ package org.balvane.auditlog.gateway.source;
 
 import java.io.EOFException;
 import java.io.IOException;
-import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
-import java.nio.file.NotDirectoryException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -154,12 +152,12 @@ final class FileFollower {
             inodes.add(file.getCursor().inode);
         }
         try {
-            directoryWatcher.deliverEvents(directory.getPath(), unscannedFiles);
-        } catch (NoSuchFileException | NotDirectoryException | AccessDeniedException _) {
-            // The scan reports these.
+            directoryWatcher.watchDirectory(directory.getPath(), unscannedFiles);
         } catch (IOException e) {
             problems.add("cannot watch " + directory.getPath() + " for short-lived files: " + e.getMessage());
         }
+        directoryWatcher.deliverEvents();
+        unscannedFiles.beginScan();
         try {
             SourceDirectory.Scan scan = directory.scanFiles(watch.getFirstMillis(), names::contains);
             scan.files().forEach(listing -> inodes.remove(listing.identity().inode()));
@@ -168,7 +166,8 @@ final class FileFollower {
                 scan = directory.scanFiles(watch.getFirstMillis(), _ -> true);
             }
             problems.addAll(scan.problemsByName().values());
-            scanHistory.recordScan(scan, watch.recordWatching(), unscannedFiles.recordScan(scan));
+            directoryWatcher.deliverEvents();
+            scanHistory.recordScan(scan, watch.recordWatching(), unscannedFiles.finishScan(scan));
             return scan;
         } catch (IOException e) {
             problems.add(SourceDirectory.describeError(directory.getPath(), e));

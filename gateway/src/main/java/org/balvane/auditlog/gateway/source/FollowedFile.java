@@ -206,6 +206,8 @@ final class FollowedFile {
                 isChanged = true;
             } else if (size < cursor.size || !hasSameSamples(current)) {
                 return false;
+            } else if (spooler.detectOverwrittenTail(current)) {
+                growthNanos = System.nanoTime();
             }
             if (isChanged) {
                 observedChangeNanos = changeNanos;

@@ -2,7 +2,6 @@ package org.balvane.auditlog.gateway.source;
 
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -15,9 +14,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Delivers the inotify events of the followed files of all sources to their {@link InodeWatch}es. Thread-safe. */
 final class InodeWatcher {
-    /** Bounds the processor time under a writer that writes continuously. The kernel merges its events meanwhile. */
-    private static final Duration MIN_DELIVERY_INTERVAL = Duration.ofMillis(1);
-
     private final Supervisor supervisor;
     /** An inode has one descriptor, also if several sources follow it. */
     private final Map<Integer, List<InodeWatch>> watchesByDescriptor = new HashMap<>();
@@ -33,7 +29,7 @@ final class InodeWatcher {
         if (inotify == null) {
             Inotify created = new Inotify();
             inotify = created;
-            supervisor.start("file-events", () -> deliverForever(created));
+            supervisor.start("file-events", () -> created.deliverForever(this::deliverEvents));
         }
         OptionalInt descriptor =
                 inotify.addWatch(listing.path(), Inotify.IN_MODIFY | Inotify.IN_ATTRIB | Inotify.IN_MOVE_SELF);
@@ -91,13 +87,5 @@ final class InodeWatcher {
         }
         written.forEach(InodeWatch::recordWrite);
         return written;
-    }
-
-    private void deliverForever(Inotify instance) throws InterruptedException {
-        while (true) {
-            instance.awaitEvents();
-            deliverEvents();
-            Thread.sleep(MIN_DELIVERY_INTERVAL);
-        }
     }
 }

@@ -13,20 +13,31 @@ import java.lang.foreign.MemoryLayout;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalInt;
 
 /**
  * One inotify(7) instance, which is never closed. Unlike {@link java.nio.file.WatchService}, it watches a file's inode, also after
- * the file is deleted, and tells a write from a change of attributes. Only {@link #awaitEvents} is thread-safe.
+ * the file is deleted, tells a write from a change of attributes, and pairs renames. Only {@link #deliverForever} is thread-safe.
  */
 final class Inotify {
     static final int IN_MODIFY = 0x2;
     static final int IN_ATTRIB = 0x4;
+    static final int IN_MOVED_FROM = 0x40;
+    static final int IN_MOVED_TO = 0x80;
+    static final int IN_CREATE = 0x100;
+    static final int IN_DELETE = 0x200;
     static final int IN_MOVE_SELF = 0x800;
     static final int IN_Q_OVERFLOW = 0x4000;
     static final int IN_IGNORED = 0x8000;
+    static final int IN_ONLYDIR = 0x1000000;
+    static final int IN_EXCL_UNLINK = 0x4000000;
+    static final int IN_ISDIR = 0x40000000;
+
+    /** Bounds the processor time under a writer that writes continuously. The kernel merges its events meanwhile. */
+    private static final Duration MIN_DELIVERY_INTERVAL = Duration.ofMillis(1);
 
     private static final int IN_NONBLOCK = 0x800;
     private static final int IN_CLOEXEC = 0x80000;
@@ -36,11 +47,18 @@ final class Inotify {
     /** The size of {@code struct inotify_event} without its name. */
     private static final int EVENT_BYTES = 16;
 
+    private static final int MAX_EVENT_BYTES = EVENT_BYTES + 256;
+
     private static final Linker.Option ERRNO = Linker.Option.captureCallState("errno");
     private static final long ERRNO_OFFSET =
             Linker.Option.captureStateLayout().byteOffset(MemoryLayout.PathElement.groupElement("errno"));
 
-    record Event(int watchDescriptor, int mask) {}
+    /** {@code cookie} pairs the two events of a rename. {@code name} is that of an entry of a watched directory, or empty. */
+    record Event(int watchDescriptor, int mask, int cookie, String name) {
+        boolean hasAny(int flags) {
+            return (mask & flags) != 0;
+        }
+    }
 
     private interface Call {
         long invoke() throws Throwable;
@@ -85,8 +103,17 @@ final class Inotify {
         var _ = invokeCall(() -> (int) removeWatch.invokeExact(descriptor, watchDescriptor));
     }
 
+    /** Runs {@code deliverEvents} whenever an event is queued. */
+    void deliverForever(Runnable deliverEvents) throws InterruptedException {
+        while (true) {
+            awaitEvents();
+            deliverEvents.run();
+            Thread.sleep(MIN_DELIVERY_INTERVAL);
+        }
+    }
+
     /** Blocks until an event is queued, or a signal arrives. */
-    void awaitEvents() {
+    private void awaitEvents() {
         try (Arena arena = Arena.ofConfined()) {
             MemorySegment request = arena.allocate(JAVA_INT, 2);
             request.set(JAVA_INT, 0, descriptor);
@@ -102,9 +129,13 @@ final class Inotify {
         do {
             length = invokeCall(() -> (long) read.invokeExact(descriptor, buffer, buffer.byteSize()));
             for (long offset = 0; offset < length; offset += EVENT_BYTES + buffer.get(JAVA_INT, offset + 12)) {
-                events.add(new Event(buffer.get(JAVA_INT, offset), buffer.get(JAVA_INT, offset + 4)));
+                events.add(new Event(
+                        buffer.get(JAVA_INT, offset),
+                        buffer.get(JAVA_INT, offset + 4),
+                        buffer.get(JAVA_INT, offset + 8),
+                        buffer.get(JAVA_INT, offset + 12) == 0 ? "" : buffer.getString(offset + EVENT_BYTES)));
             }
-        } while (length == buffer.byteSize());
+        } while (length > buffer.byteSize() - MAX_EVENT_BYTES);
         return events;
     }
 

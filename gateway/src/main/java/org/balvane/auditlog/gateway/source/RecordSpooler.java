@@ -8,7 +8,9 @@ import java.util.List;
 import org.balvane.auditlog.client.input.InputRecord;
 import org.balvane.auditlog.client.input.RecordReader;
 import org.balvane.auditlog.format.Bytes;
+import org.balvane.auditlog.format.Encoder;
 import org.balvane.auditlog.format.FormatException;
+import org.balvane.auditlog.format.Hash;
 import org.balvane.auditlog.format.Limits;
 import org.balvane.auditlog.format.json.GapNotice.Cause;
 import org.balvane.auditlog.gateway.GatewaySettings.FileSource;
@@ -24,6 +26,8 @@ final class RecordSpooler {
     /** A whole JSON object cannot continue, so it waits only this long for its newline. */
     private static final Duration JSON_OBJECT_TIMEOUT = Duration.ofSeconds(3);
 
+    private static final Bytes ZERO_BYTE = Bytes.wrap(new byte[1]);
+
     private final FileSource source;
     private final SourceContext context;
     private final FollowedFile file;
@@ -33,6 +37,8 @@ final class RecordSpooler {
     private long scannedSize;
     /** The unterminated record that ends at {@code scannedSize}, until it is in the spool. */
     private @Nullable InputRecord tail;
+    /** For a preallocated file, the hash of the cursor's offset and of the bytes after it, from before they were last scanned. */
+    private @Nullable Hash tailSampleHash;
     /** Whether {@code tail} waits beyond its timeout. */
     private boolean isTailDeferred;
 
@@ -53,6 +59,28 @@ final class RecordSpooler {
     /** Returns whether the file may have terminated records that are not in the spool. */
     boolean hasBacklog() {
         return scannedSize != cursor.size;
+    }
+
+    /**
+     * Returns whether the zero bytes at the end of a preallocated file may have been overwritten, and if so scans them again.
+     * A write through a memory mapping causes no event and need not change any time.
+     */
+    boolean detectOverwrittenTail(FileContent content) throws IOException {
+        if (hasBacklog()
+                || cursor.offset == cursor.size
+                || !content.readRange(cursor.size - 1, cursor.size).equals(ZERO_BYTE)) {
+            return false;
+        }
+        Hash sampleHash = Hash.compute(new Encoder()
+                .writeI64(cursor.offset)
+                .write(content.readRange(cursor.offset, Math.min(cursor.size, cursor.offset + Limits.MAX_ENTRY_BYTES)))
+                .toBytes());
+        if (sampleHash.equals(tailSampleHash)) {
+            return false;
+        }
+        tailSampleHash = sampleHash;
+        scannedSize = cursor.offset;
+        return true;
     }
 
     boolean isFinished() {

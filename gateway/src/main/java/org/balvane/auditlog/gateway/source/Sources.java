@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Starts and stops the syslog listener and the file followers. */
 public final class Sources {
-    private final DirectoryWatcher directoryWatcher = new DirectoryWatcher();
+    private final DirectoryWatcher directoryWatcher;
     private final SourceContext context;
     private final @Nullable SyslogListener syslogListener;
 
@@ -30,6 +30,7 @@ public final class Sources {
                 new LastingProblems(files.getDataDirectory(), metrics),
                 new InodeWatcher(supervisor),
                 Duration.ofSeconds(settings.newlineTimeoutSeconds()));
+        directoryWatcher = new DirectoryWatcher(supervisor);
         // An alert must also see a gap that was appended just before a crash.
         CursorKind.LAST_GAP.scanRows(
                 spool,

@@ -1,68 +1,105 @@
 package org.balvane.auditlog.gateway.source;
 
-import static java.nio.file.StandardWatchEventKinds.ENTRY_CREATE;
-import static java.nio.file.StandardWatchEventKinds.ENTRY_DELETE;
-import static java.nio.file.StandardWatchEventKinds.ENTRY_MODIFY;
-import static java.nio.file.StandardWatchEventKinds.OVERFLOW;
-
+import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
-import java.nio.file.WatchEvent;
-import java.util.HashSet;
-import java.util.List;
-import java.util.Set;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.function.Predicate;
-import org.jspecify.annotations.Nullable;
 
-/** Detects, from file system events, a file of one source that was created and removed before any scan listed it. Thread-safe. */
+/** Detects, from file system events, a file of one source that was removed or emptied before any scan listed it. Thread-safe. */
 final class UnscannedFiles {
+    private static final class FileState {
+        final boolean isUnscanned;
+        boolean isWritten;
+        boolean wasWrittenBeforeScan;
+
+        /** Whether it has had its name, or has had none, since before the current scan. */
+        boolean precedesScan;
+
+        FileState(boolean isUnscanned) {
+            this.isUnscanned = isUnscanned;
+        }
+    }
+
     private final Predicate<Path> isSourceName;
-    private final Set<String> createdNames = new HashSet<>();
-    private final Set<String> renameTargets = new HashSet<>();
+    private final Map<String, FileState> unscannedByName = new HashMap<>();
+
+    /** The files that have lost a name of the source and not yet got another, by the cookie of that rename. */
+    private final Map<Integer, FileState> movedByCookie = new HashMap<>();
+
     private boolean hasMissedFile;
 
     UnscannedFiles(Predicate<Path> isSourceName) {
         this.isSourceName = isSourceName;
     }
 
-    synchronized void recordEvents(List<WatchEvent<?>> events) {
-        for (int index = 0; index < events.size(); index++) {
-            String createdName = findName(events, index, ENTRY_CREATE);
-            String deletedName = findName(events, index, ENTRY_DELETE);
-            // A second creation without a deletion is a rename that replaced the first file.
-            hasMissedFile |= events.get(index).kind().equals(OVERFLOW)
-                    || (createdName != null && !createdNames.add(createdName));
-            if (deletedName != null && createdNames.remove(deletedName)) {
-                // A rename appears as a deletion and a creation. An unrelated new file is written next, or stays empty.
-                String targetName = findName(events, index + 1, ENTRY_CREATE);
-                if (targetName == null || targetName.equals(findName(events, index + 2, ENTRY_MODIFY))) {
-                    hasMissedFile = true;
-                } else {
-                    renameTargets.add(targetName);
-                }
+    synchronized void recordLostEvents() {
+        hasMissedFile = true;
+    }
+
+    synchronized void recordEvent(Inotify.Event event) {
+        String name = event.name();
+        if (event.hasAny(Inotify.IN_MODIFY)) {
+            FileState written = unscannedByName.get(name);
+            if (written != null) {
+                written.isWritten = true;
+            }
+            return;
+        }
+        if (name.isEmpty() || event.hasAny(Inotify.IN_ISDIR) || !belongsToSource(name)) {
+            return;
+        }
+
+        FileState previous = unscannedByName.remove(name);
+        if (event.hasAny(Inotify.IN_MOVED_FROM)) {
+            FileState moved = previous == null ? new FileState(false) : previous;
+            moved.precedesScan = false;
+            movedByCookie.put(event.cookie(), moved);
+            return;
+        }
+        // It was deleted, or a rename replaced it.
+        hasMissedFile |= previous != null;
+        if (event.hasAny(Inotify.IN_CREATE | Inotify.IN_MOVED_TO)) {
+            FileState moved = event.hasAny(Inotify.IN_MOVED_TO) ? movedByCookie.remove(event.cookie()) : null;
+            FileState arrived = moved == null ? new FileState(true) : moved;
+            arrived.precedesScan = false;
+            if (arrived.isUnscanned) {
+                unscannedByName.put(name, arrived);
             }
         }
     }
 
-    /** Returns whether a file may have been removed, since the previous call, that neither {@code scan} nor an earlier one listed. */
-    synchronized boolean recordScan(SourceDirectory.Scan scan) {
-        boolean result = hasMissedFile;
-        for (FileListing listing : scan.files()) {
-            createdNames.remove(listing.getName());
-            result |= listing.size() == 0 && renameTargets.contains(listing.getName());
+    synchronized void beginScan() {
+        movedByCookie.values().forEach(file -> file.precedesScan = true);
+        for (FileState file : unscannedByName.values()) {
+            file.precedesScan = true;
+            file.wasWrittenBeforeScan = file.isWritten;
         }
-        createdNames.removeAll(scan.problemsByName().keySet());
-        renameTargets.clear();
+    }
+
+    /**
+     * Returns whether records may have been removed, since the previous call, from a file that neither {@code scan} nor an
+     * earlier one listed. The events up to the end of {@code scan} must have been delivered.
+     */
+    synchronized boolean finishScan(SourceDirectory.Scan scan) {
+        boolean result = hasMissedFile
+                || movedByCookie.values().stream().anyMatch(file -> file.precedesScan && file.isUnscanned);
+        for (FileListing listing : scan.files()) {
+            FileState file = unscannedByName.get(listing.getName());
+            result |= file != null && file.precedesScan && file.wasWrittenBeforeScan && listing.size() == 0;
+        }
+        unscannedByName.values().removeIf(file -> file.precedesScan);
+        movedByCookie.values().removeIf(file -> file.precedesScan);
         hasMissedFile = false;
         return result;
     }
 
-    /** Returns the file name of the event at {@code index}, or null unless it has {@code kind} and belongs to the source. */
-    private @Nullable String findName(List<WatchEvent<?>> events, int index, WatchEvent.Kind<Path> kind) {
-        return index < events.size()
-                        && events.get(index).kind().equals(kind)
-                        && events.get(index).context() instanceof Path name
-                        && isSourceName.test(name)
-                ? name.toString()
-                : null;
+    private boolean belongsToSource(String name) {
+        try {
+            return isSourceName.test(Path.of(name));
+        } catch (InvalidPathException _) {
+            // The locale cannot encode the name, so a match cannot be excluded.
+            return true;
+        }
     }
 }
