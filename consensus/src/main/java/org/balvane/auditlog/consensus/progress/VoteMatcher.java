@@ -15,6 +15,9 @@ final class VoteMatcher {
     private final NavigableMap<Long, Hash> certifiedHashesByHeight = new TreeMap<>();
     private final long[] votedHeights;
 
+    /** Most votes are above it, and need no lookup. */
+    private long maxCertifiedHeight;
+
     VoteMatcher(int memberCount) {
         this.unmatchedHashes = new Hash[memberCount][CertifiedHead.VOTE_WINDOW_BLOCKS];
         this.votedHeights = new long[memberCount];
@@ -24,7 +27,7 @@ final class VoteMatcher {
         if (block.height() <= votedHeights[member]) {
             return;
         }
-        if (block.hash().equals(certifiedHashesByHeight.get(block.height()))) {
+        if (block.height() <= maxCertifiedHeight && block.hash().equals(certifiedHashesByHeight.get(block.height()))) {
             votedHeights[member] = block.height();
         } else {
             unmatchedHashes[member][getIndex(block)] = block.hash();
@@ -33,6 +36,7 @@ final class VoteMatcher {
 
     void recordCertified(BlockKey block) {
         certifiedHashesByHeight.put(block.height(), block.hash());
+        maxCertifiedHeight = Math.max(maxCertifiedHeight, block.height());
         for (int member = 0; member < votedHeights.length; member++) {
             if (block.hash().equals(unmatchedHashes[member][getIndex(block)])) {
                 unmatchedHashes[member][getIndex(block)] = null;

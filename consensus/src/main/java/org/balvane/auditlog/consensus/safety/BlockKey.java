@@ -22,6 +22,9 @@ public record BlockKey(long height, Hash hash) implements Comparable<BlockKey> {
 
     @Override
     public int compareTo(BlockKey other) {
-        return height != other.height ? Long.compare(height, other.height) : HASH_ORDER.compare(hash, other.hash);
+        if (height != other.height) {
+            return Long.compare(height, other.height);
+        }
+        return hash.equals(other.hash) ? 0 : HASH_ORDER.compare(hash, other.hash);
     }
 }

@@ -16,12 +16,14 @@ import org.jspecify.annotations.Nullable;
 /** The recent signed headers, one per term and height. Every new header is compared with its neighbors for equivocation. */
 public final class HeaderRegistry {
     private static final int CAPACITY = 2 * BlockTree.MAX_PROPOSAL_DEPTH;
+    private static final int RECENT_COUNT = 16;
 
     /** A verified header. */
     public static final class Registration {
         public final SignedHeader signedHeader;
         public final BlockKey key;
         public boolean relayed;
+        private boolean isEvicted;
 
         private Registration(SignedHeader signedHeader, BlockKey key) {
             this.signedHeader = signedHeader;
@@ -38,6 +40,9 @@ public final class HeaderRegistry {
 
     private final Map<BlockKey, Registration> byKey = new HashMap<>();
 
+    /** The newest additions to {@link #bySlot}, by height modulo the length. Every chunk and prepare vote looks one up. */
+    private final @Nullable Registration[] recent = new Registration[RECENT_COUNT];
+
     public HeaderRegistry(Context context, Convictions convictions, EquivocationDetector detector) {
         this.context = context;
         this.convictions = convictions;
@@ -51,13 +56,13 @@ public final class HeaderRegistry {
 
     /** Returns the registration of exactly this header, without hashing it. */
     public @Nullable Registration findRegistration(BlockHeader header) {
-        Registration registration = bySlot.get(getSlot(header));
+        Registration registration = findBySlot(getSlot(header));
         return registration != null && registration.signedHeader.header().equals(header) ? registration : null;
     }
 
     /** Returns whether another block is registered at the term and height of {@code id}, by a leader not yet convicted. */
     boolean isContested(BlockId id) {
-        Registration registration = bySlot.get(id);
+        Registration registration = findBySlot(id);
         return registration != null
                 && !registration.key.hash().equals(id.hash())
                 && !convictions.isConvicted(registration.signedHeader.header().leader());
@@ -77,9 +82,12 @@ public final class HeaderRegistry {
                     new Registration(signedHeader, new BlockKey(header.height(), header.computeHash()));
             bySlot.put(getSlot(header), registration);
             byKey.put(registration.key, registration);
+            recent[Math.floorMod(header.height(), RECENT_COUNT)] = registration;
             detector.addProposedHeader(sender, signedHeader, registration.key);
             if (bySlot.size() > CAPACITY) {
-                byKey.remove(bySlot.pollFirstEntry().getValue().key);
+                Registration oldest = bySlot.pollFirstEntry().getValue();
+                oldest.isEvicted = true;
+                byKey.remove(oldest.key);
             }
         }
         return findRegistration(header);
@@ -91,6 +99,17 @@ public final class HeaderRegistry {
             compareWithNeighbors(sender, signedHeader);
             detector.addRelayedHeader(sender, signedHeader);
         }
+    }
+
+    private @Nullable Registration findBySlot(BlockId slot) {
+        Registration registration = recent[Math.floorMod(slot.height(), RECENT_COUNT)];
+        if (registration != null && !registration.isEvicted) {
+            BlockHeader header = registration.signedHeader.header();
+            if (header.height() == slot.height() && header.term() == slot.term() && header.epoch() == slot.epoch()) {
+                return registration;
+            }
+        }
+        return bySlot.get(slot);
     }
 
     private void compareWithNeighbors(int sender, SignedHeader signedHeader) {
