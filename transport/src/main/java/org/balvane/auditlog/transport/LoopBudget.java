@@ -149,6 +149,10 @@ public final class LoopBudget {
             }
         }
 
+        public boolean isDeferring() {
+            return isOverdrawn() || !waitingTasks.isEmpty();
+        }
+
         boolean isOverdrawn() {
             return debtNanos > allowanceNanos;
         }

@@ -12,6 +12,7 @@ import org.balvane.auditlog.consensus.progress.Peers;
 import org.balvane.auditlog.consensus.progress.ProgressTracker;
 import org.balvane.auditlog.consensus.runtime.Context;
 import org.balvane.auditlog.consensus.safety.BlockTree;
+import org.balvane.auditlog.format.Experiments;
 import org.balvane.auditlog.format.MemberSet;
 
 /** Carries every message that the replica sends. It paces them at the controller's rate, and adds the heartbeats. */
@@ -323,7 +324,7 @@ public final class Uplink {
 
     private void sendHeartbeats(long intervalMillis) {
         long now = context.getTimeMillis();
-        if (now - heartbeatMillis >= intervalMillis) {
+        if (now - heartbeatMillis >= (Experiments.getPhase() == 3 ? 240 : intervalMillis)) {
             heartbeatMillis = now;
             long workMillis = context.getWorkMillis();
             for (int member : context.others) {

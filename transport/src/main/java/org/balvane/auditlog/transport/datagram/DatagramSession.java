@@ -6,6 +6,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import org.balvane.auditlog.format.Bytes;
+import org.balvane.auditlog.format.Experiments;
 import org.balvane.auditlog.format.FormatException;
 import org.balvane.auditlog.transport.Counters;
 import org.balvane.auditlog.transport.Counters.Counter;
@@ -106,7 +107,9 @@ public final class DatagramSession {
         }
         pendingMessages.add(message);
         pendingLength += length;
-        transport.scheduleFlush();
+        if (Experiments.getPhase() == 1 && length > 4096 && message.protection() != Protection.RELIABLE)
+            transport.scheduleLateFlush();
+        else transport.scheduleFlush();
         return true;
     }
 
@@ -178,7 +181,13 @@ public final class DatagramSession {
         }
         Bytes ciphertext = reassembler.addFragment(header, fragment);
         if (ciphertext != null) {
+            Experiments.lentBuffer = Experiments.BUFFER_POOL && ciphertext.array().length == 256 * 1024 + 4096
+                    ? ciphertext.array()
+                    : null;
             readBatch(header.batchNumber(), receiveCipher.decrypt(header.batchNumber(), ciphertext));
+            if (Experiments.lentBuffer != null && Experiments.FREE_BUFFERS.size() < 8)
+                Experiments.FREE_BUFFERS.addLast(Experiments.lentBuffer);
+            Experiments.lentBuffer = null;
         }
     }
 

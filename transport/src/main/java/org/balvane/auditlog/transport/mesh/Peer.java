@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.List;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.Decoder;
+import org.balvane.auditlog.format.Experiments;
 import org.balvane.auditlog.format.FormatException;
 import org.balvane.auditlog.transport.Connection;
 import org.balvane.auditlog.transport.ConnectionHandler;
@@ -124,7 +125,8 @@ final class Peer implements ConnectionHandler, SessionListener {
         if (connection != null) {
             reportDuplicate(connection.getPeerBootId());
             deferredBytes += DEFERRED_MESSAGE_OVERHEAD_BYTES + body.length();
-            account.execute(() -> deliverDatagramMessage(channel, body));
+            Bytes retainedBody = account.isDeferring() ? Experiments.copyIfLent(body) : body;
+            account.execute(() -> deliverDatagramMessage(channel, retainedBody));
         }
     }
 
