@@ -98,7 +98,6 @@ import org.balvane.auditlog.format.ClientCertificate;
 import org.balvane.auditlog.format.ConfigurationChain;
 import org.balvane.auditlog.format.ControlRecord;
 import org.balvane.auditlog.format.Evidence;
-import org.balvane.auditlog.format.Experiments;
 import org.balvane.auditlog.format.FormatException;
 import org.balvane.auditlog.format.Handover;
 import org.balvane.auditlog.format.MemberSet;
@@ -348,64 +347,7 @@ public final class Replica {
         }
     }
 
-    private final java.util.Map<Long, Integer> voteCountsByHeight = new java.util.HashMap<>();
-    private java.util.List<java.util.Map.Entry<Integer, Message>> voteBatch = new java.util.ArrayList<>();
-
-    private void flushVotes() {
-        if (voteBatch.isEmpty()) return;
-        var pendingVotes = voteBatch;
-        voteBatch = new java.util.ArrayList<>();
-        var committee = context.getCommittee();
-        host.compute(
-                () -> {
-                    boolean areValid = true;
-                    for (var vote : pendingVotes)
-                        areValid &= vote.getValue() instanceof EarlyPrepare prepare
-                                ? committee.isSignedBy(
-                                        vote.getKey(),
-                                        prepare.block().getPrepareMessage(committee.origin()),
-                                        prepare.signature())
-                                : committee.isSignedBy(
-                                        vote.getKey(),
-                                        ((TentativeCheckpointVote) vote.getValue())
-                                                .checkpoint()
-                                                .getSignedMessage(),
-                                        ((TentativeCheckpointVote) vote.getValue()).signature());
-                    return areValid;
-                },
-                areValid -> {
-                    Experiments.isVoteVerified = areValid;
-                    for (var vote : pendingVotes) dispatchMessage(vote.getKey(), vote.getValue());
-                    Experiments.isVoteVerified = false;
-                    context.finishEvent();
-                });
-    }
-
     private void routeMessage(int sender, Message message) {
-        if ((Experiments.BATCHED_OFFLOAD || Experiments.SINGLE_OFFLOAD)
-                && (message instanceof EarlyPrepare || message instanceof TentativeCheckpointVote)) {
-            int voteCount = voteCountsByHeight.merge(
-                    message instanceof EarlyPrepare prepare
-                            ? prepare.block().height()
-                            : -((TentativeCheckpointVote) message).checkpoint().height(),
-                    1,
-                    Integer::sum);
-            if (voteCount <= 30) {
-                voteBatch.add(java.util.Map.entry(sender, message));
-                if (Experiments.SINGLE_OFFLOAD || voteCount % 10 == 0) flushVotes();
-                else if (voteBatch.size() == 1) host.schedule(10, this::flushVotes);
-            } else if (voteCount > 31)
-                host.schedule(20, () -> {
-                    dispatchMessage(sender, message);
-                    context.finishEvent();
-                });
-            else dispatchMessage(sender, message);
-            return;
-        }
-        dispatchMessage(sender, message);
-    }
-
-    private void dispatchMessage(int sender, Message message) {
         // Requests change nothing, and the frequent messages mark a change themselves when they cross a threshold.
         switch (message) {
             case DisseminationMessage part -> dissemination.onMessage(sender, part);

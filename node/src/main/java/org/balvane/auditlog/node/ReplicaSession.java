@@ -17,7 +17,6 @@ import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.CertifiedHeader;
 import org.balvane.auditlog.format.ConfigurationChain;
 import org.balvane.auditlog.format.Evidence;
-import org.balvane.auditlog.format.Experiments;
 import org.balvane.auditlog.format.FormatException;
 import org.balvane.auditlog.format.Handover;
 import org.balvane.auditlog.format.curve.PrecomputingVerifier;
@@ -171,17 +170,6 @@ final class ReplicaSession implements AutoCloseable {
                             Message.CODEC,
                             message -> deliverToReplica(sender, message));
         } else {
-            if (Experiments.lentBuffer == encoded.array()) {
-                if (Message.CODEC.checkType(encoded) == org.balvane.auditlog.consensus.message.Chunk.class) {
-                    var chunk = (org.balvane.auditlog.consensus.message.Chunk) Message.CODEC.decode(encoded);
-                    if (sender != chunk.header().header().leader()
-                            && chunk.header().header().height() > 50) {
-                        deliverToReplica(sender, chunk);
-                        return;
-                    }
-                }
-                encoded = encoded.copy();
-            }
             deliverToReplica(sender, Message.CODEC.decode(encoded));
         }
     }

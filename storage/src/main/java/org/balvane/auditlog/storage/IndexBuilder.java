@@ -7,7 +7,6 @@ import org.balvane.auditlog.format.Bundle;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.CertifiedHeader;
 import org.balvane.auditlog.format.Entry;
-import org.balvane.auditlog.format.Experiments;
 import org.balvane.auditlog.format.Hash;
 import org.balvane.auditlog.format.merkle.MerkleFrontier;
 import org.jspecify.annotations.Nullable;
@@ -60,12 +59,9 @@ final class IndexBuilder {
             bundles.add(bundle.getFirstSequence());
             bundles.add(frontier.size());
             bundles.add(bundle.getEntries().size());
-            if (Experiments.SKIP_KEY_INDEX) {
-                for (int i = bundle.getEntries().size(); i > 0; i--) keys.add(keys.getAddedCount());
-            } else
-                for (Entry entry : bundle.getEntries()) {
-                    keys.add(IndexTable.createPosting(entry.key(), keys.getAddedCount()));
-                }
+            for (Entry entry : bundle.getEntries()) {
+                keys.add(IndexTable.createPosting(entry.key(), keys.getAddedCount()));
+            }
             Bytes leafHashes = bundle.getLeafHashes();
             for (int position = 0; position < leafHashes.length(); position += Hash.LENGTH) {
                 leaves.add(Hash.readFrom(leafHashes.array(), leafHashes.offset() + position));

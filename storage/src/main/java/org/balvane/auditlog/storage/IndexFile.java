@@ -11,7 +11,6 @@ import java.util.stream.LongStream;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.CertifiedHeader;
 import org.balvane.auditlog.format.Decoder;
-import org.balvane.auditlog.format.Experiments;
 import org.balvane.auditlog.format.FormatException;
 import org.balvane.auditlog.format.Origin;
 
@@ -43,22 +42,6 @@ final class IndexFile {
         this.pagesOffset = pagesOffset;
     }
 
-    static long[] sortPostings(LongList table) {
-        long[] source = new long[table.size()], target = new long[table.size()];
-        for (int i = 0; i < source.length; i++) source[i] = table.get(i);
-        for (int shift = 32; shift < 64; shift += 11) {
-            int[] offsets = new int[2049];
-            for (long posting : source) offsets[1 + (int) ((posting ^ Long.MIN_VALUE) >>> shift & 2047)]++;
-            for (int i = 1; i < offsets.length; i++) offsets[i] += offsets[i - 1];
-            for (long posting : source)
-                target[offsets[(int) ((posting ^ Long.MIN_VALUE) >>> shift & 2047)]++] = posting;
-            long[] spare = source;
-            source = target;
-            target = spare;
-        }
-        return source;
-    }
-
     static void write(RecordOutput output, SegmentStart start, SegmentIndex index) throws IOException {
         output.append(start.toRecord());
         output.append(DiskRecord.of(DiskRecord.Type.INDEX, encoder -> {
@@ -72,11 +55,7 @@ final class IndexFile {
         for (IndexTable name : IndexTable.values()) {
             LongList table = index.getTable(name);
             LongStream values = IntStream.range(0, table.size()).mapToLong(table::get);
-            long[] sorted = name.holdsPostings()
-                    ? (Experiments.RADIX_SORT
-                            ? sortPostings(table)
-                            : values.sorted().toArray())
-                    : null;
+            long[] sorted = name.holdsPostings() ? values.sorted().toArray() : null;
             for (int first = 0; first < table.size(); first += PAGE_VALUE_COUNT) {
                 page.clear();
                 for (int i = first; i < first + PAGE_VALUE_COUNT; i++) {

@@ -149,10 +149,6 @@ public final class LoopBudget {
             }
         }
 
-        public boolean isDeferring() {
-            return isOverdrawn() || !waitingTasks.isEmpty();
-        }
-
         boolean isOverdrawn() {
             return debtNanos > allowanceNanos;
         }

@@ -12,7 +12,6 @@ import org.balvane.auditlog.consensus.progress.Peers;
 import org.balvane.auditlog.consensus.progress.ProgressTracker;
 import org.balvane.auditlog.consensus.runtime.Context;
 import org.balvane.auditlog.consensus.safety.BlockTree;
-import org.balvane.auditlog.format.Experiments;
 import org.balvane.auditlog.format.MemberSet;
 
 /** Carries every message that the replica sends. It paces them at the controller's rate, and adds the heartbeats. */
@@ -324,7 +323,7 @@ public final class Uplink {
 
     private void sendHeartbeats(long intervalMillis) {
         long now = context.getTimeMillis();
-        if (now - heartbeatMillis >= (Experiments.getPhase() == 3 ? 240 : intervalMillis)) {
+        if (now - heartbeatMillis >= intervalMillis) {
             heartbeatMillis = now;
             long workMillis = context.getWorkMillis();
             for (int member : context.others) {

@@ -8,7 +8,6 @@ import java.util.stream.IntStream;
 import org.balvane.auditlog.format.Block;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.Decoder;
-import org.balvane.auditlog.format.Experiments;
 import org.balvane.auditlog.format.FormatException;
 import org.balvane.auditlog.format.Hash;
 import org.balvane.auditlog.format.MemberSet;
@@ -135,7 +134,7 @@ final class ChunkSet {
 
     private Piece moveToBuffer(Piece piece) {
         if (buffer == null || piece.index() >= header.header().payload().dataChunkCount()) {
-            return new Piece(piece.sender(), piece.index(), Experiments.copyIfLent(piece.data()), piece.proof());
+            return piece;
         }
         Bytes data = piece.data();
         Bytes target = Bytes.wrap(buffer, piece.index() * data.length(), data.length());

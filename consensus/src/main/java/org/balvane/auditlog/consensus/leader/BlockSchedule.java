@@ -13,7 +13,6 @@ import org.balvane.auditlog.consensus.runtime.Context;
 import org.balvane.auditlog.consensus.safety.BlockTree;
 import org.balvane.auditlog.consensus.safety.PendingBlock;
 import org.balvane.auditlog.format.BlockHeader;
-import org.balvane.auditlog.format.Experiments;
 import org.balvane.auditlog.format.MemberSet;
 import org.balvane.auditlog.format.PayloadDescriptor;
 import org.balvane.auditlog.ledger.LedgerState;
@@ -53,7 +52,6 @@ public final class BlockSchedule {
      * That bounds what faulty peers gain by pretending to lag.
      */
     long getIntervalMillis(BlockHeader tip, long queuedBytes) {
-        if (Experiments.PHASES && queuedBytes >= 0) return Experiments.getPhase() == 4 ? 160 : 80;
         int configuredMillis = context.config.tuning().blockIntervalMillis();
         long minMillis =
                 configuredMillis > 0 ? configuredMillis : context.getCommittee().getMemberCount() * 5 / 9;

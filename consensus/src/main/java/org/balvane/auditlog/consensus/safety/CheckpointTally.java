@@ -9,7 +9,6 @@ import org.balvane.auditlog.consensus.message.TentativeCheckpointVote;
 import org.balvane.auditlog.consensus.runtime.Context;
 import org.balvane.auditlog.format.CertifiedHeader;
 import org.balvane.auditlog.format.Checkpoint;
-import org.balvane.auditlog.format.Experiments;
 import org.balvane.auditlog.format.MemberSet;
 import org.balvane.auditlog.format.MemberSignatures;
 import org.balvane.auditlog.format.Signature;
@@ -87,14 +86,6 @@ public final class CheckpointTally {
     /** Counts a vote from {@code voter}, which may be this node. */
     public void onTentativeVote(int voter, TentativeCheckpointVote vote) {
         Checkpoint checkpoint = vote.checkpoint();
-        if (Experiments.SKIP_FOREIGN_CHECKPOINTS) {
-            PendingBlock pending = tree.find(new BlockKey(checkpoint.height(), checkpoint.headerHash()));
-            Experiments.isCheckpointSkipped = pending != null && pending.block != null;
-            if (Experiments.isCheckpointSkipped)
-                for (var bundle : pending.block.payload().bundles())
-                    if (bundle.getProducer().getClientId().member() == context.self)
-                        Experiments.isCheckpointSkipped = false;
-        }
 
         if (admit(voter, checkpoint, vote.committedHeight())
                 && votes.isCurrent(checkpoint.epoch(), vote.term())

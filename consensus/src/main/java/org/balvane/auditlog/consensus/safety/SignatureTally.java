@@ -8,7 +8,6 @@ import java.util.TreeMap;
 import java.util.function.Function;
 import org.balvane.auditlog.consensus.runtime.Context;
 import org.balvane.auditlog.format.Bytes;
-import org.balvane.auditlog.format.Experiments;
 import org.balvane.auditlog.format.MemberSet;
 import org.balvane.auditlog.format.MemberSignatures;
 import org.balvane.auditlog.format.Signature;
@@ -64,12 +63,7 @@ final class SignatureTally<K> {
         if (votes == null) {
             votes = new Votes(getMessage.apply(subject));
         }
-        if (voter != context.self
-                && !Experiments.isVoteVerified
-                && !(subject instanceof org.balvane.auditlog.format.BlockId
-                        ? Experiments.SKIP_PREPARE_CHECKS
-                        : Experiments.SKIP_CHECKPOINT_CHECKS || Experiments.isCheckpointSkipped)
-                && !context.getCommittee().isSignedBy(voter, votes.message, signature)) {
+        if (voter != context.self && !context.getCommittee().isSignedBy(voter, votes.message, signature)) {
             context.reject(voter, "invalid signature on a vote at height " + height);
             return null;
         }

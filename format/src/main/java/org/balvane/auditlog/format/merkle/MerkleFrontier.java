@@ -6,7 +6,6 @@ import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.Decoder;
 import org.balvane.auditlog.format.Encodable;
 import org.balvane.auditlog.format.Encoder;
-import org.balvane.auditlog.format.Experiments;
 import org.balvane.auditlog.format.FormatException;
 import org.balvane.auditlog.format.Hash;
 
@@ -44,38 +43,6 @@ public record MerkleFrontier(long size, List<Hash> subtreeRoots) implements Enco
     }
 
     public Extension extend(Bytes leafHashes) {
-        return Experiments.HASH_STACK ? extendInPlace(leafHashes) : extendWithObjects(leafHashes);
-    }
-
-    private Extension extendInPlace(Bytes leafHashes) {
-        int leafCount = leafHashes.length() / Hash.LENGTH;
-        long endSize = size + leafCount;
-        int changedCount = Long.bitCount(size & (Long.highestOneBit(size ^ endSize) * 2 - 1));
-        int unchangedCount = subtreeRoots.size() - changedCount;
-        byte[] stack = new byte[1 + (changedCount + 33 - Integer.numberOfLeadingZeros(leafCount)) * Hash.LENGTH];
-        int end = 1;
-        for (int i = unchangedCount; i < subtreeRoots.size(); i++, end += Hash.LENGTH)
-            subtreeRoots.get(i).copyTo(stack, end);
-        List<Hash> completedRoots = new ArrayList<>();
-        for (int i = 0; i < leafCount; i++) {
-            System.arraycopy(leafHashes.array(), leafHashes.offset() + i * Hash.LENGTH, stack, end, Hash.LENGTH);
-            end += Hash.LENGTH;
-            for (int level = 1; level <= Long.numberOfTrailingZeros(~(size + i)); level++) {
-                end -= Hash.LENGTH;
-                int left = end - Hash.LENGTH;
-                byte saved = stack[left - 1];
-                stack[left - 1] = 1;
-                Hash.computeInto(stack, left - 1, 1 + 2 * Hash.LENGTH, stack, left);
-                stack[left - 1] = saved;
-                if (level >= MIN_LISTED_LEVEL) completedRoots.add(Hash.readFrom(stack, left));
-            }
-        }
-        List<Hash> roots = new ArrayList<>(subtreeRoots.subList(0, unchangedCount));
-        for (int offset = 1; offset < end; offset += Hash.LENGTH) roots.add(Hash.readFrom(stack, offset));
-        return new Extension(this, new MerkleFrontier(endSize, roots), completedRoots);
-    }
-
-    private Extension extendWithObjects(Bytes leafHashes) {
         List<Hash> completedRoots = new ArrayList<>();
         List<Hash> stack = new ArrayList<>(subtreeRoots);
         long leafIndex = size;

@@ -7,7 +7,6 @@ import javax.crypto.Cipher;
 import javax.crypto.spec.GCMParameterSpec;
 import javax.crypto.spec.SecretKeySpec;
 import org.balvane.auditlog.format.Bytes;
-import org.balvane.auditlog.format.Experiments;
 import org.balvane.auditlog.format.FormatException;
 
 /** AES-128-GCM for one direction of a session. The nonce is the batch number, which a sender never repeats. */
@@ -21,9 +20,7 @@ final class BatchCipher {
     BatchCipher(SessionKey sessionKey) {
         key = new SecretKeySpec(sessionKey.key().toByteArray(), "AES");
         try {
-            cipher = Experiments.JDK_GCM
-                    ? Cipher.getInstance("AES/GCM/NoPadding", "SunJCE")
-                    : Cipher.getInstance("AES/GCM/NoPadding", AmazonCorrettoCryptoProvider.INSTANCE);
+            cipher = Cipher.getInstance("AES/GCM/NoPadding", AmazonCorrettoCryptoProvider.INSTANCE);
         } catch (GeneralSecurityException e) {
             throw new IllegalStateException("AES-GCM is unavailable", e);
         }

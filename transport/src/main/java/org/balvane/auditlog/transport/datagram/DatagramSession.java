@@ -6,7 +6,6 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import org.balvane.auditlog.format.Bytes;
-import org.balvane.auditlog.format.Experiments;
 import org.balvane.auditlog.format.FormatException;
 import org.balvane.auditlog.transport.Counters;
 import org.balvane.auditlog.transport.Counters.Counter;
@@ -107,9 +106,7 @@ public final class DatagramSession {
         }
         pendingMessages.add(message);
         pendingLength += length;
-        if (Experiments.getPhase() == 1 && length > 4096 && message.protection() != Protection.RELIABLE)
-            transport.scheduleLateFlush();
-        else transport.scheduleFlush();
+        transport.scheduleFlush();
         return true;
     }
 
@@ -181,13 +178,7 @@ public final class DatagramSession {
         }
         Bytes ciphertext = reassembler.addFragment(header, fragment);
         if (ciphertext != null) {
-            Experiments.lentBuffer = Experiments.BUFFER_POOL && ciphertext.array().length == 256 * 1024 + 4096
-                    ? ciphertext.array()
-                    : null;
             readBatch(header.batchNumber(), receiveCipher.decrypt(header.batchNumber(), ciphertext));
-            if (Experiments.lentBuffer != null && Experiments.FREE_BUFFERS.size() < 8)
-                Experiments.FREE_BUFFERS.addLast(Experiments.lentBuffer);
-            Experiments.lentBuffer = null;
         }
     }
 

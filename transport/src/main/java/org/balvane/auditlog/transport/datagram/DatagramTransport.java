@@ -134,22 +134,6 @@ public final class DatagramTransport {
         getCounters().add(Counter.PARITY_SENT_BYTES, (long) parityCount * datagramLength);
     }
 
-    private boolean isLateFlushScheduled;
-
-    void scheduleLateFlush() {
-        if (!isLateFlushScheduled) {
-            isLateFlushScheduled = true;
-            endpoint.getEventLoop()
-                    .schedule(
-                            () -> {
-                                isLateFlushScheduled = false;
-                                flushSessions();
-                            },
-                            5,
-                            java.util.concurrent.TimeUnit.MILLISECONDS);
-        }
-    }
-
     private void flushSessions() {
         isFlushScheduled = false;
         // If every node started at member 0, all their bursts would reach one receiver at a time.

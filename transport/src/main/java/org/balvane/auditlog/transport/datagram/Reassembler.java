@@ -5,7 +5,6 @@ import io.netty.buffer.ByteBufUtil;
 import java.util.ArrayList;
 import java.util.List;
 import org.balvane.auditlog.format.Bytes;
-import org.balvane.auditlog.format.Experiments;
 import org.balvane.auditlog.format.coding.ReedSolomon;
 import org.balvane.auditlog.transport.Counters;
 import org.jspecify.annotations.Nullable;
@@ -31,12 +30,6 @@ final class Reassembler {
     Bytes addFragment(FragmentHeader header, ByteBuf fragment) {
         if (header.dataCount() == 1) {
             // With one data fragment, every parity fragment is a copy of it.
-            if (Experiments.BUFFER_POOL && fragment.readableBytes() > 2048) {
-                byte[] buffer = Experiments.acquireBuffer();
-                int byteCount = fragment.readableBytes();
-                fragment.getBytes(fragment.readerIndex(), buffer, 0, byteCount);
-                return Bytes.wrap(buffer, 0, byteCount);
-            }
             return Bytes.wrap(ByteBufUtil.getBytes(fragment));
         }
         PartialBatch partial = findPartial(header);
@@ -74,9 +67,7 @@ final class Reassembler {
 
         PartialBatch(FragmentHeader first) {
             this.first = first;
-            this.data = Experiments.BUFFER_POOL
-                    ? Experiments.acquireBuffer()
-                    : ReedSolomon.createBuffer(first.batchLength(), first.dataCount());
+            this.data = ReedSolomon.createBuffer(first.batchLength(), first.dataCount());
             this.fragments = new Bytes[first.dataCount() + FragmentHeader.MAX_PARITY_COUNT];
         }
 

@@ -31,7 +31,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
-import org.balvane.auditlog.format.Experiments;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -78,15 +77,6 @@ final class UdpSocket {
                 } finally {
                     packet.release();
                 }
-            }
-
-            @Override
-            public void channelReadComplete(ChannelHandlerContext context) {
-                if ((Experiments.READ_DELAY || Experiments.getPhase() == 2) && lastDatagramCount < 8)
-                    eventLoop.schedule(
-                            () -> eventLoop.execute(() -> java.util.concurrent.locks.LockSupport.parkNanos(500_000)),
-                            0,
-                            java.util.concurrent.TimeUnit.NANOSECONDS);
             }
 
             @Override

@@ -4,7 +4,6 @@ import java.io.IOException;
 import java.util.List;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.Decoder;
-import org.balvane.auditlog.format.Experiments;
 import org.balvane.auditlog.format.FormatException;
 import org.balvane.auditlog.transport.Connection;
 import org.balvane.auditlog.transport.ConnectionHandler;
@@ -125,8 +124,7 @@ final class Peer implements ConnectionHandler, SessionListener {
         if (connection != null) {
             reportDuplicate(connection.getPeerBootId());
             deferredBytes += DEFERRED_MESSAGE_OVERHEAD_BYTES + body.length();
-            Bytes retainedBody = account.isDeferring() ? Experiments.copyIfLent(body) : body;
-            account.execute(() -> deliverDatagramMessage(channel, retainedBody));
+            account.execute(() -> deliverDatagramMessage(channel, body));
         }
     }
 
