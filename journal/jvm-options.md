@@ -137,7 +137,7 @@ One cluster of 45 on 32 cores and tmpfs took 12,500 entries/s for 30 s, idled fo
 The guess that less garbage alone would let the periodic collection shrink the heap was wrong: the free ratio keeps it large. Sustained load sees the same options as before. The cost is
 ten more collections while the heap grows back, 160 ms in all; their effect on latency was not measured, since all variants shared one shard.
 
-## Class caches: nodes use none
+## Class caches
 
 CPU-seconds of one node, from its start until 4 s after a cluster of seven was ready:
 
@@ -164,4 +164,6 @@ A later run trained the caches on a node under load, with method profiles. Seven
 | No | Linked classes and profiles | 2 | 2.4 to 3.0 | 8.5, 7.4 | 17.3, 12.6 |
 
 Profiles would save about a quarter of the start, but only without the Vector API, on which signature checks and erasure coding depend at 45 members and peak load. With it a cache saves 4% of the
-first 15 s. Nodes still use none. Loading the module after the start, through the JDK's internal `Modules.loadModule`, might allow both, and was not tried.
+first 15 s. Nodes still used none. Loading the module after the start, through the JDK's internal `Modules.loadModule`, might allow both, and was not tried.
+
+That worked. Nodes now use a cache with profiles, huge pages, a fixed young generation and more inlining ([processor-options.md](processor-options.md#kept)).

@@ -213,3 +213,5 @@ Other entry sizes, one run each, with `bench --entry-bytes`:
 
 The target of 0.36 is above the roofline, but leaves 0.11 for everything else, which now takes 0.28: blocks that are not full, cold caches, copies, the collector, the
 compilers, wake-ups, indexes and clients. Small entries have the widest gap; their profile adds 8% for the indexes. It was not closed.
+
+[processor-options.md](processor-options.md) continues from here.

@@ -1,7 +1,8 @@
 # Faster signature checks
 
-**The tables described here were deleted.** With half of a shard's nodes using them, on AMD EPYC threads without AVX-512, they saved 8% of a node's processor time
-at 12,500 to 13,000 entries/s and 4.5% at 36,000/s. A second implementation of Ed25519 had to save 10% to stay. Nodes now check every signature with AWS-LC.
+**The tables were deleted once, and restored:** where blocks are frequent they save 11 to 13% ([processor-options.md](processor-options.md#signatures)).
+ With half of a shard's nodes using them, on AMD EPYC threads without AVX-512, they had saved 8% of a node's processor time
+at 12,500 to 13,000 entries/s and 4.5% at 36,000/s. A second implementation of Ed25519 had to save 10% to stay, which decided the deletion.
 
 ## Problem
 
