@@ -1,9 +1,12 @@
 package org.balvane.auditlog.gateway.source;
 
 import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.channels.FileLock;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.HashMap;
@@ -26,7 +29,9 @@ public final class LastingProblems {
     private static final Logger LOG = LoggerFactory.getLogger(LastingProblems.class);
     private static final String FILE_NAME = "source-problems.json";
     private static final Duration WRITE_INTERVAL = Duration.ofSeconds(5);
-    /** An older file was left by a gateway that has stopped. */
+    /** The gateway locks this file while the report is its own. */
+    private static final String LOCK_FILE_NAME = "source-problems.lock";
+    /** An older file was left by a gateway that is paused. */
     private static final Duration MAX_FILE_AGE = WRITE_INTERVAL.multipliedBy(3);
 
     record Report(List<String> problems) {}
@@ -46,10 +51,11 @@ public final class LastingProblems {
     /** Returns the problems of the gateway that runs in {@code dataDirectory}, or null if none runs. */
     public static @Nullable List<String> readReport(Path dataDirectory) throws IOException {
         Path file = dataDirectory.resolve(FILE_NAME);
-        try {
-            return Files.getLastModifiedTime(file)
-                            .toInstant()
-                            .isBefore(Instant.now().minus(MAX_FILE_AGE))
+        try (FileChannel channel = FileChannel.open(dataDirectory.resolve(LOCK_FILE_NAME));
+                FileLock freeLock = channel.tryLock(0, Long.MAX_VALUE, true)) {
+            Instant oldest = Instant.now().minus(MAX_FILE_AGE);
+            return freeLock != null
+                            || Files.getLastModifiedTime(file).toInstant().isBefore(oldest)
                     ? null
                     : Json.read(file, Report.class).problems();
         } catch (NoSuchFileException _) {
@@ -66,10 +72,15 @@ public final class LastingProblems {
     }
 
     public void reportForever() throws IOException, InterruptedException {
-        while (true) {
-            var _ = changes.tryAcquire(WRITE_INTERVAL.toMillis(), TimeUnit.MILLISECONDS);
-            changes.drainPermits();
-            Json.write(file, new Report(listProblems()));
+        Json.write(file, new Report(listProblems()));
+        try (FileChannel channel = FileChannel.open(
+                        file.resolveSibling(LOCK_FILE_NAME), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+                FileLock _ = channel.lock()) {
+            while (true) {
+                var _ = changes.tryAcquire(WRITE_INTERVAL.toMillis(), TimeUnit.MILLISECONDS);
+                changes.drainPermits();
+                Json.write(file, new Report(listProblems()));
+            }
         }
     }
 

@@ -155,6 +155,21 @@ class OperationsIT {
     }
 
     @Test
+    void checkDoesNotTrustTheReportOfAKilledGateway() throws Exception {
+        Object[] arguments = {
+            "check", "--gateway", getMember(1).getGatewayDirectory().resolve("gateway.toml")
+        };
+        try (GatewayProcess gateway = new GatewayProcess(cluster, 1).start()) {
+            GatewayProcess.waitUntil(
+                    "a report", () -> Auditlog.run(arguments).output().contains("the running gateway reports"));
+
+            gateway.kill();
+
+            assertThat(Auditlog.run(arguments).output()).contains("the gateway is not running");
+        }
+    }
+
+    @Test
     void renewsCertificatesWithoutARestart() throws Exception {
         MemberDirectory member = getMember(1);
         NodeId node = new NodeId(1, 0);
