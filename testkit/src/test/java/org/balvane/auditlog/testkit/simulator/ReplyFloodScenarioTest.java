@@ -63,7 +63,8 @@ class ReplyFloodScenarioTest {
 
         Scenario.printMeasurement("catch-up under " + flood + ", ms", scenario.getTimeMillis() - startMillis);
         scenario.simulation.healAndVerify();
-        assertThat(scenario.shard.getDisk(straggler).getCommittedBlocks().stream().map(Block::signedHeader))
+        assertThat(scenario.shard.getDisk(straggler).getCommittedBlocks().stream()
+                        .map(Block::signedHeader))
                 .containsAll(blocks.stream().map(Block::signedHeader).toList());
     }
 
@@ -76,7 +77,8 @@ class ReplyFloodScenarioTest {
                 .toList());
         return switch (flood) {
             case NONE -> List.of();
-            case VALID_RANGES -> createRanges(ancestors.subList(random.nextInt(ancestors.size() + 1), ancestors.size()), last);
+            case VALID_RANGES ->
+                createRanges(ancestors.subList(random.nextInt(ancestors.size() + 1), ancestors.size()), last);
             case RANGES_WITH_A_MISSING_HEADER -> {
                 ancestors.removeIf(header -> header.height() == rootHeight + 2);
                 yield createRanges(ancestors, last);
@@ -84,11 +86,13 @@ class ReplyFloodScenarioTest {
             case RANGES_WITH_OTHER_SIGNATURES ->
                 createRanges(
                         ancestors,
-                        new CertifiedHeader(last.header(), checkpoints.getFirst().signatures()));
+                        new CertifiedHeader(
+                                last.header(), checkpoints.getFirst().signatures()));
             case PAYLOADS_WITH_OTHER_SIGNATURES -> {
                 Block block = selectRandom(blocks);
                 yield List.of(new PayloadReply(
-                        new SignedHeader(block.header(), blocks.getFirst().signedHeader().signature()),
+                        new SignedHeader(
+                                block.header(), blocks.getFirst().signedHeader().signature()),
                         block.encodedPayload()));
             }
             case MISSING_HISTORY -> List.of(new HistoryMissing(rootHeight + 1 + random.nextInt(10)));
