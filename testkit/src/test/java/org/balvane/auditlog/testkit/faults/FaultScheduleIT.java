@@ -16,8 +16,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** The schedules of docs/testing.md on four real nodes under light load. */
+/** The schedules of docs/testing.md on real nodes: four under light load, unless a schedule sets more. */
 final class FaultScheduleIT {
     private static final int MEMBER_COUNT = 4;
 
@@ -45,6 +46,19 @@ final class FaultScheduleIT {
                 .containsPattern("P5 fresh reads: holds");
     }
 
+    /** These schedules set their own member count, load and network, and state the throughput that they expect. */
+    @ParameterizedTest
+    @ValueSource(strings = {"narrow-links", "narrow-follower-links", "shared-links"})
+    void saturatedLinksCauseNoElectionAndNoCollapse(String name) throws Exception {
+        Path file = ScheduleTest.SCHEDULE_DIRECTORY.resolve(name + ".txt");
+        requireFacilities(file);
+
+        assertThat(Auditlog.runTestkit("faults", file, "--directory", directory.resolve("cluster"))
+                        .expectExitCode(0)
+                        .output())
+                .containsPattern("P2 durability: holds in [0-9]{3,}");
+    }
+
     @Test
     void skippedSyncsAreCaughtAfterPowerLoss() throws Exception {
         Path file = Files.writeString(directory.resolve("schedule.txt"), """
@@ -60,6 +74,16 @@ final class FaultScheduleIT {
     }
 
     private Auditlog.Result runSchedule(Path file, String option) throws IOException, InterruptedException {
+        requireFacilities(file);
+        List<Object> arguments = new ArrayList<>(List.of(
+                "faults", file, "--directory", directory.resolve("cluster"), "--members", MEMBER_COUNT, "--rate", 100));
+        if (option != null) {
+            arguments.add(option);
+        }
+        return Auditlog.runTestkit(arguments.toArray());
+    }
+
+    private static void requireFacilities(Path file) throws IOException {
         Schedule schedule = Schedule.read(file, MEMBER_COUNT, null);
         requireFacility(!schedule.requiresRoot() || Sandbox.isRoot(), file, "root");
         if (schedule.requiresRoot()) {
@@ -75,12 +99,6 @@ final class FaultScheduleIT {
         if (schedule.facilities.contains(Facility.SHIM)) {
             ExternalPrograms.requireProgram("cc", "gcc");
         }
-        List<Object> arguments = new ArrayList<>(List.of(
-                "faults", file, "--directory", directory.resolve("cluster"), "--members", MEMBER_COUNT, "--rate", 100));
-        if (option != null) {
-            arguments.add(option);
-        }
-        return Auditlog.runTestkit(arguments.toArray());
     }
 
     private static void requireFacility(boolean isAvailable, Path file, String facility) {
