@@ -27,6 +27,9 @@ public final class BlockWindow {
     /** The time that a block takes when nothing queues. */
     private long baseMillis;
 
+    private long newestSeenMillis;
+    private long newestMillis;
+
     public BlockWindow(Context context, NetworkEstimator estimator) {
         this.context = context;
 
@@ -44,6 +47,8 @@ public final class BlockWindow {
         PendingBlock newest = chain.getLast();
         if (newest.isProposed()) {
             long elapsedMillis = Math.min(now - newest.getFirstSeenMillis(), ProgressTracker.MAX_LAG_MILLIS);
+            newestSeenMillis = newest.getFirstSeenMillis();
+            newestMillis = elapsedMillis;
             blockMillis.add(elapsedMillis);
             blockBytes.add(newest.getPayloadLength());
             // If blocks become slower for another reason than load, the window shrinks until this measures them again.
@@ -80,6 +85,11 @@ public final class BlockWindow {
     /** Returns the part of {@link #getQueueMillis} that the transmission of larger blocks does not explain. */
     long getExcessMillis() {
         return getQueueMillis() - getTransmissionMillis() / 2;
+    }
+
+    /** Like {@link #getExcessMillis} for the newest committed block, or 0 if it was first seen before {@code sinceMillis}. */
+    long getNewestExcessMillis(long sinceMillis) {
+        return newestSeenMillis < sinceMillis ? 0 : newestMillis - baseMillis - getTransmissionMillis() / 2;
     }
 
     /** One bundle of the largest size would be a long queue on a narrow link. */

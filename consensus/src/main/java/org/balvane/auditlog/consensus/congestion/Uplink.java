@@ -42,6 +42,7 @@ public final class Uplink {
     private boolean isAnyPathCongested;
     private long heartbeatMillis = Context.NEVER;
     private long roundStartMillis;
+    private long decreasedMillis;
     private long roundBytes;
     private long tickStartMillis;
     private long tickBytes;
@@ -135,15 +136,14 @@ public final class Uplink {
                 isCongestionLocal = estimator.isQueueOnMostPaths();
             }
             // The next sample must show the effect of a decrease, and not its cause again.
-            estimator.startSample(
-                    controller.finishRound(
-                                    now - roundStartMillis,
-                                    roundBytes,
-                                    peakRate,
-                                    addSocketDelay(sample),
-                                    arePeersSaturated || isLeaderSaturated())
-                            ? now
-                            : 0);
+            boolean hasRateFallen = controller.finishRound(
+                    now - roundStartMillis,
+                    roundBytes,
+                    peakRate,
+                    addSocketDelay(sample),
+                    arePeersSaturated || isLeaderSaturated());
+            decreasedMillis = hasRateFallen ? now : decreasedMillis;
+            estimator.startSample(hasRateFallen ? now : 0);
             roundStartMillis = now;
             isMostlySpare = 2 * roundSpareBytes > roundBytes;
             roundBytes = 0;
@@ -236,8 +236,10 @@ public final class Uplink {
         if (2 * roundStreamBytes <= roundBytes || tree.getRoot().getHeader().leader() != context.self) {
             return sample;
         }
+        // A repair delays a block as well, so this is grounds only for the smallest decrease.
+        long socketMillis = (window.getNewestExcessMillis(decreasedMillis) - estimator.getHopMillis()) / 4;
         return new PathSample(
-                Math.max(sample.queueMillis(), (window.getExcessMillis() - estimator.getHopMillis()) / 4),
+                Math.max(sample.queueMillis(), Math.min(socketMillis, Context.TICK_MILLIS / 2)),
                 sample.lossRate(),
                 sample.packetCount(),
                 sample.deliveryRate(),

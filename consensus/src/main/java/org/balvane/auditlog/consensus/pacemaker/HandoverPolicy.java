@@ -50,6 +50,7 @@ public final class HandoverPolicy {
     private long slowDiskMillis;
 
     private long slowLinkMillis;
+    private long slowRoundTripMillis;
     private Debouncer degraded = new Debouncer(DEGRADED_FOR_MILLIS);
 
     public HandoverPolicy(
@@ -109,7 +110,7 @@ public final class HandoverPolicy {
         }
         long writeAgeMillis = context.getOldestWriteAgeMillis();
         slowDiskMillis = isSlowerThanMost(writeAgeMillis) ? slowDiskMillis + Context.TICK_MILLIS : 0;
-        slowLinkMillis = isLinkSlow() ? slowLinkMillis + Context.TICK_MILLIS : 0;
+        updateSlowLink();
         degraded.update(isSlowerThanMost(estimator.computeOwnHopMillis(context.getWorkMillis()))
                 // Under a light load only the leader's bursts find the limit of equal links.
                 || (uplink.isNarrow() && proposer.hasBacklog())
@@ -130,6 +131,16 @@ public final class HandoverPolicy {
         if (!rolledBack.isEmpty() && tree.getRoot().canRenewTerm()) {
             proposer.requestHandover(Handover.ROLLBACK);
         }
+    }
+
+    /** A queue of this node's own making grows or drains, so only a constant delay counts. */
+    private void updateSlowLink() {
+        long roundTripMillis = estimator.computeNewestRoundTripMillis();
+        if (slowLinkMillis == 0 || Math.abs(roundTripMillis - slowRoundTripMillis) > Context.TICK_MILLIS) {
+            slowLinkMillis = 0;
+            slowRoundTripMillis = roundTripMillis;
+        }
+        slowLinkMillis = isLinkSlow() ? slowLinkMillis + Context.TICK_MILLIS : 0;
     }
 
     /** A handover that only lowers the latency waits until the successor is current and no backlog has to move. */
