@@ -90,3 +90,54 @@ The run above had a p99 of 180 ms in its first 6 s. The cause of the difference 
   the allowance for a backlog never falls within one wait, and covers one unseen entry; the second block gets one repair after the first checkpoint; and queued data for silent peers
   or superseded terms is dropped. They were not measured separately.
 - `SaturationSweepTest` was written to check every criterion of T6. Four of its 15 cases missed the light members' p99 or the recovery time, so it was committed without those two.
+
+## Light members' latency
+
+`sweep --sample 60 --members 4,4,5,7,7,10,16` passed 43 cases, and 16 missed the light members' p99. The first guess was that their home nodes lagged. Splitting the latency
+showed that most of it came before the block: the onset of an overload lost whole blocks, the first rate estimates were far off, and the pool was unfair to small bundles.
+
+Options ran on 48 link-limited cases (`--sample 48 --seed 1000 --no-recovery --variant narrow,narrowed,followers,followers,shared,tcp --members 4,5,7,7,10 --link 25,35,50,70
+--load 0.9,1.2,1.5,2,4`). The score is the geometric mean of the p99 over its limit, with 0.4 as the least value. Any change redraws all losses, so differences of about 3 cases or 0.05 mean nothing.
+
+| Option, alone | Passed | Score | Kept |
+|---|---|---|---|
+| None | 32 | 0.88 | |
+| The leader counts `n - 1` chunks per block, as a follower receives, and not `n - 2` | 37 | 0.77 | Yes |
+| A threshold of 9 ms and not 17 at a known bottleneck | 35 | 0.74 | 10 ms |
+| A loss threshold 1% above the measured random loss | 32 | 0.85 | With twice the random loss: at 5% the estimate was too low, and a 10 Gbit/s link was held at 35 Mbit/s |
+| External congestion restores the first capacity and not an unlimited rate | 32 | 0.88 | Yes |
+| A window that shrinks to 1.5 block times while blocks queue | 31 | 0.91 | Yes, for slow disks: p99 1,866 to 1,426 at 300 ms, together |
+| A window bounded by the quorum's rate | 33 | 0.95 | No |
+| No probe of the followers' links | 33 | 0.94 | No; a narrow leader needs it |
+| Slow start after a low estimate, by a quarter per round | 30 | 0.94 | No. With 40% and four other options, 22 passed |
+
+| Options added in turn | Passed | Score |
+|---|---|---|
+| The first two above, and the window spread over a block time | 37 | 0.67 |
+| A probe that grows gradually, followers that take a saturated leader for a bottleneck, smoothed saturation, the loss threshold | 39 | 0.68 |
+| A shorter memory of the window, steps without a plateau, the shrinking window, the first capacity | 37 | 0.68 |
+| Weighted fair queueing | 37 | 0.69 |
+| A congested round lowers the capacity by up to a fifth | 38 | 0.65 |
+| A member's first run in a block costs nothing. 4 KiB had tripled a light member's cost in blocks of 40 KiB | 40 | 0.60 |
+| Half and not a quarter more time per block while a peer lags; rejected, since the throughput fell by 4% | 40 | 0.60 |
+
+Caution made `PRETEND_SLOW` worse: every node slowed down for one narrow downlink. The test needs 555 entries a second.
+
+| Whose queue counts | `PRETEND_SLOW`, three seeds | Passed | Score |
+|---|---|---|---|
+| The quorum's, before all changes | 596, 664, 1,011 | 32 | 0.88 |
+| The quorum's | 391, 345, 391 | 40 | 0.60 |
+| The median path's | 956, 903, 1,137 | 35 | 0.78 |
+| The median path's at followers, the quorum's at the leader | 442, 505, 483 | 38 | 0.68 |
+| The median path's, and the quorum's as far as blocks are late. Kept | 956, 921, 1,137 | 42 | 0.63 |
+
+The case with 4 members, 25 Mbit/s, 1 ms and a queue of 20 ms passed none of eight seeds, for two reasons.
+
+- Its backlog is older than 30 s, so the home node dropped the oldest bundles, and the rest waited behind the gaps at 100 entries a second. A backlog that the log is taking no longer expires.
+- Its chunks go over TCP, where heartbeats overtake them, so the rate rose to 1.4 times the link. Late blocks now stand for that queue: the ratio went from 0.78 to 0.93 up to 0.87 to 0.97.
+  The first version used the average block time, which stays high after a stall. It cut the rate to a fifth and caused two elections in 24 `narrowed` cases. Now only blocks after the last decrease count.
+
+That case also showed a fault of the `recovery` criterion. Entries that arrive during a drain of 55 s queue behind it and need 6 s at the full capacity, which no controller can avoid. They now count as backlog.
+
+Other faults that the traces showed: the raised threshold fell below a constant external delay of over 250 ms, so that congestion returned; and after all links narrowed,
+the leader's own queue counted as a slow link and caused a handover in 2 of 60 cases.

@@ -180,7 +180,7 @@ public final class Replica {
         health = new HealthClock(context, progress);
         votes = new VoteJournal(context, stored);
         head = new CertifiedHead(context, tree, votes, health::getMillis);
-        window = new BlockWindow(context, estimator);
+        window = new BlockWindow(context.getCommittee().getMemberCount(), context::getTimeMillis, estimator);
         peers = new Peers(context, progress, head, window);
         uplink = new Uplink(context, host, tree, peers, estimator, window);
         context.setOutlet(uplink::send);

@@ -1,6 +1,7 @@
 package org.balvane.auditlog.consensus.congestion;
 
 import java.util.List;
+import java.util.function.LongSupplier;
 import org.balvane.auditlog.consensus.progress.NetworkEstimator;
 import org.balvane.auditlog.consensus.progress.ProgressTracker;
 import org.balvane.auditlog.consensus.runtime.Context;
@@ -16,8 +17,8 @@ public final class BlockWindow {
     /** With 45 members this is 125 ms, in which a saturated shard nearly fills a block. */
     private static final double MAX_BATCHING_MILLIS_PER_MEMBER = 125.0 / 45;
 
-    private final Context context;
-
+    private final int memberCount;
+    private final LongSupplier clock;
     private final NetworkEstimator estimator;
     private final SlidingSum committedBytes = new SlidingSum();
     private final PeakAverage blockBytes = new PeakAverage();
@@ -30,33 +31,37 @@ public final class BlockWindow {
     private long newestSeenMillis;
     private long newestMillis;
 
-    public BlockWindow(Context context, NetworkEstimator estimator) {
-        this.context = context;
-
+    public BlockWindow(int memberCount, LongSupplier clock, NetworkEstimator estimator) {
+        this.memberCount = memberCount;
+        this.clock = clock;
         this.estimator = estimator;
     }
 
     /** Takes the blocks that one checkpoint commits. */
     public void recordCommit(List<PendingBlock> chain) {
-        long now = context.getTimeMillis();
         long byteCount = chain.stream()
                 .filter(PendingBlock::isProposed)
                 .mapToLong(PendingBlock::getPayloadLength)
                 .sum();
-        committedBytes.add(now, byteCount);
         PendingBlock newest = chain.getLast();
-        if (newest.isProposed()) {
-            long elapsedMillis = Math.min(now - newest.getFirstSeenMillis(), ProgressTracker.MAX_LAG_MILLIS);
-            newestSeenMillis = newest.getFirstSeenMillis();
-            newestMillis = elapsedMillis;
-            blockMillis.add(elapsedMillis);
-            blockBytes.add(newest.getPayloadLength());
+        recordCommit(byteCount, newest.isProposed() ? newest.getFirstSeenMillis() : Context.NEVER, newest.getPayloadLength());
+    }
+
+    /** {@code seenMillis} and {@code payloadBytes} describe the newest block. One that was fetched has {@link Context#NEVER}. */
+    void recordCommit(long byteCount, long seenMillis, long payloadBytes) {
+        long now = clock.getAsLong();
+        committedBytes.add(now, byteCount);
+        if (seenMillis != Context.NEVER) {
+            newestSeenMillis = seenMillis;
+            newestMillis = Math.min(now - seenMillis, ProgressTracker.MAX_LAG_MILLIS);
+            blockMillis.add(newestMillis);
+            blockBytes.add(payloadBytes);
             // If blocks become slower for another reason than load, the window shrinks until this measures them again.
-            boolean wasUnloaded = committedBytes.getSince(newest.getFirstSeenMillis()) <= getMinBytes();
-            if (baseMillis == 0 || elapsedMillis < baseMillis) {
-                baseMillis = elapsedMillis;
+            boolean wasUnloaded = committedBytes.getSince(seenMillis) <= getMinBytes();
+            if (baseMillis == 0 || newestMillis < baseMillis) {
+                baseMillis = newestMillis;
             } else if (wasUnloaded) {
-                baseMillis += (elapsedMillis - baseMillis) / 4;
+                baseMillis += (newestMillis - baseMillis) / 4;
             }
         }
         window.recordDelivery(now, byteCount, getPeriodMillis());
@@ -115,7 +120,7 @@ public final class BlockWindow {
     public long getBatchingMillis() {
         return Math.min(
                 Math.round(
-                        MAX_BATCHING_MILLIS_PER_MEMBER * context.getCommittee().getMemberCount()),
+                        MAX_BATCHING_MILLIS_PER_MEMBER * memberCount),
                 Math.round(LOOP_DELAYS_PER_BLOCK * estimator.getMedianLoopDelayMillis()));
     }
 

@@ -148,6 +148,7 @@ public final class HandoverPolicy {
         int successor = tree.getRoot().findCentralSuccessor();
         return successor >= 0
                 && progress.getPeers(PeerState.CURRENT).contains(successor)
+                && !uplink.isSaturated()
                 && !estimator.isSaturated(successor)
                 && !estimator.areProcessorsSaturated();
     }

@@ -71,6 +71,13 @@ class CongestionControllerTest {
     }
 
     @Test
+    void leastRateRisesWhenTheRoundTripShortens() {
+        finishRound(CAPACITY, createSample(100, 1));
+        finishRound(480, new PathSample(0, 0, 1000, 480, 0));
+        assertThat(controller.getRate()).isEqualTo(960);
+    }
+
+    @Test
     void stepsAreLargeAfterOneCongestionAndSmallAfterTwo() {
         congest();
         finishClearRounds(2, 0);

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.Objects;
 import org.balvane.auditlog.consensus.PacketCounts;
 import org.balvane.auditlog.consensus.message.Heartbeat;
+import org.balvane.auditlog.consensus.runtime.Context;
 import org.balvane.auditlog.format.MemberSet;
 import org.junit.jupiter.api.Test;
 
@@ -62,6 +63,25 @@ class PathSamplingTest {
         reportRounds(0);
         for (int peer = 1; peer <= 6; peer++) {
             report(peer, 300, true);
+        }
+        assertThat(getSample().queueMillis()).isZero();
+    }
+
+    @Test
+    void waitForTheProcessorIsNoQueue() {
+        reportRounds(6);
+        for (int tick = 0; tick < 100; tick++) {
+            estimator.recordTick(tick * (Context.TICK_MILLIS + 10));
+        }
+        assertThat(getSample().queueMillis()).isBetween(15L, 25L);
+    }
+
+    @Test
+    void leastDelayFollowsTheDriftOfTheClocks() {
+        reportRounds(0);
+        for (int peer = 1; peer <= 6; peer++) {
+            report(peer, 60_200, true);
+            report(peer, 60_300, true);
         }
         assertThat(getSample().queueMillis()).isZero();
     }

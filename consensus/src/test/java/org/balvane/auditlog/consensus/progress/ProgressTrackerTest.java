@@ -79,6 +79,28 @@ class ProgressTrackerTest {
         assertThat(tracker.getLagMillis(2)).isGreaterThan(ProgressTracker.MAX_LAG_MILLIS);
     }
 
+    @Test
+    void closedConnectionIsUnreachableUntilTheNextMessage() {
+        certifyFor(100, 0);
+
+        tracker.recordDisconnection(1);
+        assertThat(tracker.isReachable(1)).isFalse();
+        tracker.recordMessage(1);
+        assertThat(tracker.isReachable(1)).isTrue();
+    }
+
+    @Test
+    void peerThatHasNotVotedSinceAStallIsNotMeasured() {
+        certifyFor(100, 0);
+        tracker.recordStall();
+        certifyFor(1000, 0);
+        assertThat(tracker.getQuorumCandidates()).isEmpty();
+
+        tracker.recordVote(1, createKey(height), height);
+        certifyFor(50, 0);
+        assertThat(tracker.getQuorumCandidates()).containsExactly(1);
+    }
+
     private static BlockKey createKey(long blockHeight) {
         return new BlockKey(blockHeight, new Hash(1, 0, 0, blockHeight));
     }

@@ -71,6 +71,12 @@ final class SweepRun {
 
         endSaturation();
         int drainSeconds = drainBacklog();
+        if (drainSeconds != SweepResult.NEVER && !plan.parameters().variant().hasTemporaryLimit()) {
+            // The entries that queued behind the backlog belong to it, for as long as the full capacity needs for them.
+            int queuedSeconds = (int) (load.countPendingEntries(Long.MAX_VALUE) / plan.capacity());
+            runSeconds("drain", queuedSeconds);
+            drainSeconds += queuedSeconds;
+        }
         int recoverySeconds = drainSeconds == SweepResult.NEVER || plan.options().skipsRecovery
                 ? SweepResult.NEVER
                 : waitUntilNormal(Math.min(2 * baselineMillis + 100, plan.getMaxLatencyMillis()));
