@@ -44,7 +44,10 @@ public final class BlockWindow {
                 .mapToLong(PendingBlock::getPayloadLength)
                 .sum();
         PendingBlock newest = chain.getLast();
-        recordCommit(byteCount, newest.isProposed() ? newest.getFirstSeenMillis() : Context.NEVER, newest.getPayloadLength());
+        recordCommit(
+                byteCount,
+                newest.isProposed() ? newest.getFirstSeenMillis() : Context.NEVER,
+                newest.getPayloadLength());
     }
 
     /** {@code seenMillis} and {@code payloadBytes} describe the newest block. One that was fetched has {@link Context#NEVER}. */
@@ -119,8 +122,7 @@ public final class BlockWindow {
      */
     public long getBatchingMillis() {
         return Math.min(
-                Math.round(
-                        MAX_BATCHING_MILLIS_PER_MEMBER * memberCount),
+                Math.round(MAX_BATCHING_MILLIS_PER_MEMBER * memberCount),
                 Math.round(LOOP_DELAYS_PER_BLOCK * estimator.getMedianLoopDelayMillis()));
     }
 
