@@ -43,7 +43,7 @@ In the first full run the old client also violated P8 before any restart, at the
 
 - **Holding several connections and polling them all** needs fewer handshakes, but a new rule for avoided nodes, so that a liar that answers fastest does not always win.
 - **Sending new entries ahead of the backlog** would break call order.
-- **A class cache for nodes** saves 4% of their first 15 s ([jvm-options.md](jvm-options.md#class-caches-nodes-use-none)).
+- **A class cache for nodes** saves 4% of their first 15 s ([jvm-options.md](jvm-options.md#class-caches)).
 
 Two-core hosts with a gateway were not measured again.
 
