@@ -20,28 +20,50 @@ Comparing handshakes failed: they took 78 to 166 ms on paths of 20 to 40 ms, and
 
 ## Results
 
-Seven real nodes on `bin/testkit network` (`wan`), data on tmpfs, on 4 cores of a shared machine with a load average of 30 to 75. Member 0 follows, and sends 2,500 entries/s
+Seven real nodes on `bin/testkit network` (`wan`), data on tmpfs, at raised priority on 4 cores of a shared machine with a load average of 30 to 75. Member 0 follows, and sends
 from its own namespace, so its path to a standby has delay and loss. The others send 250/s together. Each figure is the slowest append around one fault, in ms; every receipt was checked against the log.
+The versions are the rows of the tables below. Runs in which the four cores were saturated before any fault, with waits of seconds and refusals with and without hedging, are left out: three through the gateway at 2,500/s.
 
-| Fault of the home node | Path | Without hedging | With hedging |
-|---|---|---|---|
-| Paused for 0.8 s | Library, first version | 982, 1,013, 968, 1,190, 1,062 | 518, 430, 365, 465, 404 |
-| Killed | Library, first version | 457, 2,335, 3,769, 3,499, 457 | 429, 427, 439, 493, 393 |
+| Fault | Path, entries/s | Without hedging | With hedging | Version |
+|---|---|---|---|---|
+| Home node paused for 0.8 s | Library, 2,500 | 982, 1,013, 968, 1,190, 1,062 | 455, 420, 396, 426, 444 | Joined |
+| | Library, 1,000 | 981, 1,061, 1,000, 960, 1,006 | 313, 324, 307, 384, 595 | Recurring |
+| | Gateway, 1,000 | 1,244, 1,016, 1,078, 1,054, 1,066 | 352, 305, 375, 414, 430 | Recurring |
+| | Gateway's spool, 1,000 | 1,036, 1,159, 1,017, 999, 1,015 | **706**, 439, 511, 352, 354 | Recurring |
+| Home node killed | Library, 2,500 | 457, 2,335, 3,769, 3,499, 457 | 429, 427, 439, 493, 393 | Last delay |
+| | Gateway, 1,000, at a load average of 200 | 671, 460, 568, 546, 562 | 501, 576, 363, 434, **683** | Joined |
+| Leader paused, at a load average of 150 | Library, 1,000 | 974, 2,392 (member 0 led), 929 | 976, 935, 929 | Joined |
 
-A kill causes no hedge, since the connection resets. The gain there is the standby's: no handshake, and a near node. In three of the kills without it, and one with it,
-the client had not returned home since the kill before, so those figures show a member that sends 2.5 MB/s through an arbitrary node over TCP at 2% loss.
+A kill causes no hedge, since the connection resets. The gain there is the standby's: no handshake, and a near node. Before three of the library's kills without it, and one on each path with it,
+the home node was not ready again, so those figures show a member that sends through another node over TCP at 2% loss.
+In the three leader pauses, the leader's own member hedged each time, and one other member once.
+
+On 45 machines at 12,500/s, through the library, with the longest recent delay and nothing joined: 553, 453, **605** and **613** ms for a pause of 0.8 s, and 582 ms for a kill.
+One untested explanation of the difference: a standby forwards only 136 KB for other members in its first round among 45 nodes, and 880 KB among 7.
 
 `HedgingIT` pauses and kills real nodes under the library and both paths of the gateway, and compares the log with what was sent. It expects no hedge by other members when the leader pauses, and none when every disk is slow.
 
-## Hedges without a failure
+## When a bundle is late
 
-The first version expected the delay of the last receipt. On a starved machine nodes stall for hundreds of milliseconds, and it hedged. It now expects the longest delay of the last 0.7 to 1.4 s.
-`narrow-links` (16 members, 5,000 entries/s, links saturated for 30 s), at a load average of 50 to 75:
+| Expected delay | Pause of 0.8 s, library | Finding |
+|---|---|---|
+| That of the last receipt, times 1.5 | 518, 430, 365, 465, 404 at 2,500/s | 13 hedges without a failure in `narrow-links`, all while the processors were starved |
+| The longest of the last 0.7 to 1.4 s, times 1.25 | 699, 1,076, 641, 573, 460 at 2,500/s; 1,235, 566, 446, 360, 401 at 1,000/s | 7 and 3 such hedges. But one slow receipt delayed the next hedge until the node had resumed |
+| **Recurring: the least of three such periods' longest, times 1.25** | 468, 362, 427, 536, 406 at 2,500/s | Up to 2 hedges without a failure per run among the six other members, and 4 in a saturated run. Not run in `narrow-links` |
 
-| Client | Hedges while the links were saturated | Hedges before and after, with starved processors | Slowest member after the links healed, s |
-|---|---|---|---|
-| No hedging | | | 7.4; 16.0 |
-| Last receipt's delay | 0 | 13 | 10.7 |
-| **Longest recent delay** | 0; 1, in the first second | 7; 2 | 13.9; 13.3 |
+The machine's load differed between rows, so only the outliers mean something. **A starved machine still causes some hedges**, because its nodes do fall silent for hundreds of milliseconds. Only the budget bounds those.
+While the links of `narrow-links` were saturated (16 members, 30 s), three runs had one hedge in all, in the first second.
+All three violated P8 after the links healed (10.7, 13.9 and 13.3 s), as did one of two without hedging (7.4 and 16.0 s), and one run of each kind missed the throughput. The backlog drained as fast as the shared processors allowed, at a load average of 50 to 90.
 
-Four of these five runs violate P8, one of them without hedging, and one with and one without missed the throughput. The backlog drains as fast as the shared processors allow. So they show the number of hedges, and nothing about the time.
+## After the hedge
+
+Nine pauses per row at 2,500/s. The time runs from the hedge to the receipts of the entries that were sent as the pause began; the hedge itself came 100 to 310 ms after that.
+
+| Option | Median, ms | Range |
+|---|---|---|
+| Resend each bundle | 333 | 256 to 409 |
+| **Join them up to 64 KiB**: fewer lookups in the log, and fewer checkpoints in the answers | 291 | 266 to 322 |
+| Warm the standby's TCP window in advance, with two windows of saved bundles | 384 | 156 to 2,038 |
+| Both | 270 | 200 to 435 |
+
+The warm-up gave the best times and by far the worst, probably when a loss ended BBR's start-up at a low rate. It is the commit "Warm the standby connection with saved bundles, and join resent bundles", and its revert.
