@@ -118,7 +118,7 @@ class CatchUpScenarioTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"1000, 1000", "350, 1500"})
+    @CsvSource({"1000, 750", "350, 1050"})
     void pausedNodeFetchesItsGapInOneRound(int linkMegabits, int limitMillis) {
         Settings settings = createPeakLoadSettings(16);
         settings.resources = new ResourceProfile(linkMegabits, 100, 70, 0.02, 1);
