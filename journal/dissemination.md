@@ -26,6 +26,8 @@ Whole blocks save a hop, which is why blocks whose copies together stay under 12
 
 ## The code rate
 
+[code-rate.md](code-rate.md) has the rules that replaced those of this section and the last.
+
 | `k` of 44 | Bytes per entry byte at 12,500/s | Time to collect `k` chunks, p50 |
 |---|---|---|
 | 22 | 2.73 | 27 ms |

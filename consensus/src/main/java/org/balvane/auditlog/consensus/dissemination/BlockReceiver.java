@@ -34,9 +34,6 @@ public final class BlockReceiver implements BlockTree.Observer {
     /** The heap for proposed blocks: twice the leader's largest window. */
     private static final long MAX_PROPOSED_BYTES = 2 * DeliveryWindow.MAX_BYTES;
 
-    /** A term-start block up to this size is always accepted: its checkpoint frees what failed terms left behind. */
-    private static final int MAX_EXEMPT_TERM_START_BYTES = TaggedCodec.SHORT_MESSAGE_BYTES;
-
     private final Context context;
     private final ProgressTracker progress;
     private final Uplink uplink;
@@ -290,8 +287,9 @@ public final class BlockReceiver implements BlockTree.Observer {
         }
     }
 
+    /** A short term-start block is always accepted: its checkpoint frees what failed terms left behind. */
     private boolean hasRoom(BlockHeader header, long addedBytes) {
-        return (header.isTermStart() && header.payload().length() <= MAX_EXEMPT_TERM_START_BYTES)
+        return (header.isTermStart() && header.payload().length() <= TaggedCodec.SHORT_MESSAGE_BYTES)
                 || tree.sumProposedBytes() + addedBytes <= MAX_PROPOSED_BYTES;
     }
 
