@@ -18,9 +18,11 @@ import org.balvane.auditlog.consensus.leader.BlockSchedule;
 import org.balvane.auditlog.consensus.leader.Proposer;
 import org.balvane.auditlog.consensus.mempool.BundlePool;
 import org.balvane.auditlog.consensus.mempool.CensorshipDetector;
+import org.balvane.auditlog.consensus.mempool.Escalator;
 import org.balvane.auditlog.consensus.mempool.Forwarder;
 import org.balvane.auditlog.consensus.mempool.InclusionTimers;
 import org.balvane.auditlog.consensus.mempool.RecordPool;
+import org.balvane.auditlog.consensus.mempool.ServiceMeter;
 import org.balvane.auditlog.consensus.message.Ballot;
 import org.balvane.auditlog.consensus.message.CheckpointVote;
 import org.balvane.auditlog.consensus.message.Commit;
@@ -159,7 +161,9 @@ public final class Replica {
     private final BundlePool pool;
     private final Forwarder forwarder;
     private final Proposer proposer;
+    private final ServiceMeter service;
     private final CensorshipDetector censorship;
+    private final Escalator escalator;
     private final Reporter reporter;
     private final HandoverPolicy handoverPolicy;
     private final Retransmitter retransmitter;
@@ -185,7 +189,7 @@ public final class Replica {
         uplink = new Uplink(context, host, tree, peers, estimator, window);
         context.setOutlet(uplink::send);
         timeouts = new Timeouts(context, estimator, uplink);
-        inclusion = new InclusionTimers(context, tree, votes, health, timeouts);
+        inclusion = new InclusionTimers(context, estimator, tree, votes, health, timeouts);
         records = new RecordPool(context, tree, votes, inclusion);
         convictions = new Convictions(context, tree, votes, records::publish);
         equivocations = new EquivocationDetector(context, tree, convictions, timeouts::getRetransmissionMillis);
@@ -257,10 +261,12 @@ public final class Replica {
                 pool,
                 records,
                 new BlockSchedule(context, progress, tree, uplink, window, dissemination));
-        censorship =
-                new CensorshipDetector(context, peers, tree, head, health, timeouts, progress, forwarder, inclusion);
+        service = new ServiceMeter(context, estimator, timeouts);
+        censorship = new CensorshipDetector(context, peers, tree, service, forwarder, inclusion);
+        escalator =
+                new Escalator(context, uplink, tree, head, health, timeouts, progress, service, forwarder, censorship);
         reporter = new Reporter(
-                context, progress, estimator, tree, votes, head, health, timeouts, records, censorship, recovery);
+                context, progress, estimator, tree, votes, head, health, timeouts, records, escalator, recovery);
         pacemaker = new Pacemaker(
                 context,
                 reporter,
@@ -562,6 +568,7 @@ public final class Replica {
         health.tick(isQuorumCatchingUp);
         if (isQuorumCatchingUp) {
             progress.recordStall();
+            reporter.resetTurnaround();
         }
         progress.recordCertified(BlockKey.of(head.getHeader().computeId()));
         progress.update(head.getHeight(), health.getUnpausedMillis(), estimator.getPeerHopMillis());
@@ -573,7 +580,8 @@ public final class Replica {
         voteRequester.tick();
         forwarder.tick();
         proposer.tick();
-        censorship.tick();
+        service.tick();
+        escalator.tick();
         inclusion.tick();
         reporter.tick();
         handoverPolicy.tick();
@@ -598,8 +606,11 @@ public final class Replica {
         pacemaker.onTermChange(change);
         proposer.onTermChange(change.handover());
         stateSync.onTermChange();
+        service.onTermChange();
+        censorship.onTermChange();
+        escalator.onTermChange();
         inclusion.onTermChange();
-        reporter.onTermChange();
+        reporter.resetTurnaround();
     }
 
     private void onCheckpoint(List<Block> blocks, CertifiedHeader certified, LedgerState state) {
@@ -622,7 +633,8 @@ public final class Replica {
         convictions.onCheckpoint(blocks);
         equivocations.onCheckpoint(blocks);
         forwarder.onCheckpoint(isNewEpoch);
-        censorship.onCheckpoint(blocks, isNewEpoch);
+        service.onCheckpoint(blocks);
+        censorship.onCheckpoint(isNewEpoch);
         inclusion.onCheckpoint();
         reporter.onCheckpoint(isNewEpoch);
         handoverPolicy.onCheckpoint(blocks);

@@ -31,18 +31,15 @@ import org.jspecify.annotations.Nullable;
  * per producer, so each sender has its own queues: a forged bundle cannot displace a real one.
  */
 public final class BundlePool {
-    /** A gap this old is a loss and not a reordering. */
-    static final long GAP_MILLIS = 10;
-
     /** What one signature check costs, in entry bytes, when shares are compared. */
     static final int RUN_COST_BYTES = 4096;
 
     private static final long GUARANTEED_ACCOUNT_BYTES = 3L * Limits.MAX_SUBMITTED_BUNDLE_BYTES;
     private static final long SHARED_BYTES = 64 * 1024 * 1024;
-    private static final int MAX_RUNS_PER_MEMBER = 16;
+    static final int MAX_RUNS_PER_MEMBER = 16;
 
     /** Every selection visits every queue, so a queue counts as this many bytes of its account. */
-    private static final long QUEUE_COST_BYTES = 16 * 1024;
+    static final long QUEUE_COST_BYTES = 16 * 1024;
 
     /** Consecutive bundles of one producer from one sender, not yet verified. */
     public record Run(int sender, @Nullable ClientCertificate certificate, List<Bundle> bundles) {
@@ -117,6 +114,11 @@ public final class BundlePool {
         return totalWeight;
     }
 
+    /** Returns the age at which a gap is a loss and not a reordering. */
+    long getReorderingMillis() {
+        return Math.max(1, estimator.getHopMillis() / 3);
+    }
+
     /** Returns whether a selection could yield something. */
     public boolean hasWork() {
         return offered;
@@ -136,7 +138,7 @@ public final class BundlePool {
         ClientCertificate certificate = forward.certificate();
 
         int account = getAccount(sender, bundle.getProducer());
-        if (!isAppendable(tip, bundle.getProducer(), certificate) || !hasRoom(account, bundle, tip)) {
+        if (!isAppendable(tip, bundle.getProducer(), certificate) || !hasRoom(sender, bundle, tip)) {
             return;
         }
         ProducerQueue queue = producers
@@ -195,9 +197,9 @@ public final class BundlePool {
                 QueuedBundle first = queue.getAfter(0).iterator().next();
                 long waitedMillis = now - first.queuedMillis;
                 if (first.bundle.getFirstSequence() > nextSequence
-                        && waitedMillis >= GAP_MILLIS
+                        && waitedMillis >= getReorderingMillis()
                         && now - producer.gapRequestedMillis
-                                >= Math.max(estimator.getRoundTripMillis(sender) + GAP_MILLIS, waitedMillis / 2)) {
+                                >= Math.max(estimator.getRoundTripMillis(sender) + getReorderingMillis(), waitedMillis / 2)) {
                     producer.gapRequestedMillis = now;
                     context.send(sender, new ForwardRequest(id, nextSequence, first.bundle.getFirstSequence()));
                 }
@@ -305,12 +307,22 @@ public final class BundlePool {
     }
 
     /** A bundle that the next block can take has room of its own, so that bundles behind gaps cannot crowd it out. */
-    private boolean hasRoom(int account, Bundle bundle, LedgerState tip) {
-        return weightByAccount[account] < DeliveryWindow.MAX_BYTES
-                && (weightByAccount[account] < GUARANTEED_ACCOUNT_BYTES
+    private boolean hasRoom(int sender, Bundle bundle, LedgerState tip) {
+        long accountWeight = weightByAccount[getAccount(sender, bundle.getProducer())];
+        return accountWeight < DeliveryWindow.MAX_BYTES
+                && (accountWeight < GUARANTEED_ACCOUNT_BYTES
                         || totalWeight < SHARED_BYTES
-                        || (totalWeight < 2 * SHARED_BYTES
-                                && bundle.findContinuation(tip.getProducerState(bundle.getProducer())) != null));
+                        || (totalWeight < 2 * SHARED_BYTES && isContinuation(sender, bundle, tip)));
+    }
+
+    /** Returns whether {@code bundle} continues {@code tip}, or the bundles from {@code sender} that do. */
+    private boolean isContinuation(int sender, Bundle bundle, LedgerState tip) {
+        ProducerState state = tip.getProducerState(bundle.getProducer());
+        Producer producer = producers.get(bundle.getProducer());
+        ProducerQueue queue = producer == null ? null : producer.queues.get(sender);
+        List<Bundle> run = queue == null ? List.of() : queue.findRun(state, Forwarder.OTHER_MEMBER_BYTES);
+        return bundle.findContinuation(state) != null
+                || (!run.isEmpty() && bundle.findContinuation(run.getLast().getEnd()) != null);
     }
 
     /** Each sender has two accounts, so that other members' clients cannot use up the room of its own. */

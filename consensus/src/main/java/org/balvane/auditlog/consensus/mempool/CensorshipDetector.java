@@ -1,82 +1,123 @@
 package org.balvane.auditlog.consensus.mempool;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.balvane.auditlog.consensus.message.Escalation;
-import org.balvane.auditlog.consensus.pacemaker.Deadline;
 import org.balvane.auditlog.consensus.pacemaker.Timeouts;
-import org.balvane.auditlog.consensus.progress.HealthClock;
-import org.balvane.auditlog.consensus.progress.PeerState;
 import org.balvane.auditlog.consensus.progress.Peers;
-import org.balvane.auditlog.consensus.progress.ProgressTracker;
 import org.balvane.auditlog.consensus.runtime.Context;
-import org.balvane.auditlog.consensus.runtime.SlidingSum;
 import org.balvane.auditlog.consensus.safety.BlockTree;
-import org.balvane.auditlog.consensus.safety.CertifiedHead;
-import org.balvane.auditlog.format.Block;
 import org.balvane.auditlog.format.Bundle;
+import org.balvane.auditlog.format.ClientCertificate;
 import org.balvane.auditlog.format.Limits;
+import org.balvane.auditlog.format.ProducerId;
 import org.balvane.auditlog.ledger.LedgerState;
+import org.jspecify.annotations.Nullable;
 
-/** Counters censorship: a home node shows a waiting bundle to all peers, and each of them times its inclusion. */
+/** Keeps the bundles that home nodes have escalated, and times the inclusion of those that the log could take. */
 public final class CensorshipDetector {
-
-    /** The size of a repeated escalation. A member is owed twice this per scoring window, if the shard can carry that. */
-    private static final long MIN_SHARE_BYTES = 128 * 1024;
-
     private final Context context;
     private final Peers peers;
     private final BlockTree tree;
-
-    private final CertifiedHead head;
-    private final HealthClock health;
-    private final Timeouts timeouts;
-    private final ProgressTracker progress;
+    private final ServiceMeter service;
     private final Forwarder forwarder;
     private final InclusionTimers timers;
+    private final List<Sender> senders;
 
-    /** One escalation per sender is open at a time. */
-    private final Map<Integer, OpenEscalation> openBySender = new TreeMap<>();
+    private static final class Sender {
+        final Map<ProducerId, Chain> chains = new TreeMap<>();
+        long weight;
+    }
 
-    private final List<SlidingSum> servedByMember;
-    private long servedBytes;
-    /** On the health clock: when checkpoints last paused, or this node last lagged. */
-    private long pausedMillis;
+    /** One producer's escalations from one sender. A node that is behind its sender sees a gap before them. */
+    private static final class Chain {
+        final ProducerQueue queue;
 
-    private long sentMillis = Context.NEVER;
+        /** The timers cover the sequence numbers before this one. */
+        long timedSequence;
 
+        boolean isClosed;
+
+        Chain(Sender sender, ClientCertificate certificate) {
+            queue = new ProducerQueue(queued -> sender.weight -= computeWeight(queued.bundle));
+            queue.certificate = certificate;
+        }
+
+        ClientCertificate getCertificate() {
+            return Objects.requireNonNull(queue.certificate);
+        }
+    }
+
+    /** Consecutive bundles, of which the first continued the log when the timer started. */
     private final class OpenEscalation implements InclusionTimers.Claim {
-        private final Escalation escalation;
-        private boolean closed;
+        private final int sender;
+        private final Chain chain;
+        private final ProducerId producer;
+        private final List<QueuedBundle> run;
 
-        OpenEscalation(Escalation escalation) {
-            this.escalation = escalation;
+        OpenEscalation(int sender, Chain chain, List<QueuedBundle> run) {
+            this.sender = sender;
+            this.chain = chain;
+            this.producer = run.getFirst().bundle.getProducer();
+            this.run = new ArrayList<>(run);
         }
 
         /** It closes when its sequence numbers are used, by any bundle: the sender may have signed two. */
         @Override
         public boolean isOpen(LedgerState state) {
-            Bundle bundle = escalation.bundle();
-            return !closed
-                    && state.canAppend(bundle.getProducer(), escalation.certificate())
-                    && bundle.findContinuation(state.getProducerState(bundle.getProducer())) != null;
+            QueuedBundle next = findNext(state);
+            return !chain.isClosed
+                    && next != null
+                    && state.canAppend(producer, chain.getCertificate())
+                    && next.bundle.findContinuation(state.getProducerState(producer)) != null;
         }
 
         @Override
-        public void offerToLeader() {
-            forwarder.sendToLeader(escalation.certificate(), escalation.bundle());
+        public long offerToLeader(LedgerState tip, long sentBeforeMillis, long byteLimit) {
+            long byteCount = 0;
+            long nextSequence = tip.getProducerState(producer).nextSequence();
+            for (QueuedBundle queued : run) {
+                if (byteCount < byteLimit
+                        && queued.bundle.getEndSequence() > nextSequence
+                        && queued.sentMillis <= sentBeforeMillis) {
+                    queued.sentMillis = context.getTimeMillis();
+                    byteCount += queued.bundle.getEncodedLength();
+                    forwarder.sendToLeader(chain.getCertificate(), queued.bundle);
+                }
+            }
+            return byteCount;
+        }
+
+        @Override
+        public int getSender() {
+            return sender;
         }
 
         @Override
         public long getPrecedingBytes() {
-            return forwarder.computePrecedingBytes(escalation.bundle());
+            return forwarder.computePrecedingBytes(run.getLast().bundle);
         }
 
         @Override
         public boolean isExcused() {
-            return hasFairShare(escalation.bundle().getProducer().member());
+            return service.isBacklogExcused(producer.member());
+        }
+
+        /** Also releases the bundles that the log has passed. */
+        private @Nullable QueuedBundle findNext(LedgerState state) {
+            long loggedSequence = tree.getRoot().getProducerState(producer).nextSequence();
+            while (run.size() > 1 && run.getFirst().bundle.getEndSequence() <= loggedSequence) {
+                run.removeFirst();
+            }
+            long nextSequence = state.getProducerState(producer).nextSequence();
+            return run.stream()
+                    .filter(queued -> queued.bundle.getEndSequence() > nextSequence)
+                    .findFirst()
+                    .orElse(null);
         }
     }
 
@@ -84,117 +125,95 @@ public final class CensorshipDetector {
             Context context,
             Peers peers,
             BlockTree tree,
-            CertifiedHead head,
-            HealthClock health,
-            Timeouts timeouts,
-            ProgressTracker progress,
+            ServiceMeter service,
             Forwarder forwarder,
             InclusionTimers timers) {
         this.context = context;
         this.peers = peers;
         this.tree = tree;
-
-        this.head = head;
-        this.health = health;
-        this.timeouts = timeouts;
-        this.progress = progress;
+        this.service = service;
         this.forwarder = forwarder;
         this.timers = timers;
-        this.servedByMember = Stream.generate(SlidingSum::new)
+        this.senders = Stream.generate(Sender::new)
                 .limit(context.getCommittee().getMemberCount())
                 .toList();
     }
 
-    public void onEscalation(int sender, Escalation escalation) {
+    /** Every tick visits every timer, so a short escalation counts as much as a queue at the leader. */
+    static long computeWeight(Bundle bundle) {
+        return Math.max(BundlePool.QUEUE_COST_BYTES, QueuedBundle.computeWeight(bundle));
+    }
+
+    /** Returns the weight of the escalations of {@code sender} that the log lacks. */
+    long getWeight(int sender) {
+        return senders.get(sender).weight;
+    }
+
+    public void onEscalation(int senderIndex, Escalation escalation) {
         Bundle bundle = escalation.bundle();
-        OpenEscalation open = new OpenEscalation(escalation);
-        if (openBySender.containsKey(sender)
-                || !context.getCommittee().hasMember(bundle.getProducer().member())
+        ProducerId producer = bundle.getProducer();
+        Sender sender = senders.get(senderIndex);
+        Chain chain = sender.chains.get(producer);
+        if (sender.weight >= Forwarder.OTHER_MEMBER_BYTES
+                || !context.getCommittee().hasMember(producer.member())
                 || bundle.getEncodedLength() > 2 * Limits.MAX_SUBMITTED_BUNDLE_BYTES
-                || !peers.tryServe(sender, bundle.getEncodedLength())
-                || !open.isOpen(tree.getRoot())
-                || !forwarder.isAppendable(bundle.getProducer(), escalation.certificate())) {
+                || bundle.getEndSequence() <= tree.getRoot().getProducerState(producer).nextSequence()
+                || (chain != null
+                        && (chain.queue.findByEnd(bundle.getEndSequence()) != null
+                                || !chain.getCertificate().equals(escalation.certificate())))
+                || (senderIndex != context.self && !peers.tryServe(senderIndex, 0))
+                || !forwarder.isAppendable(producer, escalation.certificate())) {
             return;
         }
         if (!bundle.isSignedBy(escalation.certificate().publicKey(), context.getCommittee())
                 || !bundle.routesTo(context.getCommittee())) {
-            context.reject(sender, "escalated " + bundle + " has an invalid signature or a key of another shard");
+            context.reject(senderIndex, "escalated " + bundle + " has an invalid signature or a key of another shard");
             return;
         }
-        openBySender.put(sender, open);
-        timers.start(open);
+        chain = sender.chains.computeIfAbsent(producer, _ -> new Chain(sender, escalation.certificate()));
+        chain.queue.add(new QueuedBundle(bundle, context.getTimeMillis()));
+        sender.weight += computeWeight(bundle);
+        updateChain(senderIndex, producer, chain);
     }
 
-    public void onCheckpoint(List<Block> blocks, boolean isNewEpoch) {
-        for (Block block : blocks) {
-            for (Bundle bundle : block.payload().bundles()) {
-                servedByMember
-                        .get(bundle.getProducer().member())
-                        .add(context.getTimeMillis(), bundle.getEncodedLength() + BundlePool.RUN_COST_BYTES);
-            }
-        }
-        servedBytes = servedByMember.stream()
-                .mapToLong(served -> served.getSince(context.getTimeMillis() - LedgerState.WINDOW_MILLIS))
-                .sum();
-        // A new epoch may have invalidated the certificate.
-        openBySender.values().forEach(open -> open.closed = isNewEpoch || !open.isOpen(tree.getRoot()));
-        openBySender.values().removeIf(open -> open.closed);
-    }
-
-    public void tick() {
-        long now = health.getMillis();
-        // While no checkpoints come, the pacemaker's timeout applies, and every home node's bundles wait alike.
-        if (!head.isTermEstablished()
-                || now - head.getAdvancedHealthMillis()
-                        > timeouts.getIdleIntervalMillis() + timeouts.getRetransmissionMillis()
-                || progress.classify(tree.getRootHeight()) != PeerState.CURRENT) {
-            pausedMillis = now;
-        }
-        if (!context.canVote()
-                || (now - pausedMillis < timeouts.getMillis(Deadline.INCLUSION, 0) && !timeouts.isSlackExhausted())) {
-            return;
-        }
-        OpenEscalation open = openBySender.get(context.self);
-        // Every peer gets a copy, so the first escalation takes only one bundle.
-        boolean isFollowUp = sentMillis > pausedMillis && now - sentMillis < Timeouts.STABLE_MILLIS;
-        Forwarder.Backlog backlog = open == null ? forwarder.findBacklog(isFollowUp ? getOwedBytes() / 2 : 1) : null;
-        if (backlog != null && isStarved(backlog)) {
-            Escalation escalation = new Escalation(backlog.certificate(), Bundle.concatenate(backlog.run()));
-            sentMillis = now;
-            context.broadcast(escalation);
-
-            onEscalation(context.self, escalation);
-        } else if (open != null
-                && now - sentMillis >= 2 * timeouts.getTurnaroundMillis(open.getPrecedingBytes())
-                && !open.isExcused()) {
-            sentMillis = now;
-            context.broadcast(open.escalation);
+    public void onCheckpoint(boolean isNewEpoch) {
+        for (int index = 0; index < senders.size(); index++) {
+            int senderIndex = index;
+            Map<ProducerId, Chain> chains = senders.get(index).chains;
+            chains.forEach((producer, chain) -> {
+                // A new epoch may have invalidated the certificate.
+                if (isNewEpoch || !tree.getRoot().canAppend(producer, chain.getCertificate())) {
+                    chain.queue.clear();
+                }
+                chain.queue.removeThrough(tree.getRoot().getProducerState(producer).nextSequence());
+                updateChain(senderIndex, producer, chain);
+                chain.isClosed = chain.queue.isEmpty();
+            });
+            chains.values().removeIf(chain -> chain.isClosed);
         }
     }
 
-    /** Returns whether a bundle of this node is overdue although its member gets less than a fair share. */
-    public boolean isMemberStarved() {
-        Forwarder.Backlog backlog = forwarder.findBacklog(1);
-        return backlog != null && isStarved(backlog);
+    /** Makes the next leader's offers independent of the last one's. */
+    public void onTermChange() {
+        senders.forEach(sender -> sender.chains
+                .values()
+                .forEach(chain -> chain.queue.getAfter(0).forEach(queued -> queued.sentMillis = Context.NEVER)));
     }
 
-    private boolean isStarved(Forwarder.Backlog backlog) {
-        return backlog.waitedMillis()
-                        >= timeouts.getTurnaroundMillis(
-                                forwarder.computePrecedingBytes(backlog.run().getFirst()))
-                && !hasFairShare(backlog.certificate().client().member());
-    }
-
-    /** Returns what the quorum's measured capacity allows each member per scoring window, up to twice {@link #MIN_SHARE_BYTES}. */
-    private long getOwedBytes() {
-        long transferMillis = timeouts.getTransferMillis(2 * MIN_SHARE_BYTES * servedByMember.size());
-        return 2 * MIN_SHARE_BYTES * LedgerState.WINDOW_MILLIS / Math.max(transferMillis, LedgerState.WINDOW_MILLIS);
-    }
-
-    /** Returns whether the member got what it is owed, and half of an equal share, in the length of a scoring window. */
-    private boolean hasFairShare(int member) {
-        long owedBytes = health.getMillis() - pausedMillis < LedgerState.WINDOW_MILLIS ? 0 : getOwedBytes();
-        return servedByMember.get(member).getSince(context.getTimeMillis() - LedgerState.WINDOW_MILLIS)
-                > Math.max(owedBytes, servedBytes / servedByMember.size() / 2);
+    /** Starts a timer if the bundles that continue the log reach further, and expires them if none does. */
+    private void updateChain(int sender, ProducerId producer, Chain chain) {
+        List<Bundle> run = chain.queue.findRun(tree.getRoot().getProducerState(producer), Long.MAX_VALUE);
+        if (run.isEmpty()) {
+            chain.timedSequence = 0;
+            chain.queue.removeOlderThan(context.getTimeMillis() - Timeouts.STABLE_MILLIS);
+        } else if (run.getLast().getEndSequence() > chain.timedSequence) {
+            chain.timedSequence = run.getLast().getEndSequence();
+            timers.start(new OpenEscalation(
+                    sender,
+                    chain,
+                    run.stream()
+                            .map(bundle -> Objects.requireNonNull(chain.queue.findByEnd(bundle.getEndSequence())))
+                            .toList()));
+        }
     }
 }

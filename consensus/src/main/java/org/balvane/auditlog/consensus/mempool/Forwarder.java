@@ -12,6 +12,7 @@ import org.balvane.auditlog.consensus.Admission;
 import org.balvane.auditlog.consensus.congestion.BlockWindow;
 import org.balvane.auditlog.consensus.congestion.DeliveryWindow;
 import org.balvane.auditlog.consensus.congestion.Uplink;
+import org.balvane.auditlog.consensus.message.Escalation;
 import org.balvane.auditlog.consensus.message.Forward;
 import org.balvane.auditlog.consensus.message.ForwardRequest;
 import org.balvane.auditlog.consensus.message.Message;
@@ -31,19 +32,17 @@ import org.jspecify.annotations.Nullable;
 
 /** The home node's part: admits bundles, sends them to the leader, and keeps them until they are checkpointed. */
 public final class Forwarder {
-    private static final long OWN_MEMBER_BYTES = DeliveryWindow.MAX_BYTES;
-    private static final long OTHER_MEMBER_BYTES = 4 * 1024 * 1024;
-    private static final long ALL_OTHER_MEMBERS_BYTES = 4 * OTHER_MEMBER_BYTES;
+    /** What a node holds for one other member: its clients' bundles as their home node, or its node's escalations. */
+    static final long OTHER_MEMBER_BYTES = 4 * 1024 * 1024;
 
     /** Shared by all home nodes, which send their whole windows at once when a term starts. */
     private static final long INITIAL_WINDOWS_BYTES = 6 * 1024 * 1024;
 
     private static final long EXPIRY_MILLIS = 30_000;
     private static final long BATCH_MILLIS = Context.TICK_MILLIS / 2;
-    private static final long MAX_PACING_MILLIS = 2 * Timeouts.IDLE_INTERVAL_MILLIS;
 
-    /** The oldest bundles that the log could take next, and how long ago the first was first sent to a leader. */
-    public record Backlog(ClientCertificate certificate, List<Bundle> run, long waitedMillis) {}
+    /** The bundle of a producer that the log could take next, and how long ago it arrived and was first sent to a leader. */
+    record Backlog(Bundle bundle, long queuedAgeMillis, long sentAgeMillis) {}
 
     /** The bundles that wait to be sent, and the size of those that were sent and are not checkpointed. */
     private static final class Window {
@@ -154,7 +153,7 @@ public final class Forwarder {
                 // Short bundles that leave together share their parity.
                 window.pacedUntilMillis = now
                         + Math.clamp(
-                                (long) ((double) batchBytes / getPacingRate(window)), BATCH_MILLIS, MAX_PACING_MILLIS);
+                                (long) ((double) batchBytes / getPacingRate(window)), BATCH_MILLIS, blockWindow.getPeriodMillis());
                 alarm.setNoLaterThan(window.pacedUntilMillis);
             }
         }
@@ -212,7 +211,7 @@ public final class Forwarder {
         if (queue == null || sender != votes.getLeader()) {
             return;
         }
-        long sentBeforeMillis = context.getTimeMillis() - (isPaced() ? MAX_PACING_MILLIS : BundlePool.GAP_MILLIS);
+        long sentBeforeMillis = context.getTimeMillis() - (isPaced() ? blockWindow.getPeriodMillis() : pool.getReorderingMillis());
         for (QueuedBundle queued : selectDue(queue, request.firstSequence(), request.endSequence(), sentBeforeMillis)) {
             if (queue.requestCreditBytes >= queued.bundle.getEncodedLength()) {
                 queue.requestCreditBytes -= queued.bundle.getEncodedLength();
@@ -238,24 +237,50 @@ public final class Forwarder {
         queues.values().removeIf(ProducerQueue::isEmpty);
     }
 
-    /** Returns the backlog that has waited longest among those whose first bundle was sent to the current leader. */
-    public @Nullable Backlog findBacklog(long byteLimit) {
-        Backlog oldest = null;
-        for (Map.Entry<ProducerId, ProducerQueue> entry : queues.entrySet()) {
-            ProducerState state = tree.getRoot().getProducerState(entry.getKey());
-            ProducerQueue queue = entry.getValue();
-            List<Bundle> run = queue.findRun(state, byteLimit);
-            if (!run.isEmpty()) {
-                QueuedBundle first = queue.getAfter(run.getFirst().getEndSequence() - 1)
-                        .iterator()
-                        .next();
-                long waitedMillis = context.getTimeMillis() - first.firstSentMillis;
-                if (first.sentMillis != Context.NEVER && (oldest == null || waitedMillis > oldest.waitedMillis())) {
-                    oldest = new Backlog(Objects.requireNonNull(queue.certificate), run, waitedMillis);
-                }
+    /** Returns the backlogs, oldest first. One that the current leader has not been sent has a {@code sentAgeMillis} of 0. */
+    List<Backlog> getBacklogs() {
+        long now = context.getTimeMillis();
+        List<Backlog> backlogs = new ArrayList<>();
+        queues.forEach((producer, queue) -> {
+            for (Bundle bundle : queue.findRun(tree.getRoot().getProducerState(producer), 1)) {
+                QueuedBundle first = Objects.requireNonNull(queue.findByEnd(bundle.getEndSequence()));
+                backlogs.add(new Backlog(
+                        bundle,
+                        now - first.queuedMillis,
+                        first.sentMillis == Context.NEVER ? 0 : now - first.firstSentMillis));
             }
+        });
+        backlogs.sort(Comparator.comparingLong(Backlog::queuedAgeMillis).reversed());
+        return backlogs;
+    }
+
+    /** Returns about {@code byteLimit} bytes that continue the earlier escalations of {@code producer}, or else the log. */
+    @Nullable
+    Escalation createEscalation(ProducerId producer, long byteLimit) {
+        ProducerQueue queue = Objects.requireNonNull(queues.get(producer));
+        List<Bundle> run = queue.findRun(
+                isEscalated(producer, queue) ? queue.escalatedEnd : tree.getRoot().getProducerState(producer),
+                byteLimit);
+        if (run.isEmpty()) {
+            return null;
         }
-        return oldest;
+        queue.escalatedEnd = run.getLast().getEnd();
+        return new Escalation(Objects.requireNonNull(queue.certificate), Bundle.concatenate(run));
+    }
+
+    /** Returns whether the log lacks a bundle that this node has escalated. */
+    boolean hasOpenEscalation() {
+        return queues.entrySet().stream().anyMatch(entry -> isEscalated(entry.getKey(), entry.getValue()));
+    }
+
+    /** Makes the next escalations begin at the log again. */
+    void resetEscalations() {
+        queues.values().forEach(queue -> queue.escalatedEnd = ProducerState.INITIAL);
+    }
+
+    private boolean isEscalated(ProducerId producer, ProducerQueue queue) {
+        return queue.escalatedEnd.nextSequence()
+                > tree.getRoot().getProducerState(producer).nextSequence();
     }
 
     /** Sends a verified bundle to the current leader, if there is one. */
@@ -326,18 +351,19 @@ public final class Forwarder {
         return producer.member() == context.self ? windows.getFirst() : windows.getLast();
     }
 
+    /** The own member and all others together each have room for the largest window. */
     private boolean isFull(int member) {
         return member == context.self
-                ? weightByMember[member] >= OWN_MEMBER_BYTES
+                ? weightByMember[member] >= DeliveryWindow.MAX_BYTES
                 : weightByMember[member] >= OTHER_MEMBER_BYTES
-                        || totalWeight - weightByMember[context.self] >= ALL_OTHER_MEMBERS_BYTES;
+                        || totalWeight - weightByMember[context.self] >= DeliveryWindow.MAX_BYTES;
     }
 
     /** A full queue must take the bundle that its other bundles wait for. */
     private boolean isNextInSequence(@Nullable ProducerQueue queue, Bundle bundle) {
         ProducerState state = tree.getRoot().getProducerState(bundle.getProducer());
         return queue != null
-                && totalWeight < 2 * OWN_MEMBER_BYTES
+                && totalWeight < 2 * DeliveryWindow.MAX_BYTES + OTHER_MEMBER_BYTES
                 && bundle.findContinuation(state) != null
                 && queue.findRun(state, 1).isEmpty();
     }

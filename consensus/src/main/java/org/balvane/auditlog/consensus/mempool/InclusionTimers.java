@@ -1,10 +1,13 @@
 package org.balvane.auditlog.consensus.mempool;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import org.balvane.auditlog.consensus.congestion.DeliveryWindow;
 import org.balvane.auditlog.consensus.pacemaker.Deadline;
 import org.balvane.auditlog.consensus.pacemaker.Timeouts;
 import org.balvane.auditlog.consensus.progress.HealthClock;
+import org.balvane.auditlog.consensus.progress.NetworkEstimator;
 import org.balvane.auditlog.consensus.runtime.Context;
 import org.balvane.auditlog.consensus.safety.BlockTree;
 import org.balvane.auditlog.consensus.safety.PendingBlock;
@@ -13,19 +16,26 @@ import org.balvane.auditlog.ledger.LedgerState;
 
 /**
  * Times what the leader owes the log. This node offers each item to the leader itself before it complains, so nobody
- * can frame a leader by hiding an item from it. Nothing resets a timer; it ends when the item is no longer open.
+ * can frame a leader by hiding an item from it. A timer runs backwards while overload excuses the leader, so a leader
+ * that works in bursts must do so most of the time. It ends when the item is no longer open.
  */
 public final class InclusionTimers {
-
-    /** In turnaround times: one in which the peers offer the item to the leader, and one for the last offer. */
-    private static final int TURNAROUND_COUNT = 2;
 
     /** Something that the log should take. */
     interface Claim {
         /** Returns whether the block after {@code state} could still take it. */
         boolean isOpen(LedgerState state);
 
-        void offerToLeader();
+        /**
+         * Sends the leader what {@code tip} lacks, except for parts that were sent after {@code sentBeforeMillis}. Stops
+         * once {@code byteLimit} is reached, and returns the bytes sent.
+         */
+        long offerToLeader(LedgerState tip, long sentBeforeMillis, long byteLimit);
+
+        /** Returns the node that escalated it, or -1 for a record. */
+        default int getSender() {
+            return -1;
+        }
 
         /** Returns the payload bytes that an honest leader may log first. */
         default long getPrecedingBytes() {
@@ -45,8 +55,11 @@ public final class InclusionTimers {
         /** From 0 to 1. Peers offer one after another, and the first that succeeds spares the leader the rest. */
         final double offerRank;
 
-        long firstOfferMillis = Long.MAX_VALUE;
-        long lastOfferMillis = Context.NEVER;
+        /** When the current leader was last sent the last part of the item. */
+        long offeredMillis = Context.NEVER;
+
+        /** The time without an excuse since the first such offer, less the time with one. */
+        long waitedMillis;
 
         Timer(Claim claim, long startedMillis, double offerRank) {
             this.claim = claim;
@@ -56,26 +69,50 @@ public final class InclusionTimers {
     }
 
     private final Context context;
+    private final NetworkEstimator estimator;
     private final BlockTree tree;
     private final VoteJournal votes;
     private final HealthClock health;
     private final Timeouts timeouts;
     private final List<Timer> timers = new ArrayList<>();
+
+    /** By {@link Claim#getSender} + 1: when an item was last offered. */
+    private final long[] offeredMillisBySender;
+
     private long spreadStartMillis;
+    private long tickMillis;
+    private long escalatedMillis = Context.NEVER;
     private boolean expired;
     private long ledTerm;
     private long overdueMillis;
 
-    public InclusionTimers(Context context, BlockTree tree, VoteJournal votes, HealthClock health, Timeouts timeouts) {
+    /** How long escalations have exceeded the sustained turnaround in this term, less half of the other time. */
+    private long lateMillis;
+
+    public InclusionTimers(
+            Context context,
+            NetworkEstimator estimator,
+            BlockTree tree,
+            VoteJournal votes,
+            HealthClock health,
+            Timeouts timeouts) {
         this.context = context;
+        this.estimator = estimator;
         this.tree = tree;
         this.votes = votes;
         this.health = health;
         this.timeouts = timeouts;
+        this.offeredMillisBySender = new long[context.getCommittee().getMemberCount() + 1];
     }
 
-    public void start(Claim claim) {
+    void start(Claim claim) {
         timers.add(new Timer(claim, health.getMillis(), context.random.nextDouble()));
+        if (claim.getSender() >= 0) {
+            escalatedMillis = claim.isExcused() ? escalatedMillis : health.getMillis();
+            if (votes.getLeader() == context.self) {
+                offer(timers.getLast(), tree.getTipState(votes.getTerm()), Long.MAX_VALUE);
+            }
+        }
     }
 
     public boolean hasExpiredTimer() {
@@ -85,10 +122,11 @@ public final class InclusionTimers {
     public void onTermChange() {
         expired = false;
         overdueMillis = 0;
+        lateMillis = 0;
         spreadStartMillis = health.getMillis();
         timers.forEach(timer -> {
-            timer.firstOfferMillis = Long.MAX_VALUE;
-            timer.lastOfferMillis = Context.NEVER;
+            timer.offeredMillis = Context.NEVER;
+            timer.waitedMillis = 0;
         });
     }
 
@@ -105,15 +143,25 @@ public final class InclusionTimers {
         expired = false;
     }
 
-    /** Returns how long the current leader has had an overdue item from this node. */
+    /**
+     * Returns how long the current leader has had an overdue item from this node. A term in which members have to
+     * escalate counts too, up to a turnaround, or else leaders could take turns in resigning before each deadline.
+     */
     public long getOverdueMillis() {
-        return overdueMillis;
+        long turnaroundMillis = timeouts.getTurnaroundMillis(0);
+        return health.getMillis() - escalatedMillis < 2 * turnaroundMillis
+                ? Math.max(overdueMillis, Math.min(health.getMillis() - spreadStartMillis, turnaroundMillis))
+                : overdueMillis;
     }
 
     public void tick() {
         long now = health.getMillis();
+        long elapsedMillis = now - tickMillis;
+        tickMillis = now;
         expired = false;
         overdueMillis = 0;
+        long previousLateMillis = lateMillis;
+        lateMillis = Math.max(0, lateMillis - elapsedMillis / 2);
         if (votes.getLeader() < 0 || timers.isEmpty()) {
             return;
         }
@@ -122,38 +170,64 @@ public final class InclusionTimers {
         // A node that is behind cannot know what the log holds.
         boolean isCurrent = tree.getBlocks().stream().noneMatch(block -> block.findCheckpointSignatures() != null);
         long inFlightBytes = tree.sumPayloadBytes(PendingBlock::isProposed);
-        // One offer per tick bounds what the leader receives when it lacks many items.
-        boolean hasOffered = false;
+        List<Timer> dueTimers = new ArrayList<>();
         for (Timer timer : timers) {
             long precedingBytes = Math.max(inFlightBytes, timer.claim.getPrecedingBytes());
             long turnaroundMillis = timeouts.getTurnaroundMillis(precedingBytes);
-            long graceMillis = timeouts.getMillis(Deadline.INCLUSION, precedingBytes);
+            // A leader may batch records, such as anchors.
+            boolean isRecord = timer.claim.getSender() < 0;
+            long startMillis = timer.startedMillis + (isRecord ? turnaroundMillis / 2 : 0);
+            boolean isExcused = timer.claim.isExcused();
+            if (timer.offeredMillis != Context.NEVER) {
+                timer.waitedMillis = Math.max(0, timer.waitedMillis + (isExcused ? -elapsedMillis : elapsedMillis));
+            }
             if ((votes.getLeader() == context.self
-                            || (!hasOffered
-                                    && now >= getOfferMillis(timer, turnaroundMillis)
-                                    && !timer.claim.isExcused()))
-                    && now - timer.lastOfferMillis >= turnaroundMillis
+                            || (!isExcused && now >= getOfferMillis(timer, startMillis, turnaroundMillis)))
+                    && now - timer.offeredMillis >= turnaroundMillis / 2
                     && timer.claim.isOpen(tip)) {
-                timer.firstOfferMillis = Math.min(timer.firstOfferMillis, now);
-                timer.lastOfferMillis = now;
-                timer.claim.offerToLeader();
-                hasOffered = true;
+                dueTimers.add(timer);
             }
-            if (isCurrent
-                    && now - timer.startedMillis >= TURNAROUND_COUNT * turnaroundMillis
-                    && timer.claim.isOpen(prepared)
-                    && !timer.claim.isExcused()) {
-                overdueMillis = Math.max(overdueMillis, now - timer.firstOfferMillis);
-                expired |= now - timer.firstOfferMillis >= graceMillis;
+            if (!isCurrent || isExcused || timer.waitedMillis == 0 || !timer.claim.isOpen(prepared)) {
+                continue;
             }
+            if (now - timer.startedMillis >= (isRecord ? 2 : 1) * turnaroundMillis) {
+                overdueMillis = Math.max(overdueMillis, timer.waitedMillis);
+                expired |= timer.waitedMillis >= timeouts.getMillis(Deadline.INCLUSION, precedingBytes);
+            }
+            if (!isRecord && timer.waitedMillis >= timeouts.getSustainedTurnaroundMillis(precedingBytes)) {
+                lateMillis = previousLateMillis + elapsedMillis;
+                expired |= lateMillis >= turnaroundMillis;
+            }
+        }
+        if (votes.getLeader() == context.self) {
+            dueTimers.forEach(timer -> offer(timer, tip, Long.MAX_VALUE));
+        } else {
+            // One offer per tick bounds what the leader receives when it lacks many items. Senders take turns.
+            dueTimers.stream()
+                    .min(Comparator.<Timer>comparingLong(timer -> offeredMillisBySender[timer.claim.getSender() + 1])
+                            .thenComparingLong(timer -> timer.offeredMillis))
+                    .ifPresent(timer -> offer(
+                            timer,
+                            tip,
+                            Math.min(DeliveryWindow.MIN_BYTES, estimator.getQuorumRate() * Context.TICK_MILLIS / 4)));
+        }
+    }
+
+    private void offer(Timer timer, LedgerState tip, long byteLimit) {
+        long resendMillis = timeouts.getTurnaroundMillis(timer.claim.getPrecedingBytes()) / 2;
+        offeredMillisBySender[timer.claim.getSender() + 1] = context.getTimeMillis();
+        long sentBeforeMillis =
+                timer.offeredMillis == Context.NEVER ? Context.NEVER : context.getTimeMillis() - resendMillis;
+        if (timer.claim.offerToLeader(tip, sentBeforeMillis, byteLimit) < byteLimit) {
+            timer.offeredMillis = health.getMillis();
         }
     }
 
     /** The leader usually has the item too. The cube root leaves few early offers, which are enough if it does not. */
-    private long getOfferMillis(Timer timer, long turnaroundMillis) {
+    private long getOfferMillis(Timer timer, long startMillis, long turnaroundMillis) {
         double rank = StrictMath.cbrt(timer.offerRank);
         return Math.max(
-                timer.startedMillis + (long) ((1 + rank) * turnaroundMillis / 2),
+                startMillis + (long) (rank * turnaroundMillis / 2),
                 spreadStartMillis + (long) (rank * timeouts.getMillis(Deadline.ELECTION, 0) / 2));
     }
 }

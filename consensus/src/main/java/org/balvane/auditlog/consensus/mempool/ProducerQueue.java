@@ -30,6 +30,9 @@ final class ProducerQueue {
     /** At a home node: the bytes that the leader may still request again. */
     long requestCreditBytes;
 
+    /** At a home node: the end of the bundles that it has escalated. */
+    ProducerState escalatedEnd = ProducerState.INITIAL;
+
     private final NavigableMap<Long, QueuedBundle> bundlesByEnd = new TreeMap<>();
     private final Consumer<QueuedBundle> onRemove;
 
@@ -46,6 +49,11 @@ final class ProducerQueue {
         return queued != null
                 && queued.bundle.getSignature().equals(bundle.getSignature())
                 && queued.bundle.getFirstSequence() <= bundle.getFirstSequence();
+    }
+
+    @Nullable
+    QueuedBundle findByEnd(long endSequence) {
+        return bundlesByEnd.get(endSequence);
     }
 
     /** Adds a bundle in place of any other with the same end. */

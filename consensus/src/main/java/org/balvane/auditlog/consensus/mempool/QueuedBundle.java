@@ -18,8 +18,12 @@ final class QueuedBundle {
         this.queuedMillis = queuedMillis;
     }
 
-    /** Returns the memory that it holds: its bytes and the objects of its entries. */
     long getWeight() {
+        return computeWeight(bundle);
+    }
+
+    /** Returns the memory that {@code bundle} holds: its bytes and the objects of its entries. */
+    static long computeWeight(Bundle bundle) {
         return 256 + bundle.getEncodedLength() + 128L * bundle.getEntries().size();
     }
 }

@@ -165,8 +165,9 @@ public final class RecordPool {
             }
 
             @Override
-            public void offerToLeader() {
+            public long offerToLeader(LedgerState tip, long sentBeforeMillis, long byteLimit) {
                 context.send(votes.getLeader(), new RecordOffer(record));
+                return 0;
             }
         });
     }

@@ -31,7 +31,7 @@ public final class Pacemaker {
     private enum State {
         /** A leader. */
         ELECTING,
-        /** A second block that 2f + 1 nodes hold. The first carries no entries, and voting then needs no leader. */
+        /** A checkpoint, or a second block that 2f + 1 nodes hold, after which voting needs no leader. */
         STARTING,
         /** Its next checkpoint. */
         RUNNING
@@ -108,7 +108,7 @@ public final class Pacemaker {
         long now = health.getMillis();
         FailedRun run = timeouts.getRun();
         long stalledMillis = Math.max(now - Math.max(progressMillis, getResumedMillis()), inclusion.getOverdueMillis());
-        if (change.handover() == Handover.NONE || stalledMillis > TimeoutFunction.FULL_SLACK_MILLIS) {
+        if (change.handover() == Handover.NONE || inclusion.getOverdueMillis() > 0 || stalledMillis > TimeoutFunction.FULL_SLACK_MILLIS / 2) {
 
             timeouts.setRun(new FailedRun(run.termCount() + 1, run.stalledMillis() + stalledMillis));
         }
@@ -165,10 +165,8 @@ public final class Pacemaker {
             state = State.STARTING;
         }
         if (state == State.STARTING) {
-            BlockHeader held = head.isTermEstablished() && !head.getHeader().isTermStart()
-                    ? head.getHeader()
-                    : tree.getPreparedState(votes.getTerm()).getHeader();
-            if (votes.isCurrent(held.epoch(), held.term()) && !held.isTermStart()) {
+            BlockHeader held = tree.getPreparedState(votes.getTerm()).getHeader();
+            if (head.isTermEstablished() || (votes.isCurrent(held.epoch(), held.term()) && !held.isTermStart())) {
                 state = State.RUNNING;
                 startedMillis = health.getMillis();
                 progressMillis = health.getMillis();
@@ -220,12 +218,6 @@ public final class Pacemaker {
             return state == State.RUNNING && (inclusion.hasExpiredTimer() || reporter.isLeaderPersistentlySlow())
                     ? TermEndCause.CENSORSHIP
                     : null;
-        }
-        // A term's first checkpoint shows that a quorum follows it, so its second block gets time for one repair.
-        if (state == State.STARTING
-                && head.isTermEstablished()
-                && health.getMillis() - head.getAdvancedHealthMillis() < timeouts.getRetransmissionMillis()) {
-            return null;
         }
         return switch (state) {
             case ELECTING -> TermEndCause.NO_ELECTION;

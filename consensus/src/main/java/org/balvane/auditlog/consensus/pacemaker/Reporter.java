@@ -3,7 +3,7 @@ package org.balvane.auditlog.consensus.pacemaker;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Deque;
-import org.balvane.auditlog.consensus.mempool.CensorshipDetector;
+import org.balvane.auditlog.consensus.mempool.Escalator;
 import org.balvane.auditlog.consensus.mempool.RecordPool;
 import org.balvane.auditlog.consensus.progress.HealthClock;
 import org.balvane.auditlog.consensus.progress.NetworkEstimator;
@@ -36,7 +36,7 @@ public final class Reporter {
     private final HealthClock health;
     private final Timeouts timeouts;
     private final RecordPool records;
-    private final CensorshipDetector censorship;
+    private final Escalator escalator;
     private final Recovery recovery;
     private final Deque<OpenWindow> unreported = new ArrayDeque<>();
     private final int[] freshCounts;
@@ -49,6 +49,12 @@ public final class Reporter {
 
     private long pendingSinceMillis;
     private boolean slowTurnaround;
+
+    /** By how much this leader's earlier reports exceeded the sustained turnaround. Faster ones pay it back. */
+    private long spentReserveMillis;
+
+    /** What {@link #spentReserveMillis} becomes if the pending report is logged now. */
+    private long pendingSpentMillis;
 
     /** What this node's last report of this term said. */
     private boolean wasLeaderSlow;
@@ -68,7 +74,7 @@ public final class Reporter {
             HealthClock health,
             Timeouts timeouts,
             RecordPool records,
-            CensorshipDetector censorship,
+            Escalator escalator,
             Recovery recovery) {
         this.context = context;
         this.progress = progress;
@@ -79,14 +85,17 @@ public final class Reporter {
         this.health = health;
         this.timeouts = timeouts;
         this.records = records;
-        this.censorship = censorship;
+        this.escalator = escalator;
         this.recovery = recovery;
         this.freshCounts = new int[context.getCommittee().getMemberCount()];
         this.laggingCounts = new int[freshCounts.length];
     }
 
-    public void onTermChange() {
+    /** Discards what is known of the leader's turnaround: the term has ended, or the shard waits for nodes that are behind. */
+    public void resetTurnaround() {
         pendingReport = null;
+        spentReserveMillis = 0;
+        pendingSpentMillis = 0;
         slowTurnaround = false;
         wasLeaderSlow = false;
         isStillSlow = false;
@@ -104,6 +113,7 @@ public final class Reporter {
         }
         if (pendingReport != null && !tree.getRoot().isAdmissible(pendingReport)) {
             pendingReport = null;
+            spentReserveMillis = pendingSpentMillis;
         }
     }
 
@@ -120,17 +130,23 @@ public final class Reporter {
 
     /** Returns whether the leader was slow in the last scoring window and is in this one. A verdict may be minutes away. */
     boolean isLeaderPersistentlySlow() {
-        return isStillSlow;
+        return isStillSlow || escalator.isStarvationPersistent();
     }
 
     private boolean isLeaderSlow() {
-        return head.isTermEstablished() && (slowTurnaround || censorship.isMemberStarved());
+        return head.isTermEstablished() && (slowTurnaround || escalator.isMemberStarved() || escalator.isStarvationPersistent());
     }
 
     private void recordSample() {
-        slowTurnaround |= pendingReport != null
-                && health.getMillis() - pendingSinceMillis
-                        > timeouts.getTurnaroundMillis(tree.sumPayloadBytes(PendingBlock::isProposed));
+        if (pendingReport != null && !escalator.isOverloaded()) {
+            long inFlightBytes = tree.sumPayloadBytes(PendingBlock::isProposed);
+            long waitedMillis = health.getMillis() - pendingSinceMillis;
+            long sustainedMillis = timeouts.getSustainedTurnaroundMillis(inFlightBytes);
+            long reserveMillis = timeouts.getTurnaroundMillis(inFlightBytes) - sustainedMillis;
+            long excessMillis = spentReserveMillis + waitedMillis - sustainedMillis;
+            pendingSpentMillis = Math.clamp(excessMillis, 0, reserveMillis);
+            slowTurnaround |= excessMillis > reserveMillis;
+        }
         isStillSlow = wasLeaderSlow
                 && health.getMillis() - reportedMillis >= timeouts.getTurnaroundMillis(0)
                 && isLeaderSlow();
@@ -155,7 +171,8 @@ public final class Reporter {
                 selectMajority(freshCounts),
                 selectMajority(laggingCounts),
                 votes.getTerm(),
-                wasLeaderSlow,
+                // A verdict needs only a majority, which faulty members and a few saturated ones could form.
+                wasLeaderSlow && !escalator.isOverloaded(),
                 recovery.isRolledBack(),
                 tree.getRoot().needsRoundTrips() ? encodeRoundTrips() : Bytes.EMPTY);
         Report report = Report.sign(context.getOrigin(), context.self, observation, context.getSigner());
@@ -165,6 +182,7 @@ public final class Reporter {
         if (pendingReport == null && head.isTermEstablished()) {
             pendingReport = report;
             pendingSinceMillis = health.getMillis();
+            pendingSpentMillis = 0;
         }
         Arrays.fill(freshCounts, 0);
         Arrays.fill(laggingCounts, 0);

@@ -27,6 +27,9 @@ public final class StragglerDetector {
     /** The peers that have lagged during this stall. One that reaches the checkpoint must still fetch the next block. */
     private MemberSet stragglers = MemberSet.EMPTY;
 
+    private long certifiedHeight;
+    private long certifiedMillis;
+
     public StragglerDetector(
             Context context,
             Peers peers,
@@ -46,7 +49,12 @@ public final class StragglerDetector {
 
     /** Call it once per tick. */
     public boolean isQuorumCatchingUp() {
-        long stalledMillis = context.getTimeMillis() - committer.getCommittedMillis();
+        if (head.getHeight() > certifiedHeight) {
+            certifiedHeight = head.getHeight();
+            certifiedMillis = context.getTimeMillis();
+        }
+        boolean isBehind = progress.classify(tree.getRootHeight()) != PeerState.CURRENT;
+        long stalledMillis = context.getTimeMillis() - (isBehind ? certifiedMillis : committer.getCommittedMillis());
         if (!head.isTermEstablished()
                 || stalledMillis < timeouts.getRetransmissionMillis()
                 || stalledMillis > Timeouts.STABLE_MILLIS) {
@@ -57,8 +65,12 @@ public final class StragglerDetector {
         BlockHeader certified = head.getHeader();
         MemberSet lagging = progress.getPeers(PeerState.LAGGING).union(progress.getPeers(PeerState.CATCHING_UP));
         stragglers = stragglers.union(lagging).intersect(progress.getReachable());
-        return (certified.leader() == context.self || progress.isReachable(certified.leader()))
-                && tree.getBlocks().stream()
+        if (certified.leader() != context.self && !progress.isReachable(certified.leader())) {
+            return false;
+        }
+        // A straggler cannot see the next block, and its suspicion would stay valid after it has caught up.
+        return isBehind
+                || tree.getBlocks().stream()
                         .filter(block -> block.getHeight() == certified.height() + 1
                                 && block.isDurable()
                                 && block.isInTerm(certified.epoch(), certified.term())

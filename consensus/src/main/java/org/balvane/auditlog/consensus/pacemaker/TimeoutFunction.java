@@ -8,8 +8,6 @@ final class TimeoutFunction {
     /** Covers one retransmission. */
     static final long MIN_SLACK_MILLIS = 120;
 
-    private static final int MAX_DOUBLING_COUNT = 4;
-
     private TimeoutFunction() {}
 
     /**
@@ -26,8 +24,9 @@ final class TimeoutFunction {
         // Among f + 1 failed terms one had an honest leader. The slack then doubles with each further one, from a low
         // start, because the next leader may still be faulty.
         if (run.termCount() > faultLimit) {
-            slackMillis = Math.max(
-                    slackMillis, (FULL_SLACK_MILLIS / 4) << Math.min(run.termCount() - faultLimit, MAX_DOUBLING_COUNT));
+            double doubledMillis = Math.scalb(FULL_SLACK_MILLIS / 4.0, run.termCount() - faultLimit);
+            // The other half of the longest timeout is left for the measured delays.
+            slackMillis = Math.max(slackMillis, (long) Math.min(doubledMillis, Timeouts.STABLE_MILLIS / 2.0));
         }
         return slackMillis + deadline.getHopCount() * hopMillis + transferMillis;
     }

@@ -64,8 +64,12 @@ public final class Timeouts {
     public long getTurnaroundMillis(long payloadBytes) {
         return getIdleIntervalMillis()
                 - IDLE_INTERVAL_MILLIS
-                - Context.TICK_MILLIS
                 + computeMillis(Deadline.INCLUSION, payloadBytes, FailedRun.NONE);
+    }
+
+    /** Returns how long items may wait as a rule. The rest of a turnaround is a reserve for rare delays, which they share. */
+    public long getSustainedTurnaroundMillis(long payloadBytes) {
+        return getTurnaroundMillis(payloadBytes) - TimeoutFunction.FULL_SLACK_MILLIS / 2;
     }
 
     /** Returns the time after which a message is taken for lost if its answer has not come. */
@@ -75,7 +79,12 @@ public final class Timeouts {
 
     /** Returns the time that the quorum's links, processors and disks may need for {@code payloadBytes}. */
     public long getTransferMillis(long payloadBytes) {
-        return payloadBytes * TRANSFER_FACTOR / uplink.getQuorumRate()
+        return getTransferMillis(payloadBytes, uplink.getQuorumRate());
+    }
+
+    /** Likewise, for links that carry {@code linkRate} bytes per millisecond. */
+    public long getTransferMillis(long payloadBytes, long linkRate) {
+        return payloadBytes * TRANSFER_FACTOR / linkRate
                 + payloadBytes * estimator.getWorkMillis() / DeliveryWindow.MIN_BYTES;
     }
 
@@ -85,13 +94,6 @@ public final class Timeouts {
 
     void setRun(FailedRun newRun) {
         run = newRun;
-    }
-
-    /** Returns whether earlier leaders have used up the slack, so that the current one has only the measured delays. */
-    public boolean isSlackExhausted() {
-        return TimeoutFunction.computeTimeoutMillis(
-                        Deadline.INCLUSION, 0, 0, run, context.getCommittee().getFaultLimit())
-                == TimeoutFunction.MIN_SLACK_MILLIS;
     }
 
     /** Returns whether checkpoints come so often that a live leader sends in every tick. */

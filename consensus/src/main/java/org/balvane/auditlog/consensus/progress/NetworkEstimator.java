@@ -196,8 +196,13 @@ public final class NetworkEstimator {
 
     /** Returns the bytes per millisecond that every node of the quorum, this one included, can send. */
     public long getQuorumRate() {
+        return Math.max(1, Math.min(ownPacingRate, getPeerRate()));
+    }
+
+    /** Like {@link #getQuorumRate}, but without this node's own link. */
+    public long getPeerRate() {
         // A peer paces below its capacity, and need not relay every chunk.
-        return Math.max(1, Math.min(ownPacingRate, peerPacingRate + peerPacingRate / 4));
+        return Math.max(1, peerPacingRate + peerPacingRate / 4);
     }
 
     public void setOwnPacingRate(long rate) {
