@@ -190,13 +190,14 @@ public final class InclusionTimers {
             if (!isCurrent || isExcused || timer.waitedMillis == 0 || !timer.claim.isOpen(prepared)) {
                 continue;
             }
-            if (now - timer.startedMillis >= (isRecord ? 2 : 1) * turnaroundMillis) {
+            // One turnaround in which the peers offer the item to the leader, and one for the last offer.
+            if (now - timer.startedMillis >= 2 * turnaroundMillis) {
                 overdueMillis = Math.max(overdueMillis, timer.waitedMillis);
                 expired |= timer.waitedMillis >= timeouts.getMillis(Deadline.INCLUSION, precedingBytes);
             }
             if (!isRecord && timer.waitedMillis >= timeouts.getSustainedTurnaroundMillis(precedingBytes)) {
                 lateMillis = previousLateMillis + elapsedMillis;
-                expired |= lateMillis >= turnaroundMillis;
+                expired |= lateMillis >= 2 * turnaroundMillis;
             }
         }
         if (votes.getLeader() == context.self) {

@@ -2,8 +2,12 @@ package org.balvane.auditlog.testkit.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.EnumSet;
+import java.util.List;
 import java.util.Set;
+import org.balvane.auditlog.consensus.message.Suspicion;
+import org.balvane.auditlog.format.MemberSet;
 import org.balvane.auditlog.testkit.liar.Lie;
 import org.balvane.auditlog.testkit.simulator.resources.ResourceProfile;
 import org.junit.jupiter.api.Test;
@@ -77,6 +81,28 @@ class FalseMeasurementScenarioTest {
         assertThat(scenario.waitUntil(() -> scenario.shard.getNewestHeader().height() > stalledHeight))
                 .isLessThan(9500);
         assertThat(scenario.getStatus(scenario.getFollower()).term()).isEqualTo(term);
+    }
+
+    /** A suspicion stays valid until its scoring window closes, and no window closes while the shard waits. */
+    @Test
+    void nodesThatTheQuorumWaitsForDoNotSuspectTheLeaderWhileTheyCatchUp() {
+        Scenario scenario = startScenario(200, 2500);
+        MemberSet narrow = scenario.getFollowers(3);
+        scenario.simulation.getResources().setLinkMegabits(narrow, 20);
+        scenario.runFor(5000);
+        scenario.shard.setLies(Set.of(Lie.PRETEND_FAST, Lie.WITHHOLD_VOTES, Lie.FALSE_SUSPICIONS, Lie.FALSE_REPORTS));
+        List<Integer> suspecters = new ArrayList<>();
+        scenario.network.setFilter((sender, _, message) -> {
+            if (message instanceof Suspicion && narrow.contains(sender)) {
+                suspecters.add(sender);
+            }
+            return true;
+        });
+
+        scenario.runFor(2500);
+
+        assertThat(suspecters).isEmpty();
+        scenario.assertStableFor(10_000);
     }
 
     @Test

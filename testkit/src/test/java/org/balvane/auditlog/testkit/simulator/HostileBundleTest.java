@@ -119,7 +119,7 @@ class HostileBundleTest {
                 && forward.bundle().getProducer().equals(producer)));
         scenario.shard.setLies(Set.of(Lie.FALSE_SUSPICIONS));
         escalate(scenario.getFollowers(2), certificate, bundle);
-        scenario.runFor(600);
+        scenario.runFor(1400);
 
         forward(certificate, bundle);
         scenario.network.setFilter((_, _, message) -> switch (message) {
