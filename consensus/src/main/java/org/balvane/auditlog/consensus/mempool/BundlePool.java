@@ -31,6 +31,9 @@ import org.jspecify.annotations.Nullable;
  * per producer, so each sender has its own queues: a forged bundle cannot displace a real one.
  */
 public final class BundlePool {
+    /** A gap this old is a loss and not a reordering. */
+    static final long GAP_MILLIS = 10;
+
     /** What one signature check costs, in entry bytes, when shares are compared. */
     static final int RUN_COST_BYTES = 4096;
 
@@ -114,11 +117,6 @@ public final class BundlePool {
         return totalWeight;
     }
 
-    /** Returns the age at which a gap is a loss and not a reordering. */
-    long getReorderingMillis() {
-        return Math.max(1, estimator.getHopMillis() / 3);
-    }
-
     /** Returns whether a selection could yield something. */
     public boolean hasWork() {
         return offered;
@@ -197,9 +195,9 @@ public final class BundlePool {
                 QueuedBundle first = queue.getAfter(0).iterator().next();
                 long waitedMillis = now - first.queuedMillis;
                 if (first.bundle.getFirstSequence() > nextSequence
-                        && waitedMillis >= getReorderingMillis()
+                        && waitedMillis >= GAP_MILLIS
                         && now - producer.gapRequestedMillis
-                                >= Math.max(estimator.getRoundTripMillis(sender) + getReorderingMillis(), waitedMillis / 2)) {
+                                >= Math.max(estimator.getRoundTripMillis(sender) + GAP_MILLIS, waitedMillis / 2)) {
                     producer.gapRequestedMillis = now;
                     context.send(sender, new ForwardRequest(id, nextSequence, first.bundle.getFirstSequence()));
                 }

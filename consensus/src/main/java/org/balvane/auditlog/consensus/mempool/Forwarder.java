@@ -40,6 +40,7 @@ public final class Forwarder {
 
     private static final long EXPIRY_MILLIS = 30_000;
     private static final long BATCH_MILLIS = Context.TICK_MILLIS / 2;
+    private static final long MAX_PACING_MILLIS = 2 * Timeouts.IDLE_INTERVAL_MILLIS;
 
     /** The bundle of a producer that the log could take next, and how long ago it arrived and was first sent to a leader. */
     record Backlog(Bundle bundle, long queuedAgeMillis, long sentAgeMillis) {}
@@ -153,7 +154,7 @@ public final class Forwarder {
                 // Short bundles that leave together share their parity.
                 window.pacedUntilMillis = now
                         + Math.clamp(
-                                (long) ((double) batchBytes / getPacingRate(window)), BATCH_MILLIS, blockWindow.getPeriodMillis());
+                                (long) ((double) batchBytes / getPacingRate(window)), BATCH_MILLIS, MAX_PACING_MILLIS);
                 alarm.setNoLaterThan(window.pacedUntilMillis);
             }
         }
@@ -211,7 +212,7 @@ public final class Forwarder {
         if (queue == null || sender != votes.getLeader()) {
             return;
         }
-        long sentBeforeMillis = context.getTimeMillis() - (isPaced() ? blockWindow.getPeriodMillis() : pool.getReorderingMillis());
+        long sentBeforeMillis = context.getTimeMillis() - (isPaced() ? MAX_PACING_MILLIS : BundlePool.GAP_MILLIS);
         for (QueuedBundle queued : selectDue(queue, request.firstSequence(), request.endSequence(), sentBeforeMillis)) {
             if (queue.requestCreditBytes >= queued.bundle.getEncodedLength()) {
                 queue.requestCreditBytes -= queued.bundle.getEncodedLength();
