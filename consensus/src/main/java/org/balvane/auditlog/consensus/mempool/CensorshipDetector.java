@@ -157,7 +157,8 @@ public final class CensorshipDetector {
         if (sender.weight >= Forwarder.OTHER_MEMBER_BYTES
                 || !context.getCommittee().hasMember(producer.member())
                 || bundle.getEncodedLength() > 2 * Limits.MAX_SUBMITTED_BUNDLE_BYTES
-                || bundle.getEndSequence() <= tree.getRoot().getProducerState(producer).nextSequence()
+                || bundle.getEndSequence()
+                        <= tree.getRoot().getProducerState(producer).nextSequence()
                 || (chain != null
                         && (chain.queue.findByEnd(bundle.getEndSequence()) != null
                                 || !chain.getCertificate().equals(escalation.certificate())))
@@ -185,7 +186,8 @@ public final class CensorshipDetector {
                 if (isNewEpoch || !tree.getRoot().canAppend(producer, chain.getCertificate())) {
                     chain.queue.clear();
                 }
-                chain.queue.removeThrough(tree.getRoot().getProducerState(producer).nextSequence());
+                chain.queue.removeThrough(
+                        tree.getRoot().getProducerState(producer).nextSequence());
                 updateChain(senderIndex, producer, chain);
                 chain.isClosed = chain.queue.isEmpty();
             });

@@ -142,7 +142,8 @@ public final class Escalator {
         }
 
         List<Forwarder.Backlog> late = backlogs.stream().filter(this::isLate).toList();
-        Forwarder.Backlog overdue = late.stream().filter(backlog -> !isExcused(backlog)).findFirst().orElse(null);
+        Forwarder.Backlog overdue =
+                late.stream().filter(backlog -> !isExcused(backlog)).findFirst().orElse(null);
         // The throughput of a saturated shard fluctuates, so an excuse lapses only after as long as it has held.
         excusedMillis = Math.clamp(
                 excusedMillis + (overdue == null && !late.isEmpty() ? elapsedMillis : -elapsedMillis),
@@ -156,7 +157,8 @@ public final class Escalator {
             overdueSinceMillis = now;
             return null;
         }
-        // A pause or overload makes all home nodes late. Leaders can pause at will, so the grace comes once per backlog.
+        // A pause or overload makes all home nodes late. Leaders can pause at will, so the grace comes once per
+        // backlog.
         return now - Math.min(disturbedMillis, overdueSinceMillis) >= timeouts.getMillis(Deadline.INCLUSION, 0)
                 ? overdue
                 : null;
@@ -211,11 +213,14 @@ public final class Escalator {
         if (backlogs.isEmpty()) {
             return;
         }
-        long servedBytes = service.getMemberBytes(backlogs.getFirst().bundle().getProducer().member());
+        long servedBytes = service.getMemberBytes(
+                backlogs.getFirst().bundle().getProducer().member());
         creditBytes = Math.min(creditBytes, 0)
                 + Math.min(
                         getTickBytes(),
-                        2 * (BundlePool.QUEUE_COST_BYTES + servedBytes * Context.TICK_MILLIS / LedgerState.WINDOW_MILLIS));
+                        2
+                                * (BundlePool.QUEUE_COST_BYTES
+                                        + servedBytes * Context.TICK_MILLIS / LedgerState.WINDOW_MILLIS));
         for (Forwarder.Backlog backlog : backlogs) {
             // A peer may be a checkpoint behind, and still hold escalations that this node has released.
             if (creditBytes <= 0 || detector.getWeight(context.self) >= Forwarder.OTHER_MEMBER_BYTES * 3 / 4) {

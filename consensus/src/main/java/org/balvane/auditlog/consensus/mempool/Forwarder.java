@@ -260,7 +260,9 @@ public final class Forwarder {
     Escalation createEscalation(ProducerId producer, long byteLimit) {
         ProducerQueue queue = Objects.requireNonNull(queues.get(producer));
         List<Bundle> run = queue.findRun(
-                isEscalated(producer, queue) ? queue.escalatedEnd : tree.getRoot().getProducerState(producer),
+                isEscalated(producer, queue)
+                        ? queue.escalatedEnd
+                        : tree.getRoot().getProducerState(producer),
                 byteLimit);
         if (run.isEmpty()) {
             return null;

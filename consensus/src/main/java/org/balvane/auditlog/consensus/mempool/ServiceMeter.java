@@ -70,7 +70,7 @@ public final class ServiceMeter {
         for (Block block : blocks) {
             long weight = 0;
             for (Bundle bundle : block.payload().bundles()) {
-                long cost = bundle.getEncodedLength() + BundlePool.RUN_COST_BYTES;
+                long cost = (long) bundle.getEncodedLength() + BundlePool.RUN_COST_BYTES;
                 costByMember.get(bundle.getProducer().member()).add(now, cost);
                 recentCostByMember.get(bundle.getProducer().member()).add(now, cost);
                 weight += QueuedBundle.computeWeight(bundle);
@@ -86,8 +86,10 @@ public final class ServiceMeter {
         long now = context.getTimeMillis();
         totalCost = costByMember.stream().mapToLong(this::getWindowSum).sum();
         recentMillis = Math.min(timeouts.getTurnaroundMillis(0), LedgerState.WINDOW_MILLIS) / 2;
-        maxMemberCost =
-                recentCostByMember.stream().mapToLong(this::getTurnaroundSum).max().orElseThrow();
+        maxMemberCost = recentCostByMember.stream()
+                .mapToLong(this::getTurnaroundSum)
+                .max()
+                .orElseThrow();
         if (now - rotatedMillis >= Timeouts.STABLE_MILLIS) {
             rotatedMillis = now;
             previousMinLinkRate = minLinkRate;

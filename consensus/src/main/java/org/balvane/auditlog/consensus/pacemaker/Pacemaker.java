@@ -108,7 +108,9 @@ public final class Pacemaker {
         long now = health.getMillis();
         FailedRun run = timeouts.getRun();
         long stalledMillis = Math.max(now - Math.max(progressMillis, getResumedMillis()), inclusion.getOverdueMillis());
-        if (change.handover() == Handover.NONE || inclusion.getOverdueMillis() > 0 || stalledMillis > TimeoutFunction.FULL_SLACK_MILLIS / 2) {
+        if (change.handover() == Handover.NONE
+                || inclusion.getOverdueMillis() > 0
+                || stalledMillis > TimeoutFunction.FULL_SLACK_MILLIS / 2) {
 
             timeouts.setRun(new FailedRun(run.termCount() + 1, run.stalledMillis() + stalledMillis));
         }

@@ -134,7 +134,8 @@ public final class Reporter {
     }
 
     private boolean isLeaderSlow() {
-        return head.isTermEstablished() && (slowTurnaround || escalator.isMemberStarved() || escalator.isStarvationPersistent());
+        return head.isTermEstablished()
+                && (slowTurnaround || escalator.isMemberStarved() || escalator.isStarvationPersistent());
     }
 
     private void recordSample() {

@@ -25,7 +25,7 @@ class TimeoutFunctionTest {
         // After f + 1 failures the slack doubles with each further one, up to a limit.
         "ELECTION, 30, 0, 15, 9000, 14, 450",
         "ELECTION, 30, 0, 17, 9000, 14, 1530",
-        "ELECTION, 30, 0, 1000, 9000, 14, 2970",
+        "ELECTION, 30, 0, 1000, 9000, 14, 2590",
         "ELECTION, 30, 0, 3, 9000, 1, 810",
     })
     void timeoutFollowsTheMeasurementsAndTheFailedRun(

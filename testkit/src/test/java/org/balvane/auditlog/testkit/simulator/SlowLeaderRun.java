@@ -76,7 +76,8 @@ final class SlowLeaderRun {
         liars = settings.liars;
         victims = scenario.getFollowers(strategy.victimCount());
         for (int member : MemberSet.ofAll(settings.memberCount).subtract(liars)) {
-            honestProducers.add(scenario.shard.getWorkload().addProducer(member, member == scenario.getFollower() ? 40 : 400));
+            honestProducers.add(
+                    scenario.shard.getWorkload().addProducer(member, member == scenario.getFollower() ? 40 : 400));
         }
         scenario.assertStableFor(5000);
         if (!isAtPeak) {
@@ -142,7 +143,12 @@ final class SlowLeaderRun {
             }
         }
         return new Result(
-                firstReplacementMillis, honestLeaderMillis, lastLateMillis, maxLatencyMillis, finalLatencyMillis, termCount);
+                firstReplacementMillis,
+                honestLeaderMillis,
+                lastLateMillis,
+                maxLatencyMillis,
+                finalLatencyMillis,
+                termCount);
     }
 
     private boolean shouldDeliver(int sender, int recipient, Message message) {
@@ -152,8 +158,8 @@ final class SlowLeaderRun {
                 sender == forward.bundle().getProducer().member()
                         ? strategy.forwardDelayMillis()
                         : strategy.escalationDelayMillis();
-            case Escalation escalation when isTargeted(recipient, escalation.bundle()) ->
-                strategy.escalationDelayMillis();
+            case Escalation escalation
+            when isTargeted(recipient, escalation.bundle()) -> strategy.escalationDelayMillis();
             case Proposal proposal when proposal.header().header().leader() == sender -> getBlockDelayMillis(sender);
             case Chunk chunk when chunk.header().header().leader() == sender -> getBlockDelayMillis(sender);
             case Suspicion _, HeaderReply _, PayloadReply _, ChunkReply _ -> liars.contains(sender) ? NEVER : 0;
@@ -163,20 +169,23 @@ final class SlowLeaderRun {
             // The message bypasses the network, so this adds a typical one-way delay.
             scenario.simulation
                     .getLoop()
-                    .schedule(delayMillis + 25, () -> scenario.shard.getNode(recipient).receive(sender, message));
+                    .schedule(
+                            delayMillis + 25,
+                            () -> scenario.shard.getNode(recipient).receive(sender, message));
         }
         return delayMillis == 0;
     }
 
     private boolean isTargeted(int recipient, Bundle bundle) {
-        return liars.contains(recipient) && victims.contains(bundle.getProducer().member());
+        return liars.contains(recipient)
+                && victims.contains(bundle.getProducer().member());
     }
 
     private long getBlockDelayMillis(int leader) {
         if (!liars.contains(leader)) {
             return 0;
         }
-        return strategy.blockDelayMillis()
+        return (long) strategy.blockDelayMillis()
                 + (strategy.blockPeriodMillis() == 0
                         ? 0
                         : Math.floorMod(-scenario.getTimeMillis(), strategy.blockPeriodMillis()));

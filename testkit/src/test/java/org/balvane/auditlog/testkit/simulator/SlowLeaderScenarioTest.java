@@ -30,7 +30,12 @@ class SlowLeaderScenarioTest {
             int blockPeriodMillis,
             int resignationMillis) {
         Strategy strategy = new Strategy(
-                victimCount, forwardDelayMillis, escalationDelayMillis, blockDelayMillis, blockPeriodMillis, resignationMillis);
+                victimCount,
+                forwardDelayMillis,
+                escalationDelayMillis,
+                blockDelayMillis,
+                blockPeriodMillis,
+                resignationMillis);
 
         Result result = new SlowLeaderRun(SlowLeaderRun.createSettings(45, 1), strategy, true).runFor(11_000);
 
