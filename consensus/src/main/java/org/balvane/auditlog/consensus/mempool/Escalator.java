@@ -159,7 +159,7 @@ public final class Escalator {
         }
         // A pause or overload makes all home nodes late. Leaders can pause at will, so the grace comes once per
         // backlog.
-        return now - Math.min(disturbedMillis, overdueSinceMillis) >= timeouts.getMillis(Deadline.INCLUSION, 0)
+        return now - Math.min(disturbedMillis, overdueSinceMillis) >= timeouts.getMillis(Deadline.INCLUSION, 0) / 2
                 ? overdue
                 : null;
     }
