@@ -583,6 +583,9 @@ public final class Replica {
         service.tick();
         escalator.tick();
         inclusion.tick();
+        if (inclusion.isDraining()) {
+            reporter.resetTurnaround();
+        }
         reporter.tick();
         handoverPolicy.tick();
     }

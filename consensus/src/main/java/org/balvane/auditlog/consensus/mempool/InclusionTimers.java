@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import org.balvane.auditlog.consensus.congestion.DeliveryWindow;
+import org.balvane.auditlog.consensus.message.Heartbeat;
 import org.balvane.auditlog.consensus.pacemaker.Deadline;
 import org.balvane.auditlog.consensus.pacemaker.Timeouts;
 import org.balvane.auditlog.consensus.progress.HealthClock;
@@ -83,6 +84,8 @@ public final class InclusionTimers {
     private long tickMillis;
     private long escalatedMillis = Context.NEVER;
     private boolean expired;
+    private boolean isDraining;
+    private long saturatedMillis = Context.NEVER;
     private long ledTerm;
     private long overdueMillis;
 
@@ -160,6 +163,7 @@ public final class InclusionTimers {
         tickMillis = now;
         expired = false;
         overdueMillis = 0;
+        updateDraining();
         long previousLateMillis = lateMillis;
         lateMillis = Math.max(0, lateMillis - elapsedMillis / 2);
         if (votes.getLeader() < 0 || timers.isEmpty()) {
@@ -177,7 +181,7 @@ public final class InclusionTimers {
             // A leader may batch records, such as anchors.
             boolean isRecord = timer.claim.getSender() < 0;
             long startMillis = timer.startedMillis + (isRecord ? turnaroundMillis / 2 : 0);
-            boolean isExcused = timer.claim.isExcused();
+            boolean isExcused = timer.claim.isExcused() || (isDraining && now - timer.startedMillis < Timeouts.STABLE_MILLIS);
             if (timer.offeredMillis != Context.NEVER) {
                 timer.waitedMillis = Math.max(0, timer.waitedMillis + (isExcused ? -elapsedMillis : elapsedMillis));
             }
@@ -212,6 +216,25 @@ public final class InclusionTimers {
                             tip,
                             Math.min(DeliveryWindow.MIN_BYTES, estimator.getQuorumRate() * Context.TICK_MILLIS / 4)));
         }
+    }
+
+    /**
+     * Returns whether the quorum's saturated links hold up the blocks in flight, as they do for seconds after they have
+     * narrowed. The transfer time does not show that until the pacing rates have followed.
+     */
+    public boolean isDraining() {
+        return isDraining;
+    }
+
+    private void updateDraining() {
+        long now = context.getTimeMillis();
+        if (estimator.countPeers(Heartbeat::isSaturated) > context.getCommittee().getFaultLimit()) {
+            saturatedMillis = now;
+        }
+        long lateBeforeMillis = now - timeouts.getSustainedTurnaroundMillis(0);
+        isDraining = now - saturatedMillis < Timeouts.STABLE_MILLIS
+                && tree.getBlocks().stream()
+                        .anyMatch(block -> block.isProposed() && block.getFirstSeenMillis() < lateBeforeMillis);
     }
 
     private void offer(Timer timer, LedgerState tip, long byteLimit) {

@@ -91,7 +91,7 @@ public final class Reporter {
         this.laggingCounts = new int[freshCounts.length];
     }
 
-    /** Discards what is known of the leader's turnaround: the term has ended, or the shard waits for nodes that are behind. */
+    /** Discards what is known of the leader's turnaround: the term has ended, or the shard waits for slow nodes or links. */
     public void resetTurnaround() {
         pendingReport = null;
         spentReserveMillis = 0;

@@ -2,6 +2,7 @@ package org.balvane.auditlog.testkit.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.EnumSet;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -27,6 +28,7 @@ import org.balvane.auditlog.format.ProducerId;
 import org.balvane.auditlog.format.ProducerState;
 import org.balvane.auditlog.format.Signature;
 import org.balvane.auditlog.format.Signer;
+import org.balvane.auditlog.testkit.simulator.resources.ResourceProfile;
 import org.junit.jupiter.api.Test;
 
 /** Nothing that a faulty member controls may excuse it, or count against an honest leader. */
@@ -125,6 +127,25 @@ class LeaderJudgmentScenarioTest {
         long replacementMillis = scenario.waitUntil(() -> scenario.shard.getLeader() != liar);
         Scenario.printMeasurement("throttling leader replaced after, ms", replacementMillis);
         assertThat(replacementMillis).isLessThan(10_000);
+    }
+
+    /** The blocks in flight then wait in the buffers for seconds, and the pacing rates show that only later. */
+    @Test
+    void leaderKeepsItsTermWhenSaturatedLinksWithDeepBuffersNarrow() {
+        Settings settings = new Settings(3, 16);
+        settings.resources = new ResourceProfile(150, 300, 70, 0.02, 1);
+        settings.properties = EnumSet.of(Property.P3_AGREEMENT);
+        settings.producerCount = 16;
+        settings.bundleIntervalMillis = 40;
+        settings.maxBundleEntryCount = 63;
+        settings.maxEntryBytes = 2048;
+        settings.retainedBlockCount = 64;
+        Scenario scenario = new Scenario(settings);
+        scenario.runFor(4000);
+
+        scenario.simulation.getResources().setLinkMegabits(MemberSet.ofAll(16), 25);
+
+        scenario.assertStableFor(9000);
     }
 
     @Test
