@@ -181,7 +181,8 @@ public final class InclusionTimers {
             // A leader may batch records, such as anchors.
             boolean isRecord = timer.claim.getSender() < 0;
             long startMillis = timer.startedMillis + (isRecord ? turnaroundMillis / 2 : 0);
-            boolean isExcused = timer.claim.isExcused() || (isDraining && now - timer.startedMillis < Timeouts.STABLE_MILLIS);
+            boolean isExcused =
+                    timer.claim.isExcused() || (isDraining && now - timer.startedMillis < Timeouts.STABLE_MILLIS);
             if (timer.offeredMillis != Context.NEVER) {
                 timer.waitedMillis = Math.max(0, timer.waitedMillis + (isExcused ? -elapsedMillis : elapsedMillis));
             }
@@ -228,7 +229,8 @@ public final class InclusionTimers {
 
     private void updateDraining() {
         long now = context.getTimeMillis();
-        if (estimator.countPeers(Heartbeat::isSaturated) > context.getCommittee().getFaultLimit()) {
+        if (estimator.countPeers(Heartbeat::isSaturated)
+                > context.getCommittee().getFaultLimit()) {
             saturatedMillis = now;
         }
         long lateBeforeMillis = now - timeouts.getSustainedTurnaroundMillis(0);
