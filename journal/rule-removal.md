@@ -73,4 +73,4 @@ and the measurement after a stall. Each got a test. A unit test shows that a rul
 ## Not covered
 
 `Uplink`, `BlockSchedule`, `Pacemaker`, `Timeouts` and `HandoverPolicy` have no unit tests. Simulator scenarios exercise them, and their rules were not removed one by one.
-Neither were those of `mempool`, `dissemination` and `sync`. The aim of fewer than 88 numeric constants in `consensus` is missed: it has over 100.
+Neither were those of `mempool`, `dissemination` and `sync`. The aim of fewer than 88 numeric constants in `consensus` is missed: it has 102, of which 78 are literals and the rest are derived from others, sentinels or a format version.
