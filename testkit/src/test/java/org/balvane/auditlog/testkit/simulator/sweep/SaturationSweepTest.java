@@ -54,12 +54,22 @@ final class SaturationSweepTest {
             50, 300, 5, 250, 1.5, 1, 3
             """)
     void fourMembersOnExtremeLinksMeetEveryCriterionButTheLightP99(
-            int linkMegabits, int roundTripMillis, double lossPercent, int queueMillis, double load, double skew, long seed) {
+            int linkMegabits,
+            int roundTripMillis,
+            double lossPercent,
+            int queueMillis,
+            double load,
+            double skew,
+            long seed) {
         SweepResult result = SweepRun.runCase(
-                new SweepCase(Variant.NARROW, 4, linkMegabits, roundTripMillis, lossPercent, queueMillis, load, skew, seed),
+                new SweepCase(
+                        Variant.NARROW, 4, linkMegabits, roundTripMillis, lossPercent, queueMillis, load, skew, seed),
                 new RunOptions());
 
-        assertThat(result.findFailures()).as("%s%n%s", result, result.timeline()).isSubsetOf("light-p99");
-        assertThat(result.latencies().light().getPercentile(50)).isLessThan(result.plan().getMaxLatencyMillis());
+        assertThat(result.findFailures())
+                .as("%s%n%s", result, result.timeline())
+                .isSubsetOf("light-p99");
+        assertThat(result.latencies().light().getPercentile(50))
+                .isLessThan(result.plan().getMaxLatencyMillis());
     }
 }
