@@ -105,7 +105,7 @@ The shard was offered 70,000/s for 12 s, and one node of each group was frozen f
 | `-Xmn160m -Xmx352m` | 440 to 491 | 214 |
 
 Of the idle figure, 32 MiB are mapped files that the nodes of a host share, against 23 before. A heap limit is the only hard budget. No node failed with it, but it lowered nothing, and the
-queues' own limits add up to more, so a flood would end the process. **There is still no single budget.** In each run below, one node of 45 reached 715 to 789 MiB. It is probably the leader; that was not checked.
+queues' own limits add up to more, so a flood would end the process. **There is still no single budget.** In each run below, one node of 45 reached 715 to 789 MiB. In the repetition it was always the leader.
 
 ## Result
 
@@ -135,3 +135,23 @@ Only this build has `--entry-bytes`, and ran the two stages of the second table 
 The roofline is one run of `benchmarks/roofline`, which checks signatures with AWS-LC. It assumes full blocks, warm caches and no wake-ups. Of the 0.29 above it at 1 KiB, the groups' figures
 put about 0.04 on the compilers, 0.01 on the collector, and 0.07 on the 10 ms per block that are not signatures. The rest was not attributed: no option above removed over 7% alone.
 The gap is about equal for all three sizes, so it is not work per entry. The guess is that 45 processes evict each other from one cache; the machine has no counters to show that.
+
+### Repetition
+
+`3cd7b8c` also has the later changes to congestion control and the code rate. It alternated with `3c921f4` on a quiet host, with under 1 s of host wait per run.
+
+| Offered | Measure | `3cd7b8c` | `3c921f4` |
+|---|---|---|---|
+| 13,000/s | CPU-seconds per 1,000 entries | 1.39, 1.38, 1.32 | 1.78, 1.69, 1.70 |
+| | p50, ms | 78, 67, 72 | 107, 70, 72 |
+| | p99, ms | 295, 279, 314 | 317, 248, 203 |
+| 30,000/s | CPU-seconds per 1,000 entries | 0.59, 0.57, 0.56 | 0.58, 0.53, 0.55 |
+| | p50, ms | 142, 122, 117 | 189, 183, 191 |
+| | p99, ms | 298, 200, 178 | 296, 267, 312 |
+| 55,000/s | Receipts a second | 45,734, 46,908, 47,987 | 40,891, 53,806, 52,148 |
+| | CPU-seconds per 1,000 entries | 0.46, 0.47, 0.45 | 0.54, 0.41, 0.44 |
+| | Highest RSS, MiB: the leader | 680, 701, 731 | 694, 703, 710 |
+| | The median node | 376, 428, 396 | 430, 447, 437 |
+
+**In two pairs of three, the peak is lower and the p99 at 13,000/s is higher than `3c921f4`'s.** That p99 is also 100 ms above the first series, on a quieter host; the cause was not found.
+The gain per node does not reach the shard's figure at high rates. The lower p50 at 30,000/s suggests that it is spent on shorter blocks, but blocks were not counted.
