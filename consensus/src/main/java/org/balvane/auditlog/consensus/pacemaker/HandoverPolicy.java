@@ -28,6 +28,9 @@ public final class HandoverPolicy {
     /** Degraded time counts up and other time counts down, so occasional stalls never add up to this. */
     private static final long DEGRADED_FOR_MILLIS = 2 * LedgerState.WINDOW_MILLIS;
 
+    /** A successor this near gains no more than that, and only appears more central by the noise of a busy host. */
+    private static final long SAME_SITE_ROUND_TRIP_MILLIS = 10;
+
     /** A liar can claim a rollback, so each member's claim ends at most one term a day. */
     private static final long ROLLBACK_SPACING_MILLIS = 24 * 3_600_000;
 
@@ -143,12 +146,15 @@ public final class HandoverPolicy {
         slowLinkMillis = isLinkSlow() ? slowLinkMillis + Context.TICK_MILLIS : 0;
     }
 
-    /** A handover that only lowers the latency waits until the successor is current and no backlog has to move. */
+    /** A handover that only lowers the latency waits until the successor is current, and no catch-up or backlog competes with it. */
     private boolean isCentralSuccessorReady() {
         int successor = tree.getRoot().findCentralSuccessor();
+        MemberSet current = progress.getPeers(PeerState.CURRENT);
         return successor >= 0
-                && progress.getPeers(PeerState.CURRENT).contains(successor)
                 && !uplink.isSaturated()
+                && progress.getReachable().subtract(current).size() <= context.getStragglerLimit()
+                && current.contains(successor)
+                && estimator.getLeastRoundTripMillis(successor) > SAME_SITE_ROUND_TRIP_MILLIS
                 && !estimator.isSaturated(successor)
                 && !estimator.areProcessorsSaturated();
     }
