@@ -51,3 +51,23 @@ costs the requester a timeout. Instead each requester counts the peers that do n
 20 MiB/s. That floor rises with time, so liars and heavy load cannot keep a node behind, and a stalled shard lifts the sharing.
 
 [full-cluster.md](full-cluster.md) has the result on 540 nodes.
+
+## The block interval while members return
+
+**Problem.** While over `f / 4` peers lagged, the leader cut blocks four times less often, to spare their processors. That, and not the catch-up traffic, set the others' latency.
+
+**Method.** Simulator with finite links and processors, 45 members, 12,500 entries/s, five sites, 2% loss. 14 followers are cut off or killed for 6 s. The figures are the others' p50 / p99 in ms
+until all are back, and that time.
+
+| Longer interval while several peers | After a split | After a restart |
+|---|---|---|
+| Lag; seed 1 | 162 / 249, 18 s | 157 / 249, 11 s |
+| Lag with saturated processors; seeds 1 and 2 | 122 / 165, 21 s; 129 / 182, 22 s | 122 / 174, 10 s; 123 / 183, 12 s |
+| Lag by under 2 s, or by more with saturated processors, a slow disk or a saturated link; seeds 1 and 2 | 118 / 214, 25 s; 130 / 182, 18 s | 119 / 169, 12 s; 125 / 188, 11 s |
+
+**Decision.** The third rule. The second failed four tests, of slow disks, claims of narrow links and the first second after a crash. Both keep the protection for a new JVM, which the simulator
+does not model. Faulty members can claim saturation, and gain what they gained before. The worst single second has a p99 of 281 to 308 ms, around the handover to a central member.
+
+A handover to a central member in the middle of the catch-up raised the slowest append from 338 to 534 ms, so it now waits until at most `f / 4` peers lag.
+
+**Not solved.** Some returning nodes fetch only 2 to 20 blocks a second for their first 5 to 10 s, and then over 200. The cause was not found.

@@ -260,7 +260,7 @@ public final class Replica {
                 validator,
                 pool,
                 records,
-                new BlockSchedule(context, progress, tree, uplink, window, dissemination));
+                new BlockSchedule(context, progress, estimator, tree, uplink, window, dissemination));
         service = new ServiceMeter(context, estimator, timeouts);
         censorship = new CensorshipDetector(context, peers, tree, service, forwarder, inclusion);
         escalator =

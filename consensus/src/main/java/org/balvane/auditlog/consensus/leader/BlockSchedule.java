@@ -7,6 +7,7 @@ import org.balvane.auditlog.consensus.dissemination.Dissemination;
 import org.balvane.auditlog.consensus.message.Message;
 import org.balvane.auditlog.consensus.message.Priority;
 import org.balvane.auditlog.consensus.pacemaker.Timeouts;
+import org.balvane.auditlog.consensus.progress.NetworkEstimator;
 import org.balvane.auditlog.consensus.progress.PeerState;
 import org.balvane.auditlog.consensus.progress.ProgressTracker;
 import org.balvane.auditlog.consensus.runtime.Context;
@@ -26,6 +27,7 @@ public final class BlockSchedule {
 
     private final Context context;
     private final ProgressTracker progress;
+    private final NetworkEstimator estimator;
     private final BlockTree tree;
     private final Uplink uplink;
     private final BlockWindow window;
@@ -34,12 +36,14 @@ public final class BlockSchedule {
     public BlockSchedule(
             Context context,
             ProgressTracker progress,
+            NetworkEstimator estimator,
             BlockTree tree,
             Uplink uplink,
             BlockWindow window,
             Dissemination dissemination) {
         this.context = context;
         this.progress = progress;
+        this.estimator = estimator;
         this.tree = tree;
         this.uplink = uplink;
         this.window = window;
@@ -49,13 +53,15 @@ public final class BlockSchedule {
     /**
      * Signature checks and votes cost each node time in proportion to the member count, per block. Blocks are therefore
      * rarer while they or other events queue, and while several peers lag, who would never catch up at the full block rate.
-     * That bounds what faulty peers gain by pretending to lag.
+     * That bounds what faulty peers gain by pretending to lag. Peers that fetch history get no chunks, and count only if they lack resources.
      */
     long getIntervalMillis(BlockHeader tip, long queuedBytes) {
         int configuredMillis = context.config.tuning().blockIntervalMillis();
         long minMillis =
                 configuredMillis > 0 ? configuredMillis : context.getCommittee().getMemberCount() * 5 / 9;
-        boolean hasStragglers = getStragglers().size() > context.getStragglerLimit();
+        boolean hasStragglers = progress.getPeers(PeerState.LAGGING).size()
+                        + estimator.countResourceBound(progress.getPeers(PeerState.CATCHING_UP))
+                > context.getStragglerLimit();
         // A longer wait cannot enlarge a full block. The queue alone does not show one: it includes bundles behind
         // gaps.
         boolean areBlocksFull =

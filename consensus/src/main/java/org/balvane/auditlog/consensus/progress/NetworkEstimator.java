@@ -154,6 +154,15 @@ public final class NetworkEstimator {
         return quorumLoopDelayMicros >= SATURATED_LOOP_DELAY_MICROS;
     }
 
+    /** Returns how many of {@code members} claim saturated processors, a slow disk or a saturated link. */
+    public long countResourceBound(MemberSet members) {
+        return Arrays.stream(members.toArray())
+                .filter(member -> getClaim(paths[member], Heartbeat::loopDelayMicros, 0) >= SATURATED_LOOP_DELAY_MICROS
+                        || getClaim(paths[member], Heartbeat::workMillis, 0) > quorumWorkMillis + Context.TICK_MILLIS
+                        || isSaturated(member))
+                .count();
+    }
+
     public long getRoundTripMillis(int member) {
         return paths[member].getRoundTripMillis();
     }

@@ -117,6 +117,23 @@ class CatchUpScenarioTest {
         assertThat(Collections.max(latenciesMillis)).isLessThan(usualMillis + 140);
     }
 
+    @Test
+    void nodesThatCatchUpWithSpareResourcesDoNotLengthenTheBlockInterval() {
+        Settings settings = Scenario.createSettings(25);
+        settings.producerCount = 25;
+        settings.bundleIntervalMillis = 100;
+        Scenario scenario = new Scenario(settings);
+        long usualBlockCount = countBlocks(scenario, 2000);
+
+        scenario.getFollowers(4).forEach(scenario.shard::crash);
+        scenario.runFor(3000);
+        scenario.network.setFilter((_, _, message) -> !(message instanceof PayloadReply));
+        scenario.getFollowers(4).forEach(scenario.shard::start);
+        scenario.runFor(1000);
+
+        assertThat(countBlocks(scenario, 2000)).isGreaterThan(usualBlockCount * 3 / 4);
+    }
+
     @ParameterizedTest
     @CsvSource({"1000, 750", "350, 1050"})
     void pausedNodeFetchesItsGapInOneRound(int linkMegabits, int limitMillis) {
@@ -254,6 +271,12 @@ class CatchUpScenarioTest {
     }
 
     /** About 13 MB/s. */
+    private static long countBlocks(Scenario scenario, long durationMillis) {
+        long startHeight = scenario.shard.getNewestHeader().height();
+        scenario.runFor(durationMillis);
+        return scenario.shard.getNewestHeader().height() - startHeight;
+    }
+
     private static Settings createPeakLoadSettings(int memberCount) {
         Settings settings = Scenario.createSettings(memberCount);
         settings.bundleIntervalMillis = 20;
