@@ -144,7 +144,7 @@ One node with a thread to itself had a loop delay of 1 to 3 ms at 12,500/s, so s
 | 37 data chunks instead of 28 while the quorum's loop delay is 8 ms or more | About 3% and 30 ms at 36,000/s. 40 gave 1 to 2% more, but leaves only four spare chunks. A chunk shortage still lowers the count |
 | A full block does not wait for that interval | Not shown. Without it the shard stopped at 47,000/s, which is eight full blocks; with it the processors saturated first. Judging by the queue alone cut half-empty blocks |
 | The congestion controller subtracts the loop delay from the queueing delay | None at 36,000/s, where the controller set no limit either way. Not isolated in overload |
-| `format/curve` is deleted ([signature-checks.md](signature-checks.md)) | A loss: 8% at 13,000/s and 4.5% at 36,000/s |
+| `format/curve` is deleted ([signature-checks.md](signature-checks.md)) | A loss: 8% at 13,000/s and 4.5% at 36,000/s. It was restored later ([latency-stages.md](latency-stages.md)) |
 
 ### What was dropped
 
