@@ -17,9 +17,11 @@
     <module>client</module>
     <module>gateway</module>
     <module>audit</module>
+    <module>launcher</module>
+    <module>loadgen</module>
     <module>cli</module>
-    <module>testkit</module>
     <module>checker</module>
+    <module>testkit</module>
   </modules>
 
   <properties>
@@ -28,6 +30,7 @@
     <maven.compiler.release>25</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <native.classifier>linux-x86_64</native.classifier>
+    <bouncycastle.version>1.87</bouncycastle.version>
     <prometheus.version>1.10.0</prometheus.version>
     <errorprone.options>-Xplugin:ErrorProne -XepDisableWarningsInGeneratedCode</errorprone.options>
     <!-- bin/test raises these with the core count. -->

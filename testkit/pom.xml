@@ -16,6 +16,11 @@
     </dependency>
     <dependency>
       <groupId>org.balvane.auditlog</groupId>
+      <artifactId>auditlog-checker</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>org.balvane.auditlog</groupId>
       <artifactId>auditlog-format</artifactId>
       <version>${project.version}</version>
       <type>test-jar</type>

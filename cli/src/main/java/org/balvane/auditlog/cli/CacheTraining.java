@@ -15,14 +15,14 @@ import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
 import org.balvane.auditlog.cli.client.LibraryPreloader;
-import org.balvane.auditlog.cli.cluster.ClusterDirectory;
-import org.balvane.auditlog.cli.cluster.ClusterGenerator;
-import org.balvane.auditlog.cli.cluster.HostAssignment;
-import org.balvane.auditlog.cli.cluster.MemberDirectory;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.Entry;
 import org.balvane.auditlog.gateway.GatewaySettings;
 import org.balvane.auditlog.gateway.GatewaySetup;
+import org.balvane.auditlog.launcher.ClusterDirectory;
+import org.balvane.auditlog.launcher.ClusterGenerator;
+import org.balvane.auditlog.launcher.HostAssignment;
+import org.balvane.auditlog.launcher.MemberDirectory;
 
 /** The run from which bin/create-cache records the cache that its argument names: commands, gateway or node. It needs no cluster. */
 public final class CacheTraining {

@@ -35,7 +35,9 @@ final class ArchitectureTest {
         "client, format transport",
         "gateway, format transport client",
         "audit, format ledger storage",
-        "cli, format ledger consensus storage transport node client gateway audit",
+        "launcher, format storage transport node client gateway",
+        "loadgen, format transport client gateway launcher",
+        "cli, format ledger consensus storage transport node client gateway audit launcher loadgen",
     })
     void moduleUsesOnlyItsDependencies(String module, String dependencies) {
         String[] allowedPackages = getPackages((module + " " + dependencies).split(" ", -1));

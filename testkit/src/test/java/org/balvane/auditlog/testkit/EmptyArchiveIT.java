@@ -3,8 +3,8 @@ package org.balvane.auditlog.testkit;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
-import org.balvane.auditlog.cli.cluster.LaunchHooks;
-import org.balvane.auditlog.cli.cluster.LocalCluster;
+import org.balvane.auditlog.launcher.LaunchHooks;
+import org.balvane.auditlog.launcher.LocalCluster;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 

@@ -3,13 +3,13 @@ package org.balvane.auditlog.cli.bench;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
-import org.balvane.auditlog.cli.bench.workload.GeneratedWorkload;
-import org.balvane.auditlog.cli.bench.workload.TraceWorkload;
-import org.balvane.auditlog.cli.bench.workload.Workload;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.FormatException;
 import org.balvane.auditlog.format.Limits;
 import org.balvane.auditlog.format.MemberSet;
+import org.balvane.auditlog.loadgen.workload.GeneratedWorkload;
+import org.balvane.auditlog.loadgen.workload.TraceWorkload;
+import org.balvane.auditlog.loadgen.workload.Workload;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 

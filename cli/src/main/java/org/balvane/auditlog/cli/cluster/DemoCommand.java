@@ -17,6 +17,12 @@ import org.balvane.auditlog.client.LogReader;
 import org.balvane.auditlog.client.ReadOptions;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.VerificationException;
+import org.balvane.auditlog.launcher.ClusterDirectory;
+import org.balvane.auditlog.launcher.ClusterGenerator;
+import org.balvane.auditlog.launcher.LaunchHooks;
+import org.balvane.auditlog.launcher.LocalCluster;
+import org.balvane.auditlog.launcher.MemberDirectory;
+import org.balvane.auditlog.launcher.NodeId;
 import org.balvane.auditlog.node.monitoring.Health;
 import picocli.CommandLine.Command;
 

@@ -4,11 +4,11 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Set;
 import java.util.stream.IntStream;
-import org.balvane.auditlog.cli.cluster.MemberDirectory;
 import org.balvane.auditlog.format.Configuration;
 import org.balvane.auditlog.format.FormatException;
 import org.balvane.auditlog.format.Member;
 import org.balvane.auditlog.format.PublicKey;
+import org.balvane.auditlog.launcher.MemberDirectory;
 import picocli.CommandLine.Option;
 
 /** The {@code --directory} option of the commands that use a member's private keys. */

@@ -6,13 +6,13 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import org.balvane.auditlog.cli.cluster.ClusterDirectory;
-import org.balvane.auditlog.cli.cluster.ClusterGenerator;
-import org.balvane.auditlog.cli.cluster.LaunchHooks;
-import org.balvane.auditlog.cli.cluster.LocalCluster;
-import org.balvane.auditlog.cli.cluster.NodeId;
 import org.balvane.auditlog.format.FormatException;
 import org.balvane.auditlog.format.MemberSet;
+import org.balvane.auditlog.launcher.ClusterDirectory;
+import org.balvane.auditlog.launcher.ClusterGenerator;
+import org.balvane.auditlog.launcher.LaunchHooks;
+import org.balvane.auditlog.launcher.LocalCluster;
+import org.balvane.auditlog.launcher.NodeId;
 import org.balvane.auditlog.testkit.faults.FaultState.Fault;
 import org.balvane.auditlog.testkit.faults.network.VirtualNetwork;
 

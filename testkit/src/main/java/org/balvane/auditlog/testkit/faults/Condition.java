@@ -3,7 +3,7 @@ package org.balvane.auditlog.testkit.faults;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
-import org.balvane.auditlog.cli.cluster.NodeId;
+import org.balvane.auditlog.launcher.NodeId;
 
 /** A property that some nodes must have. */
 interface Condition {

@@ -2,8 +2,8 @@ package org.balvane.auditlog.testkit.faults;
 
 import java.io.IOException;
 import java.time.Duration;
-import org.balvane.auditlog.cli.cluster.NodeId;
 import org.balvane.auditlog.format.MemberSet;
+import org.balvane.auditlog.launcher.NodeId;
 import org.balvane.auditlog.testkit.faults.FaultState.Fault;
 import org.balvane.auditlog.testkit.faults.disk.DataFiles;
 import org.balvane.auditlog.testkit.faults.disk.DiskImage;

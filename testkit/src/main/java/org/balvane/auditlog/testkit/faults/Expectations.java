@@ -16,7 +16,6 @@ import java.util.concurrent.TimeoutException;
 import java.util.stream.Stream;
 import org.balvane.auditlog.cli.ExitCode;
 import org.balvane.auditlog.cli.Main;
-import org.balvane.auditlog.cli.cluster.NodeId;
 import org.balvane.auditlog.client.AuditLogClient;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.Entry;
@@ -24,6 +23,7 @@ import org.balvane.auditlog.format.Evidence;
 import org.balvane.auditlog.format.MemberSet;
 import org.balvane.auditlog.format.VerificationException;
 import org.balvane.auditlog.format.json.EvidenceFile;
+import org.balvane.auditlog.launcher.NodeId;
 
 /** The steps that check the cluster once, instead of polling a {@link Condition}. */
 final class Expectations {

@@ -4,9 +4,9 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
-import org.balvane.auditlog.cli.bench.history.Event;
-import org.balvane.auditlog.cli.bench.history.HistoryWriter;
 import org.balvane.auditlog.format.MemberSet;
+import org.balvane.auditlog.loadgen.history.Event;
+import org.balvane.auditlog.loadgen.history.HistoryWriter;
 
 /** Which faults are in force. It records them in the history, which tells the checkers what each period allows. */
 final class FaultState {

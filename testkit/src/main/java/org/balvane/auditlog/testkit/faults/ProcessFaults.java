@@ -5,8 +5,8 @@ import java.security.cert.CertificateException;
 import java.time.Duration;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeoutException;
-import org.balvane.auditlog.cli.cluster.NodeId;
 import org.balvane.auditlog.format.MemberSet;
+import org.balvane.auditlog.launcher.NodeId;
 import org.balvane.auditlog.testkit.faults.FaultState.Fault;
 import org.balvane.auditlog.testkit.faults.probe.StalledReaders;
 

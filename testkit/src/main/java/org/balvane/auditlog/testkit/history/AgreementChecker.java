@@ -3,9 +3,9 @@ package org.balvane.auditlog.testkit.history;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Supplier;
-import org.balvane.auditlog.cli.bench.history.Event;
 import org.balvane.auditlog.format.BlockHeader;
 import org.balvane.auditlog.format.Checkpoint;
+import org.balvane.auditlog.loadgen.history.Event;
 
 /** P3: honest logs, checkpoints and answers to reads never differ at one position. */
 final class AgreementChecker {

@@ -2,7 +2,7 @@ package org.balvane.auditlog.testkit.history;
 
 import java.util.HashMap;
 import java.util.Map;
-import org.balvane.auditlog.cli.bench.history.Event;
+import org.balvane.auditlog.loadgen.history.Event;
 
 /** P2: a saved entry never vanishes, moves or repeats, and one that the client reported as not saved is absent. */
 final class DurabilityChecker {

@@ -4,7 +4,7 @@ import java.util.Comparator;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
-import org.balvane.auditlog.cli.bench.history.Event;
+import org.balvane.auditlog.loadgen.history.Event;
 
 /** P5: an answer covers the receipt that the reader presented and, by default, every receipt issued before the read. */
 final class FreshReadChecker {

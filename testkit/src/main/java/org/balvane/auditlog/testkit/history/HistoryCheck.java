@@ -6,9 +6,9 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
-import org.balvane.auditlog.cli.cluster.ClusterDirectory;
 import org.balvane.auditlog.format.ConfigurationChain;
 import org.balvane.auditlog.format.FormatException;
+import org.balvane.auditlog.launcher.ClusterDirectory;
 import org.jspecify.annotations.Nullable;
 
 /** Runs every checker on every shard, holding one shard in memory at a time. */

@@ -1,8 +1,8 @@
 package org.balvane.auditlog.testkit.history;
 
 import java.util.List;
-import org.balvane.auditlog.cli.bench.history.Event;
 import org.balvane.auditlog.format.MemberSet;
+import org.balvane.auditlog.loadgen.history.Event;
 
 /** P7: while a shard is split or short of nodes, only a side with a quorum saves appends or answers default reads. */
 final class MinorityChecker {

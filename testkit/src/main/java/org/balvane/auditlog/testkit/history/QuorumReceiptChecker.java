@@ -3,11 +3,11 @@ package org.balvane.auditlog.testkit.history;
 import java.util.Map;
 import java.util.function.Function;
 import java.util.stream.Collectors;
-import org.balvane.auditlog.cli.bench.history.Event;
 import org.balvane.auditlog.format.CertifiedCheckpoint;
 import org.balvane.auditlog.format.Checkpoint;
 import org.balvane.auditlog.format.Committee;
 import org.balvane.auditlog.format.VerificationException;
+import org.balvane.auditlog.loadgen.history.Event;
 
 /** P1: an entry is reported as saved only under a checkpoint that covers it and that a quorum of its shard signed. */
 final class QuorumReceiptChecker {

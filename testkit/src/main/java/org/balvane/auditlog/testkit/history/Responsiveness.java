@@ -6,7 +6,7 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.balvane.auditlog.cli.bench.history.Event;
+import org.balvane.auditlog.loadgen.history.Event;
 
 /** Answers how long, from any moment, it took until an append sent at or after that moment was saved. */
 final class Responsiveness {

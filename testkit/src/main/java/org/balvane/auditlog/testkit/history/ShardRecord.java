@@ -7,8 +7,8 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
-import org.balvane.auditlog.cli.cluster.ClusterDirectory;
 import org.balvane.auditlog.format.ConfigurationChain;
+import org.balvane.auditlog.launcher.ClusterDirectory;
 import org.jspecify.annotations.Nullable;
 
 /**

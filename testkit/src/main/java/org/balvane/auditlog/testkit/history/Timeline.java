@@ -6,9 +6,9 @@ import java.util.List;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
-import org.balvane.auditlog.cli.bench.history.Event;
 import org.balvane.auditlog.format.BlockHeader;
 import org.balvane.auditlog.format.Handover;
+import org.balvane.auditlog.loadgen.history.Event;
 
 /** Prints what clients saw in each period between faults, and the terms in the log. */
 final class Timeline {

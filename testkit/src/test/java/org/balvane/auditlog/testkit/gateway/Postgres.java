@@ -11,8 +11,8 @@ import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import org.assertj.core.api.Assertions;
-import org.balvane.auditlog.cli.cluster.ClusterGenerator;
 import org.balvane.auditlog.format.ExternalPrograms;
+import org.balvane.auditlog.launcher.ClusterGenerator;
 
 /** A real PostgreSQL server with pgaudit, which listens on a Unix socket in its own directory and rotates its logs often. */
 final class Postgres implements AutoCloseable {

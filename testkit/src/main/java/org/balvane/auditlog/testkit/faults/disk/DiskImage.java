@@ -9,7 +9,7 @@ import java.lang.foreign.Arena;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
-import org.balvane.auditlog.cli.cluster.ClusterGenerator;
+import org.balvane.auditlog.launcher.ClusterGenerator;
 import org.balvane.auditlog.testkit.faults.system.Libc;
 
 /** An ext4 image mounted on a node's data directory, so that the node has a disk of its own to fill or to lose power. */

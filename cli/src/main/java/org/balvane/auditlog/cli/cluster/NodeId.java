@@ -1,9 +1,0 @@
-package org.balvane.auditlog.cli.cluster;
-
-/** One member's node in one shard. */
-public record NodeId(int member, int shard) {
-    @Override
-    public String toString() {
-        return "member " + member + ", shard " + shard;
-    }
-}

@@ -1,0 +1,23 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>org.balvane.auditlog</groupId>
+    <artifactId>auditlog-parent</artifactId>
+    <version>${revision}</version>
+  </parent>
+  <artifactId>auditlog-launcher</artifactId>
+
+  <dependencies>
+    <dependency>
+      <groupId>org.balvane.auditlog</groupId>
+      <artifactId>auditlog-node</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>org.balvane.auditlog</groupId>
+      <artifactId>auditlog-gateway</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+  </dependencies>
+</project>

@@ -1,0 +1,80 @@
+package org.balvane.auditlog.launcher;
+
+import java.io.File;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+
+/** Builds the java command of a node from this process's JDK and class path, and runs it. */
+final class NodeLauncher {
+    /** See bin/common.sh. */
+    private static final List<String> NATIVE_LIBRARY_PROPERTIES =
+            List.of("java.library.path", "com.amazon.corretto.crypto.provider.useExternalLib");
+
+    private final ClusterDirectory directory;
+    private final LaunchHooks hooks;
+
+    NodeLauncher(ClusterDirectory directory, LaunchHooks hooks) {
+        this.directory = directory;
+        this.hooks = hooks;
+    }
+
+    /** @param hostNodeCount the number of nodes that share this machine's cores */
+    NodeProcess launch(NodeId node, int hostNodeCount, List<String> jvmOptions) throws IOException {
+        Path root = Path.of(Objects.requireNonNull(System.getProperty("auditlog.root"), "auditlog.root is not set"))
+                .toAbsolutePath();
+        MemberDirectory member = directory.getMember(node.member());
+
+        List<String> launcher = new ArrayList<>(hooks.getCommandPrefix(node));
+        launcher.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+
+        List<String> arguments = new ArrayList<>();
+        arguments.add("@" + root.resolve("conf/common.jvm.options"));
+        for (String name : NATIVE_LIBRARY_PROPERTIES) {
+            arguments.add("-D" + name + "=" + System.getProperty(name, ""));
+        }
+        List<String> classPath = getClassPath();
+        NodeDensity density = NodeDensity.createForLocalMachine(hostNodeCount);
+        if (density.isDense()) {
+            arguments.add("@" + root.resolve("conf/dense-node.jvm.options"));
+        } else {
+            arguments.add("@" + root.resolve("conf/node.jvm.options"));
+            if (System.getProperty("os.name", "").equals("Linux")) {
+                arguments.add("@" + root.resolve("conf/huge-pages.jvm.options"));
+            }
+            arguments.addAll(getCacheOptions(classPath));
+        }
+        arguments.add("-XX:ActiveProcessorCount=" + density.getCoresPerNode());
+        arguments.addAll(jvmOptions);
+        arguments.addAll(hooks.getJvmOptions(node));
+        arguments.addAll(List.of("-cp", String.join(File.pathSeparator, classPath), hooks.getMainClass(node)));
+        arguments.add(member.getNodeSettingsFile(node.shard()).toString());
+        return NodeProcess.start(
+                member.getNodeDirectory(node.shard()), member.getLogFile(node.shard()), launcher, arguments);
+    }
+
+    /**
+     * Returns the options that select the cache from bin/create-cache, or none if that may hold other classes than {@code
+     * classPath}: the JVM does not notice a rebuilt jar.
+     */
+    static List<String> getCacheOptions(List<String> classPath) {
+        File cacheFile =
+                Path.of(classPath.getFirst()).resolveSibling("node.aot").toFile();
+        boolean isCurrent = cacheFile.isFile()
+                && classPath.stream()
+                        .map(File::new)
+                        .allMatch(jar -> Objects.equals(jar.getParent(), cacheFile.getParent())
+                                && jar.lastModified() <= cacheFile.lastModified());
+        return isCurrent ? List.of("-XX:AOTCache=" + cacheFile, "-Xlog:aot*=off,cds*=off") : List.of();
+    }
+
+    private static List<String> getClassPath() {
+        return Stream.of(System.getProperty("java.class.path").split(File.pathSeparator))
+                .map(entry -> Path.of(entry).toAbsolutePath().toString())
+                .sorted()
+                .toList();
+    }
+}

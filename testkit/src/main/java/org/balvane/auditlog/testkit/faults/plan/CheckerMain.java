@@ -1,0 +1,192 @@
+package org.balvane.auditlog.testkit.faults.plan;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.ExecutionException;
+import org.balvane.auditlog.checker.history.Event;
+import org.balvane.auditlog.checker.history.HistoryFile;
+import org.balvane.auditlog.checker.verdict.ClusterCheck;
+import org.balvane.auditlog.checker.verdict.MemberReport;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** The commands of bin/check-promises. */
+@Command(
+        name = "check-promises",
+        mixinStandardHelpOptions = true,
+        scope = CommandLine.ScopeType.INHERIT,
+        showDefaultValues = true,
+        description = "Record what clients send and get back during faults, and check the record against each promise.")
+public final class CheckerMain {
+    private static final int VIOLATION_EXIT_CODE = 1;
+    private static final int ERROR_EXIT_CODE = 2;
+
+    /** What a run does, wherever its hosts are. */
+    static final class RunOptions {
+        @Option(names = "--directory", required = true, description = "A new directory for the run.")
+        Path directory;
+
+        @Option(names = "--shards", defaultValue = "1", description = "Number of shards.")
+        int shardCount;
+
+        @Option(names = "--rate", defaultValue = "200", description = "Entries a second, of all members together.")
+        int rate;
+
+        @Option(
+                names = "--front-ends",
+                defaultValue = "1",
+                description = "Members that also use the gateway and auditlog append.")
+        int frontEndCount;
+
+        @Option(names = "--seed", defaultValue = "1", description = "Selects the random plan.")
+        long seed;
+
+        @Option(names = "--seconds", defaultValue = "90", description = "How long the random plan begins new faults.")
+        int faultSeconds;
+
+        @Option(names = "--plan", description = "A plan file to run instead of a random plan.")
+        @Nullable
+        Path planFile;
+
+        @Option(names = "--upgrade-from", description = "A built checkout that runs each node until its upgrade step.")
+        @Nullable
+        Path oldRoot;
+
+        @Option(names = "--set", description = "A TOML line for every node.toml.")
+        List<String> nodeSettings = new ArrayList<>();
+
+        void prepareRun(Path clusterDirectory, List<String> hosts) throws IOException, InterruptedException {
+            List<Step> plan = planFile != null
+                    ? Step.readPlan(planFile)
+                    : new PlanGenerator(hosts.size(), seed).generatePlan(faultSeconds);
+            RunDirectory.Settings settings = new RunDirectory.Settings(
+                    hosts,
+                    shardCount,
+                    rate,
+                    frontEndCount,
+                    oldRoot == null ? null : oldRoot.toRealPath().toString());
+            new RunDirectory(clusterDirectory).prepareRun(settings, plan, nodeSettings);
+        }
+    }
+
+    public static void main(String[] arguments) {
+        System.exit(new CommandLine(new CheckerMain())
+                .setExitCodeExceptionMapper(_ -> ERROR_EXIT_CODE)
+                .execute(arguments));
+    }
+
+    @Command(name = "local", description = "Run and check a cluster on this machine. Requires root.")
+    int runLocally(
+            @Mixin RunOptions options,
+            @Option(names = "--members", defaultValue = "4", paramLabel = "N", description = "Number of members.")
+                    int memberCount,
+            @Option(
+                            names = "--profile",
+                            defaultValue = "wan",
+                            paramLabel = "wan|lan",
+                            description = "The links between members.")
+                    String profile)
+            throws IOException, InterruptedException {
+        Path directory = options.directory.toAbsolutePath();
+        options.prepareRun(directory.resolve("cluster"), LocalRun.getHosts(memberCount));
+        return LocalRun.runInNetwork(memberCount, profile, "run-namespaces", directory);
+    }
+
+    @Command(name = "run-namespaces", hidden = true)
+    int runNamespaces(@Parameters Path directory) throws IOException, InterruptedException, ExecutionException {
+        return printVerdict(new ClusterCheck(LocalRun.runMembers(directory), List.of(), 0));
+    }
+
+    @Command(name = "prepare", description = "Generate a run for several machines, to be copied to each.")
+    void prepareRun(
+            @Mixin RunOptions options,
+            @Parameters(paramLabel = "HOST", arity = "4..100", description = "One host per member.") List<String> hosts)
+            throws IOException, InterruptedException {
+        options.prepareRun(options.directory, hosts);
+    }
+
+    @Command(
+            name = "member",
+            description = "Run one member of a prepared run, and write its report. Repeat it after a reboot.")
+    void runMember(
+            @Option(
+                            names = "--directory",
+                            required = true,
+                            paramLabel = "D",
+                            description = "This host's copy of the run.")
+                    Path directory,
+            @Option(
+                            names = "--host",
+                            required = true,
+                            paramLabel = "HOST",
+                            description = "This host, as given to prepare.")
+                    String hostName,
+            @Option(
+                            names = "--output",
+                            required = true,
+                            paramLabel = "D",
+                            description = "For the history and report.json.gz.")
+                    Path outputDirectory,
+            @Option(
+                            names = "--start-at",
+                            required = true,
+                            paramLabel = "SECONDS",
+                            description = "The plan's start, since 1970.")
+                    long startSeconds,
+            @Option(
+                            names = "--linger",
+                            defaultValue = "30",
+                            paramLabel = "SECONDS",
+                            description = "How long after the plan the nodes serve peers that catch up.")
+                    long lingerSeconds)
+            throws IOException, InterruptedException {
+        RunDirectory run = new RunDirectory(directory.toAbsolutePath());
+        List<String> hosts = run.readSettings().hosts();
+        if (!hosts.contains(hostName)) {
+            throw new IllegalArgumentException("--host is " + hostName + "; expected one of " + hosts);
+        }
+        MemberHost host = new MemberHost(hosts.indexOf(hostName), run, outputDirectory.toAbsolutePath(), false);
+        MemberRunner runner = new MemberRunner(host, 1000 * startSeconds);
+        runner.runPlan();
+        Thread.sleep(Math.max(0, runner.getEndMillis() + 1000 * lingerSeconds - System.currentTimeMillis()));
+        runner.stopMember();
+        host.checkMember();
+    }
+
+    @Command(name = "verdict", description = "Check the reports of all members together.")
+    int checkReports(
+            @Option(
+                            names = "--faults",
+                            paramLabel = "FILE",
+                            description = "Fault events that were injected from outside.")
+                    @Nullable
+                    Path faultsFile,
+            @Option(
+                            names = "--clock-error-ms",
+                            defaultValue = "100",
+                            paramLabel = "N",
+                            description = "Largest difference between clocks.")
+                    long clockErrorMillis,
+            @Parameters(paramLabel = "REPORT", arity = "1..*", description = "Each member's report.json.gz.")
+                    List<Path> reportFiles)
+            throws IOException {
+        List<MemberReport> reports = new ArrayList<>();
+        for (Path file : reportFiles) {
+            reports.add(MemberReport.readFile(file));
+        }
+        List<Event> events = faultsFile == null ? List.of() : HistoryFile.readFile(faultsFile);
+        return printVerdict(new ClusterCheck(
+                reports, events.stream().map(Event.Fault.class::cast).toList(), clockErrorMillis));
+    }
+
+    private static int printVerdict(ClusterCheck check) {
+        System.out.print(check.formatResult());
+        return check.getFindings().getViolatedPromises().isEmpty() ? 0 : VIOLATION_EXIT_CODE;
+    }
+}

@@ -1,0 +1,41 @@
+package org.balvane.auditlog.testkit.faults.plan;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.stream.Collectors;
+import org.balvane.auditlog.checker.history.FaultKind;
+
+/** Partitions one member's host from its peers with nftables. */
+final class Firewall {
+    private final MemberHost host;
+    private final List<String> hostNames;
+    private final FaultRecorder faults;
+    private boolean isBlocking;
+
+    /** {@code hostNames} has one host per member. */
+    Firewall(MemberHost host, List<String> hostNames, FaultRecorder faults) {
+        this.host = host;
+        this.hostNames = hostNames;
+        this.faults = faults;
+    }
+
+    /** Replaces the set of blocked peers. */
+    void blockPeers(List<Integer> peers) throws IOException, InterruptedException {
+        if (peers.isEmpty() && !isBlocking) {
+            return;
+        }
+        isBlocking = !peers.isEmpty();
+        String rules = "add table ip checker; delete table ip checker";
+        if (isBlocking) {
+            // Outgoing packets are dropped too, which their sender sees as an error from its firewall.
+            rules += """
+                    ; table ip checker {
+                      chain input { type filter hook input priority 0; ip saddr { %1$s } drop; }
+                      chain output { type filter hook output priority 0; ip daddr { %1$s } drop; }
+                    }""".formatted(peers.stream().map(hostNames::get).collect(Collectors.joining(",")));
+        }
+        long startMillis = System.currentTimeMillis();
+        Programs.runProgram(host.getCommandPrefix(), "nft", rules);
+        faults.writeFault(FaultKind.BLOCKED, isBlocking, peers, startMillis);
+    }
+}

@@ -1,0 +1,44 @@
+package org.balvane.auditlog.testkit.faults.plan;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Objects;
+import org.balvane.auditlog.checker.history.HistoryFile;
+import org.balvane.auditlog.consensus.ReplicaConfig;
+import org.balvane.auditlog.consensus.ReplicaHost;
+import org.balvane.auditlog.consensus.message.Message;
+import org.balvane.auditlog.node.NodeDecorator;
+import org.balvane.auditlog.node.NodeMain;
+import org.balvane.auditlog.testkit.liar.LyingNodeMain;
+import org.jspecify.annotations.Nullable;
+
+/** Runs testkit's lying node behind an {@link EquivocationRecorder}. */
+public final class LiarMain implements NodeDecorator {
+    private final LyingNodeMain liar;
+    private final HistoryFile history;
+    private @Nullable EquivocationRecorder recorder;
+
+    private LiarMain(LyingNodeMain liar, HistoryFile history) {
+        this.liar = liar;
+        this.history = history;
+    }
+
+    /** The arguments are the path of node.toml and the history directory. */
+    public static void main(String[] arguments) throws IOException, InterruptedException {
+        Path settingsFile = Path.of(arguments[0]);
+        NodeMain.run(
+                settingsFile, new LiarMain(new LyingNodeMain(settingsFile), new HistoryFile(Path.of(arguments[1]))));
+    }
+
+    @Override
+    public ReplicaHost decorateHost(ReplicaConfig config, ReplicaHost host) {
+        recorder = new EquivocationRecorder(config.member(), host, liar::hasLied, history::writeEvent);
+        return liar.decorateHost(config, recorder);
+    }
+
+    @Override
+    public boolean shouldDeliver(int sender, Message message) {
+        Objects.requireNonNull(recorder).observeIncoming(sender, message);
+        return liar.shouldDeliver(sender, message);
+    }
+}

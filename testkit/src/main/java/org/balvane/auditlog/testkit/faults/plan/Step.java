@@ -1,0 +1,95 @@
+package org.balvane.auditlog.testkit.faults.plan;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Locale;
+
+/**
+ * One line of a plan: {@code SECONDS ACTION MEMBERS [ARGUMENT]}. Each member's runner performs the steps that name it, by
+ * its own clock. A step that does not apply, such as starting a running node, does nothing.
+ *
+ * @param members numbers joined by commas, {@code all}, or {@code leader} for whoever then leads shard 0
+ */
+public record Step(double seconds, Action action, String members, String argument) {
+    public static final String ALL = "all";
+    public static final String LEADER = "leader";
+
+    public enum Action {
+        KILL,
+        STOP,
+        /** Kills, and discards unsynced writes. It needs disk images, so only a run on one machine can use it. */
+        POWER_OFF,
+        START,
+        PAUSE,
+        RESUME,
+        /** Drops all packets between the named members and the others, or only those in the argument. */
+        PARTITION,
+        HEAL,
+        BACK_UP,
+        /** Kills, and puts back the newest backup. */
+        RESTORE,
+        /** Kills, and empties the data directories. */
+        WIPE,
+        /** Replaces the members' lies by those in the argument, which are joined by commas. */
+        LIE,
+        /** Until their next LIE step, the members equivocate whenever they lead, and must then be convicted. */
+        EQUIVOCATE,
+        /** The member hands over if it leads shard 0. */
+        HAND_OVER,
+        /** Likewise while nobody is banned, through the running workload: the command can take 10 s on a busy host. */
+        HAND_OVER_UNTIL_BAN,
+        /** Kills the workload's process and starts another. */
+        RESTART_CLIENT,
+        /** Archives, and prunes everything that is archived, while later steps continue. */
+        PRUNE,
+        /** Submits a configuration that replaces the signing keys of the members in the argument. */
+        ROTATE_KEYS,
+        /** Restarts the nodes of the old release with this one. */
+        UPGRADE,
+        /** Delays the member's later steps until its workload gets a receipt and a read. */
+        AWAIT_ANSWERS,
+        /** Ends the load. The last step of a plan, after every fault is undone. */
+        END
+    }
+
+    public static List<Step> readPlan(Path file) throws IOException {
+        List<Step> steps = Files.readAllLines(file).stream()
+                .filter(line -> !line.isBlank() && !line.startsWith("#"))
+                .map(Step::parseLine)
+                .sorted(Comparator.comparingDouble(Step::seconds))
+                .toList();
+        if (steps.isEmpty() || steps.getLast().action != Action.END) {
+            throw new IllegalArgumentException("the last step of " + file + " must be 'SECONDS end all'");
+        }
+        return steps;
+    }
+
+    static List<Integer> parseMembers(String text) {
+        return Arrays.stream(text.split(",", -1)).map(Integer::valueOf).toList();
+    }
+
+    public String formatLine() {
+        String actionName = action.name().toLowerCase(Locale.ROOT).replace('_', '-');
+        return String.format(Locale.ROOT, "%.1f %s %s %s", seconds, actionName, members, argument)
+                .strip();
+    }
+
+    boolean namesMember(int member) {
+        return members.equals(ALL)
+                || (!members.equals(LEADER) && parseMembers(members).contains(member));
+    }
+
+    private static Step parseLine(String line) {
+        String[] words = line.strip().split("\\s+", -1);
+        if (words.length < 3 || words.length > 4 || !words[2].matches("all|leader|\\d+(,\\d+)*")) {
+            throw new IllegalArgumentException(
+                    "the step is '" + line + "'; expected SECONDS ACTION MEMBERS [ARGUMENT]");
+        }
+        Action action = Action.valueOf(words[1].toUpperCase(Locale.ROOT).replace('-', '_'));
+        return new Step(Double.parseDouble(words[0]), action, words[2], words.length > 3 ? words[3] : "");
+    }
+}

@@ -1,0 +1,73 @@
+package org.balvane.auditlog.testkit.faults.plan;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.io.PrintStream;
+import java.util.List;
+import java.util.Objects;
+import org.balvane.auditlog.checker.history.FaultKind;
+import org.jspecify.annotations.Nullable;
+
+/** The process that runs one member's {@link Workload}. The workload records the end of CLIENT_DOWN, once it sends. */
+final class WorkloadProcess {
+    private final MemberHost host;
+    private final long planStartMillis;
+    private final FaultRecorder faults;
+    private @Nullable Process process;
+
+    WorkloadProcess(MemberHost host, long planStartMillis, FaultRecorder faults) {
+        this.host = host;
+        this.planStartMillis = planStartMillis;
+        this.faults = faults;
+    }
+
+    void start() throws IOException {
+        recordDown();
+        launchProcess();
+    }
+
+    void stop() throws InterruptedException {
+        recordDown();
+        Objects.requireNonNull(process).destroyForcibly().waitFor();
+        process = null;
+    }
+
+    void restart() throws IOException, InterruptedException {
+        stop();
+        launchProcess();
+    }
+
+    void restartIfExited() throws IOException {
+        if (process != null && !process.isAlive()) {
+            faults.recordDefect("the workload exited with " + process.exitValue());
+            start();
+        }
+    }
+
+    /** A {@link PrintStream} ignores the broken pipe of a workload that has just exited. */
+    void requestHandover() {
+        new PrintStream(Objects.requireNonNull(process).getOutputStream(), true, UTF_8).println();
+    }
+
+    private void recordDown() {
+        faults.writeFault(FaultKind.CLIENT_DOWN, true, List.of(), System.currentTimeMillis());
+    }
+
+    private void launchProcess() throws IOException {
+        process = Programs.startProgram(
+                host.outputDirectory().resolve("workload.log"),
+                Programs.getJavaCommand(host.getCommandPrefix(), Programs.ROOT),
+                "-XX:TieredStopAtLevel=1",
+                "-XX:+UseSerialGC",
+                "-Xmx512m",
+                "-Dauditlog.root=" + Programs.ROOT,
+                "-cp",
+                System.getProperty("java.class.path"),
+                Workload.class.getName(),
+                host.run().path(),
+                host.getHistoryDirectory(),
+                planStartMillis,
+                host.member());
+    }
+}

@@ -1,0 +1,128 @@
+package org.balvane.auditlog.testkit.faults.plan;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.balvane.auditlog.checker.history.Event;
+import org.balvane.auditlog.checker.history.FaultKind;
+import org.balvane.auditlog.consensus.ReplicaHost;
+import org.balvane.auditlog.consensus.message.Complaint;
+import org.balvane.auditlog.consensus.message.Message;
+import org.balvane.auditlog.consensus.message.Proposal;
+import org.balvane.auditlog.consensus.message.Status;
+import org.balvane.auditlog.consensus.message.Suspicion;
+import org.balvane.auditlog.consensus.message.TermEndCause;
+import org.balvane.auditlog.format.BlockHeader;
+import org.balvane.auditlog.format.Bytes;
+import org.balvane.auditlog.format.Hash;
+import org.balvane.auditlog.format.MemberSet;
+import org.balvane.auditlog.format.Signature;
+import org.balvane.auditlog.format.SignedHeader;
+import org.balvane.auditlog.testkit.simulator.Settings;
+import org.balvane.auditlog.testkit.simulator.SimulatedShard;
+import org.balvane.auditlog.testkit.simulator.Simulation;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+final class EquivocationRecorderTest {
+    private static final long TIME_MILLIS = 7000;
+    private static final Signature SIGNATURE = new Signature(Bytes.wrap(new byte[Signature.LENGTH]));
+    private static final BlockHeader HEADER = createHeader();
+
+    private final List<Event> history = new ArrayList<>();
+    private final List<Runnable> timers = new ArrayList<>();
+    private boolean hasLied = true;
+    private final EquivocationRecorder recorder =
+            new EquivocationRecorder(HEADER.leader(), new FakeHost(), () -> hasLied, history::add);
+
+    private final class FakeHost implements ReplicaHost {
+        @Override
+        public long getTimeMillis() {
+            return 0;
+        }
+
+        @Override
+        public long getWallClockMillis() {
+            return TIME_MILLIS;
+        }
+
+        @Override
+        public void send(MemberSet recipients, Message message) {}
+
+        @Override
+        public void schedule(long delayMillis, Runnable callback) {
+            timers.add(callback);
+        }
+
+        @Override
+        public <T> void compute(Supplier<T> task, Consumer<T> callback) {
+            throw new UnsupportedOperationException();
+        }
+    }
+
+    @Test
+    void recordsNothingIfTheTermEndsBeforeTheLieBegins() {
+        sendProposal(HEADER.parentHash(), 4);
+        sendProposal(HEADER.parentHash(), 5);
+        sendStatus(HEADER.term() + 1);
+        timers.forEach(Runnable::run);
+        assertThat(history).isEmpty();
+    }
+
+    @Test
+    void recordsADefectIfAReplicaEquivocatesWithoutALie() {
+        hasLied = false;
+        sendProposal(HEADER.parentHash(), 4);
+        sendProposal(new Hash(1, 2, 3, 4), 5);
+        timers.forEach(Runnable::run);
+        assertThat(history).singleElement().isInstanceOf(Event.Defect.class);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, NO_PROGRESS, false", "true, CENSORSHIP, false", "true, EQUIVOCATION, true"})
+    void recordsConflictingProposalsOnce(boolean hasTermEnded, TermEndCause cause, boolean isAccused) {
+        int leader = HEADER.leader();
+        sendProposal(HEADER.parentHash(), 4);
+        sendProposal(new Hash(1, 2, 3, 4), 5);
+        sendProposal(HEADER.parentHash(), 6);
+        sendProposal(HEADER.parentHash(), 7); // Nothing is heard from this member.
+        for (int sender : List.of(4, 5, 6)) {
+            recorder.observeIncoming(sender, new Suspicion(new Complaint(0, HEADER.term(), 0), cause, SIGNATURE));
+        }
+        sendStatus(HEADER.term() + (hasTermEnded ? 1 : 0));
+        timers.forEach(Runnable::run);
+        assertThat(history)
+                .containsExactly(
+                        new Event.Fault(leader, FaultKind.EQUIVOCATED, true, List.of(), TIME_MILLIS, TIME_MILLIS),
+                        new Event.Fault(leader, FaultKind.EQUIVOCATED, false, List.of(), TIME_MILLIS, TIME_MILLIS),
+                        new Event.Equivocation(
+                                leader, TIME_MILLIS, List.of(List.of(4, 6), List.of(5)), hasTermEnded, isAccused));
+    }
+
+    private static BlockHeader createHeader() {
+        Simulation simulation = new Simulation(new Settings(1, 4));
+        SimulatedShard shard = simulation.getShards().getFirst();
+        assertThat(simulation.runUntil(shard::hasNewReceipt, 60_000)).isTrue();
+        return shard.getNewestHeader();
+    }
+
+    private void sendProposal(Hash parentHash, int recipient) {
+        BlockHeader header = new BlockHeader(
+                HEADER.origin(),
+                HEADER.leadership(),
+                HEADER.height(),
+                parentHash,
+                HEADER.payload(),
+                HEADER.summary(),
+                HEADER.handover());
+        recorder.send(MemberSet.of(recipient), new Proposal(new SignedHeader(header, SIGNATURE), Bytes.EMPTY));
+    }
+
+    private void sendStatus(long term) {
+        recorder.send(MemberSet.of(4), new Status(0, 0, term, false, 0, 0));
+    }
+}
