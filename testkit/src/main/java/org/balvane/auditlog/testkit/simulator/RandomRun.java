@@ -48,7 +48,7 @@ public final class RandomRun {
                 seed % 2 == 0 ? 0 : Tuning.DEFAULT.maxUncodedFanOutBytes(),
                 RandomChoices.choose(random, List.of(10, Tuning.DEFAULT.snapshotLagBlocks())),
                 true);
-        settings.maxLedgerVersion = LedgerVersion.NEWEST;
+        settings.startsWithCentralLeader = false;
         settings.producerCount = random.nextInt(1, 4);
         settings.bundleIntervalMillis = RandomChoices.choose(random, List.of(60, 250, 500, 500));
         settings.maxEntryBytes = RandomChoices.choose(random, List.of(16, 16, 8192));

@@ -18,10 +18,13 @@ public final class Settings {
     public int shardCount = 1;
 
     /** The nodes upgrade an older version at once. It is part of genesis, so it also decides the leader ring. */
-    public int initialLedgerVersion = LedgerVersion.OLDEST;
+    public int initialLedgerVersion = LedgerVersion.NEWEST;
 
-    /** The nodes offer no later version. From version 3 on a remote leader hands over, which most scripts do not expect. */
-    public int maxLedgerVersion = 2;
+    /** The nodes offer no later version. */
+    public int maxLedgerVersion = LedgerVersion.NEWEST;
+
+    /** Whether genesis is chosen so that the first leaders are central, as in a shard that has run for a while. A remote one hands over after about 11 s. */
+    public boolean startsWithCentralLeader = true;
 
     public Tuning tuning = Tuning.DEFAULT;
 

@@ -6,7 +6,6 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import org.balvane.auditlog.format.Handover;
-import org.balvane.auditlog.format.LedgerVersion;
 import org.balvane.auditlog.format.MemberSet;
 import org.balvane.auditlog.testkit.liar.Lie;
 import org.junit.jupiter.api.Test;
@@ -101,7 +100,7 @@ class CentralLeaderScenarioTest {
 
     private static Settings createSettings(int memberCount) {
         Settings settings = Scenario.createSettings(memberCount);
-        settings.maxLedgerVersion = LedgerVersion.NEWEST;
+        settings.startsWithCentralLeader = false;
         return settings;
     }
 }

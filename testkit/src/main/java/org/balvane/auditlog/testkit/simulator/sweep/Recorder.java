@@ -1,5 +1,6 @@
 package org.balvane.auditlog.testkit.simulator.sweep;
 
+import org.balvane.auditlog.format.Handover;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -100,7 +101,8 @@ final class Recorder implements ShardObserver {
     @Override
     public void onTermChange(SimulatedNode node, TermChange change) {
         int shard = node.getShard().getIndex();
-        if (change.term() > initialTerms[shard]) {
+        // A new shard moves to a central leader whatever its load. The ledger allows that successor no such handover.
+        if (change.term() > initialTerms[shard] && change.handover() != Handover.REMOTE) {
             isHandoverByTerm.merge(
                     new Term(shard, change.term()), change.cause() == TermEndCause.HANDOVER, Boolean::logicalOr);
         }
