@@ -7,7 +7,6 @@ import org.balvane.auditlog.consensus.congestion.Uplink;
 import org.balvane.auditlog.consensus.leader.Proposer;
 import org.balvane.auditlog.consensus.progress.Debouncer;
 import org.balvane.auditlog.consensus.progress.NetworkEstimator;
-import org.balvane.auditlog.consensus.progress.PeerState;
 import org.balvane.auditlog.consensus.progress.ProgressTracker;
 import org.balvane.auditlog.consensus.runtime.Context;
 import org.balvane.auditlog.consensus.safety.BlockTree;
@@ -146,14 +145,14 @@ public final class HandoverPolicy {
         slowLinkMillis = isLinkSlow() ? slowLinkMillis + Context.TICK_MILLIS : 0;
     }
 
-    /** A handover that only lowers the latency waits until the successor is current, and no catch-up or backlog competes with it. */
+    /** A handover that only lowers the latency waits until the successor votes, and no catch-up or backlog competes with it. */
     private boolean isCentralSuccessorReady() {
         int successor = tree.getRoot().findCentralSuccessor();
-        MemberSet current = progress.getPeers(PeerState.CURRENT);
+        MemberSet voters = progress.getVoters();
         return successor >= 0
                 && !uplink.isSaturated()
-                && progress.getReachable().subtract(current).size() <= context.getStragglerLimit()
-                && current.contains(successor)
+                && progress.getReachable().subtract(voters).size() <= context.getStragglerLimit()
+                && voters.contains(successor)
                 && estimator.getLeastRoundTripMillis(successor) > SAME_SITE_ROUND_TRIP_MILLIS
                 && !estimator.isSaturated(successor)
                 && !estimator.areProcessorsSaturated();
@@ -182,7 +181,8 @@ public final class HandoverPolicy {
 
     /** Most members reach their quorum, and sync, in under half of {@code ownMillis} and by a noticeable margin. */
     private boolean isSlowerThanMost(long ownMillis) {
-        long limitMillis = ownMillis / 2 - Context.TICK_MILLIS;
+        // Peers claim no longer hop, so beyond it equally slow nodes would appear faster.
+        long limitMillis = Math.min(ownMillis, ProgressTracker.MAX_LAG_MILLIS) / 2 - Context.TICK_MILLIS;
         return 2 * estimator.countPeers(heartbeat -> heartbeat.hopMillis() < limitMillis)
                 > context.getCommittee().getMemberCount();
     }

@@ -152,7 +152,7 @@ public final class Pacemaker {
 
     /** Silence is only counted while this node could have heard the leader. */
     private boolean hasFallenSilent(int leader) {
-        long timeoutMillis = wasShardBusy ? timeouts.getSilenceMillis() : Timeouts.STABLE_MILLIS;
+        long timeoutMillis = timeouts.getSilenceMillis() + (wasShardBusy ? 0 : ProgressTracker.SILENCE_MILLIS);
         return progress.getSilenceMillis(leader) >= timeoutMillis
                 && health.getMillis() - Math.max(leaderHeardMillis, getResumedMillis())
                         >= timeoutMillis - Context.TICK_MILLIS;

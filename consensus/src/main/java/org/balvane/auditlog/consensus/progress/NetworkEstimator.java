@@ -18,8 +18,6 @@ import org.jspecify.annotations.Nullable;
  * holds only if the choice is among all reachable peers: without one that lags, f faulty ones would decide the figure.
  */
 public final class NetworkEstimator {
-    /** A longer delay is a pause or an outage, which says nothing about the next message. */
-    static final long MAX_HOP_MILLIS = 2000;
 
     /**
      * A heartbeat waits for a processor at both ends, and twice as long as the average event, because it travels with a
@@ -96,7 +94,7 @@ public final class NetworkEstimator {
                 paths[recipient].findOwnEcho(),
                 committedHeight,
                 (int) hopMillis,
-                (int) Math.min(workMillis, MAX_HOP_MILLIS),
+                (int) Math.min(workMillis, ProgressTracker.MAX_LAG_MILLIS),
                 ownLoopDelay.getDelayMicros(),
                 (int) pacingRate,
                 isSaturated);
@@ -111,13 +109,13 @@ public final class NetworkEstimator {
                 quorumLoopDelayMicros,
                 selectValue((peers.size() + 1) / 2, path -> getClaim(path, Heartbeat::loopDelayMicros, 0)));
         quorumWorkMillis = Math.min(
-                MAX_HOP_MILLIS,
+                ProgressTracker.MAX_LAG_MILLIS,
                 Math.max(ownWorkMillis, selectQuorumValue(path -> getClaim(path, Heartbeat::workMillis, 0))));
         peerHopMillis = Math.min(
-                MAX_HOP_MILLIS,
+                ProgressTracker.MAX_LAG_MILLIS,
                 selectQuorumValue(path -> path.getRoundTripMillis() / 2 + getClaim(path, Heartbeat::workMillis, 0)));
         hopMillis = Math.min(
-                MAX_HOP_MILLIS,
+                ProgressTracker.MAX_LAG_MILLIS,
                 Math.max(peerHopMillis, selectQuorumValue(PeerPath::getRoundTripMillis) / 2 + ownWorkMillis));
         peerPacingRate = peers.isEmpty()
                 ? Integer.MAX_VALUE
@@ -175,7 +173,7 @@ public final class NetworkEstimator {
     /** Like {@link #getHopMillis} for the median peer, without its work. Faulty peers and a few slow ones cannot raise it. */
     public long computeOwnHopMillis(long ownWorkMillis) {
         return Math.min(
-                MAX_HOP_MILLIS, selectValue((peers.size() + 1) / 2, PeerPath::getRoundTripMillis) / 2 + ownWorkMillis);
+                ProgressTracker.MAX_LAG_MILLIS, selectValue((peers.size() + 1) / 2, PeerPath::getRoundTripMillis) / 2 + ownWorkMillis);
     }
 
     /** Returns the last sample of the median peer. */
@@ -250,7 +248,7 @@ public final class NetworkEstimator {
                 selectValue((peers.size() + 1) / 2, PeerPath::getQueueMillis),
                 Math.min(selectQuorumValue(PeerPath::getQueueMillis), blockDelayMillis));
         return new PathSample(
-                Math.clamp(queueMillis - Math.round(LOOP_DELAYS_PER_MESSAGE * getLoopDelayMillis()), 0, MAX_HOP_MILLIS),
+                Math.clamp(queueMillis - Math.round(LOOP_DELAYS_PER_MESSAGE * getLoopDelayMillis()), 0, ProgressTracker.MAX_LAG_MILLIS),
                 best.stream()
                                 .mapToDouble(path -> path.getLossRate() * (double) path.getPacketCount())
                                 .sum()

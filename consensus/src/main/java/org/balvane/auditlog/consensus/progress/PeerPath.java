@@ -49,7 +49,7 @@ final class PeerPath {
         long sampleMillis = Math.clamp(
                 elapsedMillis - (heartbeat.sentMillis() - echo.receivedMillis()),
                 0,
-                Math.min(elapsedMillis, 2 * NetworkEstimator.MAX_HOP_MILLIS));
+                Math.min(elapsedMillis, 2 * ProgressTracker.MAX_LAG_MILLIS));
         roundTripMillis.add(sampleMillis);
         newestRoundTripMillis = sampleMillis;
         if (newestEcho == null || echo.sentMillis() > newestEcho.sentMillis()) {

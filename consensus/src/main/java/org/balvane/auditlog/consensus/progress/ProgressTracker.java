@@ -15,7 +15,7 @@ public final class ProgressTracker {
     /** Several heartbeats of an idle shard. */
     public static final long SILENCE_MILLIS = 1000;
 
-    /** The lag beyond which a node is catching up, on a network without delay. */
+    /** The lag beyond which a node is catching up, on a network without delay. So a longer delay is a pause or an outage, and no sample counts for more. */
     public static final long MAX_LAG_MILLIS = 2000;
 
     static final long MAX_CURRENT_LAG_MILLIS = MAX_LAG_MILLIS / 8;

@@ -30,10 +30,7 @@ public final class EquivocationDetector {
     /** This bounds the traffic that any number of headers can cause. */
     static final long OFFER_INTERVAL_MILLIS = 500;
 
-    /** The time between two offers of one header doubles from this, up to 18 hours. */
-    private static final long FIRST_REPEAT_MILLIS = 2000;
 
-    private static final int MAX_REPEAT_DOUBLING_COUNT = 15;
 
     /** Reads and writes are each outstanding for one part in this many of the time. */
     private static final int DISK_TIME_DIVISOR = 10;
@@ -249,8 +246,7 @@ public final class EquivocationDetector {
         if (next == null) {
             return;
         }
-        next.nextOfferMillis =
-                nowMillis + (FIRST_REPEAT_MILLIS << Math.min(next.offerCount++, MAX_REPEAT_DOUBLING_COUNT));
+        next.nextOfferMillis = nowMillis + (OFFER_INTERVAL_MILLIS << next.offerCount++);
         context.broadcast(new HeaderOffer(next.signed));
         if (!next.isComparedWithLog) {
             ComparisonQueue.Entry queued = queue.findInSlot(next.getHeader());

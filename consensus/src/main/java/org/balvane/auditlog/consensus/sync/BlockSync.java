@@ -57,9 +57,14 @@ final class BlockSync {
     List<RequestScheduler.Demand<ItemKey>> findDemands() {
         List<PendingBlock> missing = new ArrayList<>();
         long precedingBytes = 0;
+        long knownHeight = tree.getRootHeight();
         boolean passedCheckpoint = false;
         for (PendingBlock block : tree.getBlocks()) {
-            precedingBytes += block.getPayloadLength();
+            if (block.findHeader() != null) {
+                // Headers arrive backwards, so the unknown blocks below this one count at its length.
+                precedingBytes += Math.max(1, block.getHeight() - knownHeight) * block.getPayloadLength();
+                knownHeight = block.getHeight();
+            }
             if (isMissing(block) && isNeeded(block) && isInReach(block, precedingBytes, passedCheckpoint)) {
                 missing.add(block);
             }

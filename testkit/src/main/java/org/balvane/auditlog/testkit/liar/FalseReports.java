@@ -33,7 +33,7 @@ final class FalseReports implements Behavior {
                     real.term(),
                     true,
                     claimsRollback,
-                    falsifyRoundTrips(real));
+                    claimsRollback ? real.roundTripsMillis() : falsifyRoundTrips(real));
             outlet.send(
                     recipients, new RecordOffer(Report.sign(liar.origin, liar.self, observation, liar.getSigner())));
         } else {

@@ -22,6 +22,7 @@ class CentralLeaderScenarioTest {
         settings.bundleIntervalMillis = 200;
         Scenario scenario = new Scenario(settings);
         int firstLeader = scenario.shard.getLeader();
+        long firstTerm = scenario.getTerm();
         assertThat(firstLeader % SITE_COUNT).isNotEqualTo(CENTRAL_SITE);
         List<Long> latenciesMillis =
                 Scenario.recordLatencies(scenario.shard.getWorkload().getProducers());
@@ -39,7 +40,7 @@ class CentralLeaderScenarioTest {
         Scenario.printMeasurement(
                 "p50 with a leader at site " + firstLeader % SITE_COUNT + " and at the central site, ms",
                 List.of(remoteMedianMillis, centralMedianMillis));
-        assertThat(scenario.getTerm()).isEqualTo(2);
+        assertThat(scenario.getTerm()).isEqualTo(firstTerm + 1);
         assertThat(scenario.shard.getLeader() % SITE_COUNT).isEqualTo(CENTRAL_SITE);
         assertThat(centralMedianMillis).isLessThan(remoteMedianMillis);
     }
@@ -82,6 +83,18 @@ class CentralLeaderScenarioTest {
         scenario.runFor(180_000);
 
         assertThat(scenario.getTerm()).isLessThanOrEqualTo(2);
+    }
+
+    @Test
+    void fourteenLiarsGetAtMostOneHandoverFromACentralLeaderThatIsNotSettled() {
+        Scenario scenario = Scenario.startWithLiars(45, 2);
+        int leader = scenario.shard.getLeader();
+        scenario.shard.setLies(Set.of(Lie.FALSE_REPORTS, Lie.FALSE_SUSPICIONS));
+
+        scenario.assertNoElectionFor(40_000);
+
+        assertThat(scenario.shard.getNewestHeader().summary().eligible()).isEqualTo(MemberSet.ofAll(45));
+        assertThat(scenario.getStanding(leader).strikes()).isZero();
     }
 
     @Test

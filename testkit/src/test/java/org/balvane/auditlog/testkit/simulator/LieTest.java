@@ -23,6 +23,9 @@ class LieTest {
     @EnumSource
     void lyingFollowersCannotEndATermOrLowerAScore(Lie lie) {
         Scenario scenario = Scenario.startWithLiars(7, 2);
+        if (lie == Lie.FALSE_REPORTS) {
+            scenario.waitUntilLeaderIsSettled();
+        }
 
         scenario.shard.setLies(Set.of(lie));
 

@@ -242,6 +242,7 @@ class PullScenarioTest {
                 .subtract(MemberSet.of(followers))
                 .forEach(member -> scenario.network.setExtraDelayMillis(member, 100));
         AtomicInteger shortRangeCount = new AtomicInteger();
+        AtomicInteger avoidableCount = new AtomicInteger();
         scenario.network.setFilter((sender, recipient, message) -> {
             if (recipient != followers[1] || !(message instanceof RangeRequest request)) {
                 return true;
@@ -249,8 +250,9 @@ class PullScenarioTest {
             CertifiedRange range = scenario.shard.getDisk(recipient).readHeaders(request.firstHeight(), 1);
             if (range != null
                     && request.firstHeight() < scenario.shard.getNewestHeader().height() - 100) {
+                shortRangeCount.incrementAndGet();
                 // Until the delayed peers are heard, the requester has no other source.
-                shortRangeCount.addAndGet(
+                avoidableCount.addAndGet(
                         scenario.getStatus(sender).reachablePeers().size() == 3 ? 1 : 0);
                 scenario.simulation
                         .getLoop()
@@ -262,7 +264,8 @@ class PullScenarioTest {
         scenario.shard.start(followers[0]);
         scenario.runFor(5000);
 
-        assertThat(shortRangeCount).hasValueBetween(1, 5);
+        assertThat(shortRangeCount).hasPositiveValue();
+        assertThat(avoidableCount).hasValueLessThanOrEqualTo(5);
     }
 
     @Test

@@ -48,6 +48,7 @@ final class Scenario {
         settings.network = NetworkProfile.WAN;
         settings.bundleIntervalMillis = 400;
         settings.trace = Boolean.getBoolean("simulator.trace") ? System.out::println : null;
+        settings.tracesMessages = Boolean.getBoolean("simulator.trace.messages");
         return settings;
     }
 
@@ -135,6 +136,14 @@ final class Scenario {
         return results.getFirst();
     }
 
+    /** Runs until the log allows the leader no handover to a more central member. A remote leader hands over first. */
+    void waitUntilLeaderIsSettled() {
+        BooleanSupplier isSettled = () -> !shard.getNode(shard.getLeader()).getReplica().getCheckpointedState().needsRoundTrips();
+        assertThat(simulation.runUntil(isSettled, 2 * TIMEOUT_MILLIS))
+                .as("the leader is settled")
+                .isTrue();
+    }
+
     void handOver() {
         assertThat(shard.getNode(shard.getLeader()).getReplica().requestHandover(Handover.OPERATOR))
                 .isTrue();
@@ -155,6 +164,18 @@ final class Scenario {
                 .allSatisfy(node -> assertThat(node.getReplica().getStatus().term())
                         .as("term of %s", node)
                         .isEqualTo(term));
+    }
+
+    /** Like {@link #assertStableFor}, but a leader that is not settled may hand over to a more central member, who must stay. */
+    void assertNoElectionFor(long durationMillis) {
+        long term = getTerm();
+        runFor(durationMillis);
+        for (SimulatedNode node : shard.getNodes()) {
+            assertThat(node.getReplica().getStatus().recentTermChanges())
+                    .as("term changes of %s", node)
+                    .filteredOn(change -> change.term() > term)
+                    .allMatch(change -> change.term() == term + 1 && change.handover() == Handover.REMOTE);
+        }
     }
 
     /** Returns the latency of each later receipt of {@code producers}, in a list that grows. */
