@@ -58,17 +58,18 @@ final class BlockSync {
         List<PendingBlock> missing = new ArrayList<>();
         long precedingBytes = 0;
         long knownHeight = tree.getRootHeight();
-        boolean passedCheckpoint = false;
+        boolean mayFollowCheckpoint = false;
         for (PendingBlock block : tree.getBlocks()) {
             if (block.findHeader() != null) {
-                // Headers arrive backwards, so the unknown blocks below this one count at its length.
+                // Headers arrive backwards. Each unknown lower block may be as long, and have a checkpoint.
+                mayFollowCheckpoint |= block.getHeight() > knownHeight + 1;
                 precedingBytes += Math.max(1, block.getHeight() - knownHeight) * block.getPayloadLength();
                 knownHeight = block.getHeight();
             }
-            if (isMissing(block) && isNeeded(block) && isInReach(block, precedingBytes, passedCheckpoint)) {
+            if (isMissing(block) && isNeeded(block) && isInReach(block, precedingBytes, mayFollowCheckpoint)) {
                 missing.add(block);
             }
-            passedCheckpoint |= block.findCheckpointSignatures() != null;
+            mayFollowCheckpoint |= block.findCheckpointSignatures() != null;
         }
         missing.sort(Comparator.comparing((PendingBlock block) -> !isRequired(block))
                 .thenComparingInt(block -> block.isEndorsed() ? -1 : block.getPayloadLength()));
@@ -113,14 +114,14 @@ final class BlockSync {
         return (isRequired(block) || block.isInTerm(context.getEpoch(), votes.getTerm())) && !isReceiving.test(block);
     }
 
-    private boolean isInReach(PendingBlock block, long precedingBytes, boolean passedCheckpoint) {
+    private boolean isInReach(PendingBlock block, long precedingBytes, boolean mayFollowCheckpoint) {
         if (block.findHeader() == null) {
             return block.getHeight() <= tree.getRootHeight() + BlockTree.MAX_PROPOSAL_DEPTH;
         }
         // The root cannot move without the blocks up to the next checkpoint, however far that is.
         return block.isProposed()
                 || MemoryBudget.covers(context, tree, block, precedingBytes)
-                || (!passedCheckpoint
+                || (!mayFollowCheckpoint
                         && precedingBytes <= 2 * MemoryBudget.MAX_RANGE_BYTES
                         && !ranges.isAwaitingRange(block.getHeight()));
     }
