@@ -173,7 +173,8 @@ public final class NetworkEstimator {
     /** Like {@link #getHopMillis} for the median peer, without its work. Faulty peers and a few slow ones cannot raise it. */
     public long computeOwnHopMillis(long ownWorkMillis) {
         return Math.min(
-                ProgressTracker.MAX_LAG_MILLIS, selectValue((peers.size() + 1) / 2, PeerPath::getRoundTripMillis) / 2 + ownWorkMillis);
+                ProgressTracker.MAX_LAG_MILLIS,
+                selectValue((peers.size() + 1) / 2, PeerPath::getRoundTripMillis) / 2 + ownWorkMillis);
     }
 
     /** Returns the last sample of the median peer. */
@@ -248,7 +249,10 @@ public final class NetworkEstimator {
                 selectValue((peers.size() + 1) / 2, PeerPath::getQueueMillis),
                 Math.min(selectQuorumValue(PeerPath::getQueueMillis), blockDelayMillis));
         return new PathSample(
-                Math.clamp(queueMillis - Math.round(LOOP_DELAYS_PER_MESSAGE * getLoopDelayMillis()), 0, ProgressTracker.MAX_LAG_MILLIS),
+                Math.clamp(
+                        queueMillis - Math.round(LOOP_DELAYS_PER_MESSAGE * getLoopDelayMillis()),
+                        0,
+                        ProgressTracker.MAX_LAG_MILLIS),
                 best.stream()
                                 .mapToDouble(path -> path.getLossRate() * (double) path.getPacketCount())
                                 .sum()

@@ -30,8 +30,6 @@ public final class EquivocationDetector {
     /** This bounds the traffic that any number of headers can cause. */
     static final long OFFER_INTERVAL_MILLIS = 500;
 
-
-
     /** Reads and writes are each outstanding for one part in this many of the time. */
     private static final int DISK_TIME_DIVISOR = 10;
 

@@ -1,10 +1,10 @@
 package org.balvane.auditlog.testkit.simulator;
 
-import java.util.stream.IntStream;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.ClientCertificate;
@@ -42,7 +42,8 @@ public final class Consortium {
         }
         genesis = IntStream.iterate(0, attempt -> attempt + 1)
                 .mapToObj(attempt -> createGenesis(settings, members, attempt))
-                .filter(chain -> !settings.startsWithCentralLeader || CentralStart.areFirstLeadersCentral(chain, settings))
+                .filter(chain ->
+                        !settings.startsWithCentralLeader || CentralStart.areFirstLeadersCentral(chain, settings))
                 .findFirst()
                 .orElseThrow();
         newest = genesis;
@@ -100,7 +101,8 @@ public final class Consortium {
                 ? Hash.ZERO
                 : LedgerVersion.createGenesisNonce(settings.initialLedgerVersion, 0, attempt);
         return ConfigurationChain.fromGenesis(
-                new Configuration(0, nonce, settings.shardCount, members, List.of(), List.of()), (key, message, signature) -> {
+                new Configuration(0, nonce, settings.shardCount, members, List.of(), List.of()),
+                (key, message, signature) -> {
                     verifiedSignatureCount++;
                     return SimulatedKey.VERIFIER.verify(key, message, signature);
                 });

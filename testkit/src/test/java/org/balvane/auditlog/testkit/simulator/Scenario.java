@@ -138,7 +138,10 @@ final class Scenario {
 
     /** Runs until the log allows the leader no handover to a more central member. A remote leader hands over first. */
     void waitUntilLeaderIsSettled() {
-        BooleanSupplier isSettled = () -> !shard.getNode(shard.getLeader()).getReplica().getCheckpointedState().needsRoundTrips();
+        BooleanSupplier isSettled = () -> !shard.getNode(shard.getLeader())
+                .getReplica()
+                .getCheckpointedState()
+                .needsRoundTrips();
         assertThat(simulation.runUntil(isSettled, 2 * TIMEOUT_MILLIS))
                 .as("the leader is settled")
                 .isTrue();

@@ -1,12 +1,12 @@
 package org.balvane.auditlog.testkit.simulator.sweep;
 
-import org.balvane.auditlog.format.Handover;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.balvane.auditlog.consensus.TermChange;
 import org.balvane.auditlog.consensus.message.TermEndCause;
+import org.balvane.auditlog.format.Handover;
 import org.balvane.auditlog.format.MemberSet;
 import org.balvane.auditlog.ledger.LedgerState;
 import org.balvane.auditlog.testkit.simulator.ShardObserver;
