@@ -1,8 +1,9 @@
 package main
 
 const (
-	leafVersion      = 1
-	maximumKeyLength = 256
+	leafVersion        = 1
+	maximumKeyLength   = 256
+	sessionNonceOffset = 24
 )
 
 type producerID struct {

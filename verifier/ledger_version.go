@@ -4,6 +4,7 @@ const (
 	newestLedgerVersion         = 3
 	firstVersionWithRevocations = 2
 	firstVersionWithRoundTrips  = 3
+	firstVersionWithNonces      = 3
 	genesisVersionPrefix        = "ledger-version"
 )
 

@@ -125,7 +125,11 @@ func (s *shardState) applyPayload(header *blockHeader, p *payload) {
 }
 
 func (s *shardState) applyBundle(b bundle) {
-	require(b.first == s.producers[b.producer], "the bundle at sequence %d does not continue producer %+v", b.first.sequence, b.producer)
+	expected := s.producers[b.producer]
+	if s.ledgerVersion >= firstVersionWithNonces {
+		copy(expected.previousLeafHash[sessionNonceOffset:], b.first.previousLeafHash[sessionNonceOffset:])
+	}
+	require(b.first == expected, "the bundle at sequence %d does not continue producer %+v", b.first.sequence, b.producer)
 	for _, key := range b.keys {
 		keyHash := computeHash(key)
 		shard := int(binary.BigEndian.Uint64(keyHash[:]) % uint64(s.chain[0].shardCount))

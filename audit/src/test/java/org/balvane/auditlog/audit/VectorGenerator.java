@@ -1,5 +1,10 @@
 package org.balvane.auditlog.audit;
 
+import org.balvane.auditlog.format.merkle.MerkleFrontier;
+import org.balvane.auditlog.format.LedgerSummary;
+import org.balvane.auditlog.format.Hash;
+import org.balvane.auditlog.format.ProducerState;
+import org.balvane.auditlog.format.Bundle;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -55,6 +60,8 @@ import org.balvane.auditlog.storage.SegmentFiles;
  * follow from how each file is built, not from a verifier. A released set is never regenerated.
  */
 final class VectorGenerator {
+    private static final ProducerId PRODUCER = new ProducerId(0, 0, 0);
+
     private final TestCluster cluster;
     private final TestChain chain;
     private final TestChain otherShard;
@@ -74,6 +81,7 @@ final class VectorGenerator {
         generator.writeEpochZeroCases();
         generator.writeUpgradeCases();
         generator.writeRevocationCases();
+        generator.writeSessionCases();
         generator.buildLog();
         generator.writeConfigurationCases();
         generator.writeReceiptCases();
@@ -115,10 +123,37 @@ final class VectorGenerator {
             addInvalidBlock(
                     "remote-handover-before-upgrade",
                     new Draft(Payload.EMPTY, chain.getState().getHeader().summary(), Handover.REMOTE));
+            addInvalidBundle("nonce-before-upgrade", chain.signSessionStart(PRODUCER, 7, chain.createEntries(1, 20)));
             chain.appendRecords(List.of(chain.signUpgrade(3)));
         }
         addInvalidRecord("repeated-upgrade", upgrade);
         addInvalidRecord("wrong-round-trip-count", signRoundTrips(0, 3));
+    }
+
+    private void writeSessionCases() throws IOException {
+        ProducerState end = chain.getState().getProducerState(PRODUCER);
+        Hash hash = end.lastLeafHash();
+        addInvalidBundle(
+                "nonce-of-nine-bytes",
+                Bundle.sign(
+                        chain.getOrigin(),
+                        PRODUCER,
+                        new ProducerState(end.nextSequence(), new Hash(hash.word0(), hash.word1(), hash.word2() ^ 1, 7)),
+                        chain.createEntries(1, 20),
+                        chain.getClientKey(PRODUCER.getClientId())));
+        for (ProducerId producer : List.of(PRODUCER, new ProducerId(0, 0, 1))) {
+            chain.append(List.of(), List.of(chain.signSessionStart(producer, -1, chain.createEntries(2, 20))), Handover.NONE);
+        }
+    }
+
+    /** The block's tree includes the leaves of {@code bundle}, so that only the bundle's start is wrong. */
+    private void addInvalidBundle(String name, Bundle bundle) throws IOException {
+        LedgerSummary parent = chain.getState().getHeader().summary();
+        MerkleFrontier tree = bundle.extendTree(chain.getState().getFrontier()).end();
+        addInvalidBlock(name, new Draft(
+                new Payload(List.of(), List.of(bundle)),
+                new LedgerSummary(tree.size(), tree.computeRoot(), parent.stateHash(), parent.timeMillis(), parent.window(), parent.eligible(), parent.banned()),
+                Handover.NONE));
     }
 
     /** Returns a report in which the leader is farther than the other members. */

@@ -174,7 +174,7 @@ final class AppendPipeline {
     private CompletableFuture<ProducerState> queryState() {
         if (stateQuery == null) {
             stateQuery =
-                    ProducerStateQuery.start(shard, producer, link::recordProblem, () -> !isIdle() && !isPreparing);
+                    ProducerStateQuery.fetchSessionStart(shard, producer, link::recordProblem, () -> !isIdle() && !isPreparing);
             shard.handle(
                     stateQuery,
                     state -> {

@@ -1,5 +1,6 @@
 package org.balvane.auditlog.client;
 
+import java.security.SecureRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -14,15 +15,26 @@ import org.balvane.auditlog.transport.api.Response;
  * at least one of them honest, must confirm freshness and report the same state.
  */
 final class ProducerStateQuery {
+    private static final SecureRandom RANDOM = new SecureRandom();
+
     private ProducerStateQuery() {}
 
-    /** See {@link AgreementQuery#start}. */
-    static CompletableFuture<ProducerState> start(
+    /** Finds the state from which this process signs, which has a new session nonce. See {@link AgreementQuery#start}. */
+    static CompletableFuture<ProducerState> fetchSessionStart(
             ShardContext shard, ProducerId producer, Consumer<Throwable> onProblem, BooleanSupplier isStillNeeded) {
+        return start(shard, producer, new Request.GetSessionStart(producer, RANDOM.nextLong()), onProblem, isStillNeeded);
+    }
+
+    static CompletableFuture<ProducerState> fetchEnd(ShardContext shard, ProducerId producer) {
+        return start(shard, producer, new Request.GetProducerState(producer), _ -> {}, () -> false);
+    }
+
+    private static CompletableFuture<ProducerState> start(
+            ShardContext shard, ProducerId producer, Request request, Consumer<Throwable> onProblem, BooleanSupplier isStillNeeded) {
         AgreementQuery.Question<ProducerState> question = new AgreementQuery.Question<>(
                 "the state of producer " + producer,
                 connection -> connection
-                        .call(new Request.GetProducerState(producer), Response.ProducerEnd.class)
+                        .call(request, Response.ProducerEnd.class)
                         .thenApply(Response.ProducerEnd::state));
         return AgreementQuery.start(shard, question, onProblem, isStillNeeded);
     }

@@ -43,24 +43,17 @@ public final class ProducerStream implements AutoCloseable {
         lock.setRetained(isRetained);
     }
 
-    /** Returns the last value of {@link #writeOwner}, another if the stream was since reused while retained, or null if there is none. */
-    public @Nullable String readOwner() throws IOException {
-        return lock.readOwner();
-    }
-
-    /** Durably stores a unique {@code owner}, by which a caller can detect after a crash that its stream was reused. */
-    public void writeOwner(String owner) throws IOException {
-        lock.writeOwner(owner);
-    }
-
-    /** Asks f+1 nodes for the end of this producer's sequence in {@code shard}; fails with {@link UnavailableException}. */
+    /**
+     * Asks f+1 nodes for the end of this producer's sequence in {@code shard}; fails with {@link UnavailableException}. Each result has
+     * its own {@linkplain ProducerState#withSessionNonce nonce}, so only entries that are resubmitted from the same result count as retries.
+     */
     public CompletableFuture<ProducerState> fetchState(int shard) {
-        return fetchState(shard, id);
+        return ProducerStateQuery.fetchSessionStart(shards.apply(shard), id, _ -> {}, () -> false);
     }
 
-    /** Like {@link #fetchState(int)}, for another {@code producer}, such as the one that this stream replaces. */
+    /** Like {@link #fetchState(int)}, but without a nonce, and for any {@code producer}, such as the one that this stream replaces. */
     public CompletableFuture<ProducerState> fetchState(int shard, ProducerId producer) {
-        return ProducerStateQuery.start(shards.apply(shard), producer, _ -> {}, () -> false);
+        return ProducerStateQuery.fetchEnd(shards.apply(shard), producer);
     }
 
     /**

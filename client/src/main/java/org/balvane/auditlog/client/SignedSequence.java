@@ -188,10 +188,10 @@ final class SignedSequence {
     void verifyConflict(Receipt proof) throws VerificationException {
         proof.verifyInclusion();
         long sequence = proof.leaf().sequence();
-        Hash ownHash = findLeafHash(sequence);
+        ProducerState ownEnd = findStateAfter(sequence);
         if (!proof.leaf().producer().equals(producer)
-                || ownHash == null
-                || ownHash.equals(proof.leaf().computeHash())) {
+                || ownEnd == null
+                || ownEnd.equalsIgnoringNonce(new ProducerState(sequence + 1, proof.leaf().computeHash()))) {
             throw new VerificationException(
                     "the leaf at index " + proof.index() + " does not conflict with producer " + producer);
         }
@@ -217,14 +217,14 @@ final class SignedSequence {
         return entries;
     }
 
-    private @Nullable Hash findLeafHash(long sequence) {
+    private @Nullable ProducerState findStateAfter(long sequence) {
         if (sequence == savedEnd.nextSequence() - 1) {
-            return savedEnd.lastLeafHash();
+            return savedEnd;
         }
         if (sequence < savedEnd.nextSequence() || sequence >= signedEnd.nextSequence()) {
             return null;
         }
         Bundle bundle = bundlesByFirstSequence.floorEntry(sequence).getValue().bundle;
-        return bundle.getLeafHash((int) (sequence - bundle.getFirstSequence()));
+        return new ProducerState(sequence + 1, bundle.getLeafHash((int) (sequence - bundle.getFirstSequence())));
     }
 }

@@ -87,7 +87,7 @@ final class StreamLock implements AutoCloseable {
 
     /**
      * Returns a stream number that depends on the machine and on {@code lockDirectory}. Locks do not span machines or directories,
-     * and identical plaintext entries of one stream can become one entry (journal/client-exactly-once.md).
+     * and processes that share a stream make each other renumber their entries.
      */
     static int computeFirstStream(Path lockDirectory) throws IOException {
         Bytes machineId =
@@ -113,12 +113,6 @@ final class StreamLock implements AutoCloseable {
                     .getKey();
             StreamLock lock = tryAcquire(directory, oldest);
             if (lock != null) {
-                try {
-                    lock.writeOwner("reclaimed");
-                } catch (IOException e) {
-                    lock.close();
-                    throw e;
-                }
                 return lock;
             }
             retentionTimes.remove(oldest);
@@ -165,19 +159,6 @@ final class StreamLock implements AutoCloseable {
 
     int getStream() {
         return stream;
-    }
-
-    @Nullable
-    String readOwner() throws IOException {
-        return Files.exists(getOwnerFile()) ? Files.readString(getOwnerFile()) : null;
-    }
-
-    void writeOwner(String owner) throws IOException {
-        AtomicFiles.writePrivate(getOwnerFile(), owner);
-    }
-
-    private Path getOwnerFile() {
-        return file.resolveSibling("stream-" + stream + ".owner");
     }
 
     /** A stream is retained while its lock file is not empty. */

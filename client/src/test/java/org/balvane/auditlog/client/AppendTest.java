@@ -133,6 +133,22 @@ final class AppendTest extends ClientTestBase {
     }
 
     @Test
+    void leafBeforeTheSessionNonceIsNoConflict() throws Exception {
+        shard.addEntries(firstProducer, createEntries("earlier"));
+        setLie(0, Response.Receipts.class, _ -> new Response.Conflict(shard.createReceipt(0)));
+        append("a");
+        assertThat(shard.getTexts()).containsExactly("earlier", "a");
+    }
+
+    @Test
+    void identicalEntryOfAnotherProcessIsNoRetryEvenIfANodeOmitsTheNonce() throws Exception {
+        setLie(0, Response.ProducerEnd.class, _ -> new Response.ProducerEnd(ProducerState.INITIAL));
+        client.prepareAppends().get();
+        shard.addEntries(firstProducer, createEntries("same"));
+        assertThat(append("same").getIndex()).isEqualTo(1);
+    }
+
+    @Test
     void provenConflictRenumbersTheEntry() throws Exception {
         client.prepareAppends().get();
         shard.addEntries(firstProducer, createEntries("late entry of the previous process"));

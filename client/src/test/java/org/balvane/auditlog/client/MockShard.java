@@ -143,11 +143,16 @@ final class MockShard implements AutoCloseable {
 
     /** Adds one block that continues the sequence of {@code producer}. */
     synchronized void addEntries(ProducerId producer, List<Entry> newEntries) {
+        addEntries(producer, getProducerState(producer), newEntries);
+    }
+
+    private void addEntries(ProducerId producer, ProducerState start, List<Entry> newEntries) {
+        ProducerState end = start;
         for (Entry entry : newEntries) {
-            ProducerState end = getProducerState(producer);
             leaves.add(new Leaf(
                     producer, end.nextSequence(), end.lastLeafHash(), Hash.compute(entry.data()), entry.key()));
             entries.add(entry);
+            end = getProducerState(producer);
         }
         tree = new MemoryTree(leaves.stream().map(Leaf::computeHash).toList());
         addHeader();
@@ -225,6 +230,8 @@ final class MockShard implements AutoCloseable {
             case Request.Append append -> append(member, append.bundle());
             case Request.GetProducerState(ProducerId producer) ->
                 List.of(new Response.ProducerEnd(getProducerState(producer)));
+            case Request.GetSessionStart(ProducerId producer, long nonce) ->
+                List.of(new Response.ProducerEnd(getProducerState(producer).withSessionNonce(nonce)));
             case Request.Read read ->
                 List.of(new Response.Page(createHead(read.freshness()), createExcerpt((int) read.firstIndex())));
             case Request.GetCheckpoint(Freshness freshness) -> List.of(createHead(freshness));
@@ -273,9 +280,10 @@ final class MockShard implements AutoCloseable {
                     .<Response>map(reason -> new Response.Refusal(reason, "test"))
                     .toList();
         }
-        Bundle unsaved = bundle.findContinuation(getProducerState(bundle.getProducer()));
+        ProducerState logEnd = getProducerState(bundle.getProducer());
+Bundle unsaved = bundle.getStart().equalsIgnoringNonce(logEnd) ? bundle : bundle.findContinuation(logEnd);
         if (unsaved != null) {
-            addEntries(bundle.getProducer(), unsaved.getEntries());
+            addEntries(bundle.getProducer(), unsaved.getStart(), unsaved.getEntries());
         }
         List<IncludedRun> runs = new ArrayList<>();
         List<Response> responses =
@@ -335,7 +343,7 @@ final class MockShard implements AutoCloseable {
         @Override
         public void onMessage(Connection connection, int channel, Bytes frame) {
             Envelope<Request> request = Envelope.decode(frame, Request.CODEC);
-            if (request.message() instanceof Request.GetProducerState && !wasAskedForState) {
+            if (request.message() instanceof Request.GetSessionStart && !wasAskedForState) {
                 wasAskedForState = true;
                 stateQueryTargets.add(member);
             }

@@ -81,10 +81,15 @@ record ClientRegistry(List<MemberClients> members, Set<ClientId> revokedClients)
             return "the client of " + bundle + " has no registered key";
         }
         ProducerState state = getProducerState(producer);
-        if (!bundle.getStart().equals(state)) {
+        if (!isValidStart(bundle.getStart(), state, version)) {
             return bundle + " does not continue the leaf before sequence " + state.nextSequence();
         }
         return findCapacityViolation(producer, version);
+    }
+
+    /** Returns whether a bundle that begins at {@code start} may follow a sequence that ends at {@code end}. */
+    static boolean isValidStart(ProducerState start, ProducerState end, int version) {
+        return LedgerRule.SESSION_NONCES.isActiveIn(version) ? start.equalsIgnoringNonce(end) : start.equals(end);
     }
 
     /** Returns the rule that logging {@code revocation} under {@code configuration} violates, or null. */

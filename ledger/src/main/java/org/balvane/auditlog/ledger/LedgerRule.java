@@ -12,7 +12,9 @@ public enum LedgerRule {
     /** A suspension that did not exclude a leader at its election does not exclude it while it leads. */
     LEADER_SUSPENSION_EXEMPTION(2),
     /** Reports may carry round trips, by which a remote leader may hand over to a central member. */
-    CENTRAL_LEADERS(3);
+    CENTRAL_LEADERS(3),
+    /** A bundle's previous leaf hash may end in a nonce, which tells the entries of two processes apart. */
+    SESSION_NONCES(3);
 
     private final int firstVersion;
 

@@ -132,6 +132,18 @@ public final class LedgerState {
         return contents.clients().getProducerState(producer);
     }
 
+    /** Returns the end of the producer's sequence, with {@code nonce} if the ledger version allows one. */
+    public ProducerState getSessionStart(ProducerId producer, long nonce) {
+        ProducerState end = getProducerState(producer);
+        return LedgerRule.SESSION_NONCES.isActiveIn(getVersion()) ? end.withSessionNonce(nonce) : end;
+    }
+
+    /** Returns the part of {@code bundle} that continues its producer's sequence, or null for a duplicate, a gap or a conflict. */
+    public @Nullable Bundle findContinuation(Bundle bundle) {
+        ProducerState end = getProducerState(bundle.getProducer());
+        return ClientRegistry.isValidStart(bundle.getStart(), end, getVersion()) ? bundle : bundle.findContinuation(end);
+    }
+
     /** Returns the client's key, or null if it is unregistered, revoked, or certified by a retired admin key. */
     public @Nullable PublicKey findClientKey(ClientId client) {
         return contents.clients().findKey(client);

@@ -1,5 +1,8 @@
 package org.balvane.auditlog.ledger;
 
+import org.balvane.auditlog.format.Handover;
+import org.balvane.auditlog.format.ProducerId;
+import org.balvane.auditlog.format.Bundle;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -52,6 +55,32 @@ final class LedgerVersionTest {
         LedgerUpgrade ofEpochZero = chain.signUpgrade(2);
         chain.activateConfiguration(cluster.chain.getNewest().members(), List.of());
         assertThat(chain.getState().isAdmissible(ofEpochZero)).isFalse();
+    }
+
+    @Test
+    void sessionNonceNeedsVersion3() {
+        ProducerId producer = new ProducerId(1, 0, 0);
+        chain.appendEntries(producer, chain.createEntries(1, 1));
+        Bundle bundle = chain.signSessionStart(producer, 7, chain.createEntries(2, 1));
+        for (int version = 2; version <= 3; version++) {
+            LedgerState state = chain.getState();
+            assertThat(state.getSessionStart(producer, 7)).isEqualTo(state.getProducerState(producer));
+            assertAdmission(bundle, false);
+            chain.appendRecords(List.of(chain.signUpgrade(version)));
+        }
+        assertThat(chain.getState().getSessionStart(producer, 7)).isEqualTo(bundle.getStart());
+        assertAdmission(bundle, true);
+
+        Bundle rival = chain.signSessionStart(producer, 8, bundle.getEntries().subList(0, 1));
+        chain.append(List.of(), List.of(rival), Handover.NONE);
+        assertAdmission(bundle, false);
+    }
+
+    /** The queues and the block rules must agree, or an escalated bundle that no block can hold would depose the leader. */
+    private void assertAdmission(Bundle bundle, boolean isAdmitted) {
+        LedgerState state = chain.getState();
+        assertThat(state.findContinuation(bundle) != null).isEqualTo(isAdmitted);
+        assertThat(new BlockBuilder(state, state.getHeader().leadership()).tryAdd(bundle)).isEqualTo(isAdmitted);
     }
 
     @Test

@@ -360,7 +360,7 @@ final class ClientCommandsIT {
     }
 
     @Test
-    void plaintextAppendContinuesOnlyIfItsStreamWasNotReused() throws Exception {
+    void plaintextAppendContinuesAfterItsStreamWasReused() throws Exception {
         Path input = writeInput("a\nb\n");
         interruptPlaintextAppend();
         Auditlog.run(createPlaintextArguments(receiptsFile, input)).expectExitCode(0);
@@ -378,27 +378,22 @@ final class ClientCommandsIT {
         Auditlog.run(createPlaintextArguments(directory.resolve("other"), writeInput("b\n")))
                 .expectExitCode(0);
 
-        assertThat(Auditlog.run(createPlaintextArguments(receiptsFile, input))
-                        .expectExitCode(2)
-                        .errors())
-                .contains("another run has reused its stream", "after the first 1");
-        assertThat(receiptsFile).content().hasLineCount(1);
+        Auditlog.run(createPlaintextArguments(receiptsFile, input)).expectExitCode(0);
+        assertThat(receiptsFile).content().hasLineCount(2).contains("\"index\":3,");
         assertThat(readLog()).containsExactly("a", "b", "a", "b", "b");
     }
 
     @Test
-    void plaintextAppendDoesNotContinueAfterTheLossOfTheStateDirectory() throws Exception {
+    void plaintextAppendContinuesAfterTheLossOfTheStateDirectory() throws Exception {
         interruptPlaintextAppend();
         ClusterGenerator.deleteTree(clientFile.resolveSibling("client-state"));
         try (AuditLogClient client = AuditLogClient.open(clientFile)) {
             client.append(new Entry(Bytes.fromUtf8("k"), Bytes.fromUtf8("b"))).get();
         }
 
-        assertThat(Auditlog.run(createPlaintextArguments(receiptsFile, writeInput("a\nb\n")))
-                        .expectExitCode(2)
-                        .errors())
-                .contains("state_directory no longer shows", "after the first 1");
-        assertThat(receiptsFile).content().hasLineCount(1);
+        Auditlog.run(createPlaintextArguments(receiptsFile, writeInput("a\nb\nb\n"))).expectExitCode(0);
+        assertThat(readLog()).containsExactly("a", "b", "b", "b");
+        assertThat(receiptsFile).content().hasLineCount(3).doesNotContain("\"index\":2,");
     }
 
     private Object[] createPlaintextArguments(Path receipts, Object input) {
@@ -417,34 +412,6 @@ final class ClientCommandsIT {
         waitForReceipts(2);
         process.destroyForcibly().waitFor();
         Files.writeString(receiptsFile, Files.readAllLines(receiptsFile).getFirst() + "\n");
-    }
-
-    @Test
-    void copiesOfACredentialKeepTheirIdenticalEntriesApart() throws Exception {
-        List<AuditLogClient> copies = new ArrayList<>();
-        try {
-            for (int number = 0; number < 6; number++) {
-                Path copy = Files.writeString(
-                        clientFile.resolveSibling("copy-" + number + ".toml"),
-                        Toml.override(Files.readString(clientFile), "state_directory = 'state-" + number + "'"));
-                copies.add(AuditLogClient.open(copy));
-                copies.getLast().prepareAppends().get();
-            }
-            Set<Long> indexes = new HashSet<>();
-            for (AuditLogClient copy : copies) {
-                indexes.add(copy.append(new Entry(Bytes.fromUtf8("shared"), Bytes.fromUtf8("login")))
-                        .get()
-                        .getIndex());
-            }
-
-            // Any two copies share a stream with a probability of 1/120. Fewer than 3 streams have one of 2 in 10
-            // million.
-            assertThat(indexes).hasSizeGreaterThanOrEqualTo(3);
-        } finally {
-            for (AuditLogClient copy : copies) {
-                copy.close();
-            }
-        }
     }
 
     @Test

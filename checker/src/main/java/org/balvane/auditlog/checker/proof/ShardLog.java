@@ -255,9 +255,14 @@ public final class ShardLog {
         long producer = input.readU64();
         ProofException.requireTrue(!revokedClients.contains(producer >>> 16), "a bundle is of a revoked client");
         ProducerTail tail = producerTails.computeIfAbsent(producer, _ -> new ProducerTail());
+        long firstSequence = input.readU64();
+        byte[] previousLeafHash = input.readHash();
+        // From ledger version 3, the last 8 bytes may be a session nonce.
+        int linkLength = ledgerVersion >= 3 ? Hashes.LENGTH - Long.BYTES : Hashes.LENGTH;
         ProofException.requireTrue(
-                input.readU64() == tail.nextSequence && Arrays.equals(input.readHash(), tail.leafHash),
+                firstSequence == tail.nextSequence && Arrays.equals(previousLeafHash, 0, linkLength, tail.leafHash, 0, linkLength),
                 "a bundle does not continue its producer's sequence");
+        tail.leafHash = previousLeafHash;
         int entryCount = input.readU32();
         for (int index = 0; index < entryCount; index++) {
             byte[] key = input.readRaw(input.readU16());

@@ -134,7 +134,6 @@ public final class AppendCommand implements Callable<Integer> {
                 ProducerStream stream = continuation == null
                         ? client.lockFreeStream()
                         : client.lockStream(continuation.producer().stream());
-                receipts.claimStream(stream, continuation != null && continuation.state() != null);
                 AppendJob job = new AppendJob(
                         stream,
                         shard,

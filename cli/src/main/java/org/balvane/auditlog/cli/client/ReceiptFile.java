@@ -133,7 +133,6 @@ final class ReceiptFile implements Closeable {
             closeJournal();
             resumeFiles.deleteMarker();
         }
-        Files.deleteIfExists(resumeFiles.getOwner());
         Files.deleteIfExists(resumeFiles.getAbandonedJournal());
         if (abandonedRecords != null) {
             Files.move(resumeFiles.getJournal(), resumeFiles.getAbandonedJournal());
@@ -143,33 +142,6 @@ final class ReceiptFile implements Closeable {
             errors.println("moved the earlier receipts in " + file + " to " + backup);
         }
         return null;
-    }
-
-    /**
-     * Makes this append the owner of {@code stream}. Equal plaintext entries have equal leaves, so if {@code resubmitsEntries},
-     * it fails for a stream that had another owner meanwhile, or whose owner file is lost.
-     */
-    void claimStream(ProducerStream stream, boolean resubmitsEntries) throws IOException {
-        boolean hasOwner = Files.exists(resumeFiles.getOwner());
-        String owner = hasOwner
-                ? Files.readString(resumeFiles.getOwner())
-                : UUID.randomUUID().toString();
-        String streamOwner = stream.readOwner();
-        if (resubmitsEntries
-                && sealingSession.equals(Bytes.EMPTY)
-                && (streamOwner == null ? hasOwner : !owner.equals(streamOwner))) {
-            throw createMismatch(
-                    (streamOwner == null
-                                    ? "state_directory no longer shows whether another run has reused its stream"
-                                    : "another run has reused its stream")
-                            + ", so the --plaintext entries after the first " + receiptCount
-                            + " may or may not be saved",
-                    "find them with lookup, and append the missing ones");
-        }
-        if (!hasOwner) {
-            AtomicFiles.writePrivate(resumeFiles.getOwner(), owner);
-        }
-        stream.writeOwner(owner);
     }
 
     /** Records, before any is submitted, that the entries without a receipt follow {@code state}. */
@@ -408,10 +380,6 @@ final class ReceiptFile implements Closeable {
     }
 
     private FormatException createMismatch(String difference) throws IOException {
-        return createMismatch(difference, "run it again unchanged to finish it");
-    }
-
-    private FormatException createMismatch(String difference, String remedy) throws IOException {
         if (!regular) {
             // The caller cannot name another state, so keeping this one would refuse the same input for ever.
             resumeFiles.deleteAll();
@@ -419,7 +387,7 @@ final class ReceiptFile implements Closeable {
                     + "; that append is now abandoned, so the next run stores every line");
         }
         return new FormatException(file + " belongs to an interrupted append, but " + difference
-                + "; " + remedy + ". For a new append, choose another --receipts file or delete "
+                + "; run it again unchanged to finish it. For a new append, choose another --receipts file or delete "
                 + resumeFiles.getMarker());
     }
 }

@@ -20,16 +20,10 @@ record ResumeFiles(Path receipts) {
         return addSuffix(".resume-abandoned");
     }
 
-    /** Holds the random id under which the append owns its stream. */
-    Path getOwner() {
-        return addSuffix(".resume-owner");
-    }
-
     void deleteAll() throws IOException {
         deleteMarker();
         Files.deleteIfExists(getJournal());
         Files.deleteIfExists(getAbandonedJournal());
-        Files.deleteIfExists(getOwner());
     }
 
     void deleteMarker() throws IOException {

@@ -278,7 +278,7 @@ public final class BundlePool {
         producers.entrySet().stream()
                 .sorted(Comparator.comparingLong(entry -> entry.getValue().waitingSinceMillis))
                 .forEach(entry -> {
-                    Run run = findLongestRun(entry.getValue(), tip.getProducerState(entry.getKey()), byteLimit);
+                    Run run = findLongestRun(entry.getKey(), entry.getValue(), tip, byteLimit);
                     if (run != null) {
                         Share share = shares.computeIfAbsent(
                                 entry.getKey().member(), member -> new Share(shares.size(), excessCosts[member]));
@@ -293,12 +293,12 @@ public final class BundlePool {
     }
 
     /** Preferring the longest keeps a lying home node from trickling entries that it has escalated. */
-    private static @Nullable Run findLongestRun(Producer producer, ProducerState state, long byteLimit) {
+    private static @Nullable Run findLongestRun(ProducerId id, Producer producer, LedgerState tip, long byteLimit) {
         return producer.queues.entrySet().stream()
                 .map(entry -> new Run(
                         entry.getKey(),
                         entry.getValue().certificate,
-                        entry.getValue().findRun(state, byteLimit)))
+                        entry.getValue().findRun(tip, id, byteLimit)))
                 .filter(run -> !run.bundles().isEmpty())
                 .max(Comparator.comparingLong(Run::getEndSequence))
                 .orElse(null);
@@ -315,11 +315,10 @@ public final class BundlePool {
 
     /** Returns whether {@code bundle} continues {@code tip}, or the bundles from {@code sender} that do. */
     private boolean isContinuation(int sender, Bundle bundle, LedgerState tip) {
-        ProducerState state = tip.getProducerState(bundle.getProducer());
         Producer producer = producers.get(bundle.getProducer());
         ProducerQueue queue = producer == null ? null : producer.queues.get(sender);
-        List<Bundle> run = queue == null ? List.of() : queue.findRun(state, Forwarder.OTHER_MEMBER_BYTES);
-        return bundle.findContinuation(state) != null
+        List<Bundle> run = queue == null ? List.of() : queue.findRun(tip, bundle.getProducer(), Forwarder.OTHER_MEMBER_BYTES);
+        return tip.findContinuation(bundle) != null
                 || (!run.isEmpty() && bundle.findContinuation(run.getLast().getEnd()) != null);
     }
 

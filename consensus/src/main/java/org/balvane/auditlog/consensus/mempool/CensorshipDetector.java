@@ -73,7 +73,7 @@ public final class CensorshipDetector {
             return !chain.isClosed
                     && next != null
                     && state.canAppend(producer, chain.getCertificate())
-                    && next.bundle.findContinuation(state.getProducerState(producer)) != null;
+                    && state.findContinuation(next.bundle) != null;
         }
 
         @Override
@@ -204,7 +204,7 @@ public final class CensorshipDetector {
 
     /** Starts a timer if the bundles that continue the log reach further, and expires them if none does. */
     private void updateChain(int sender, ProducerId producer, Chain chain) {
-        List<Bundle> run = chain.queue.findRun(tree.getRoot().getProducerState(producer), Long.MAX_VALUE);
+        List<Bundle> run = chain.queue.findRun(tree.getRoot(), producer, Long.MAX_VALUE);
         if (run.isEmpty()) {
             chain.timedSequence = 0;
             chain.queue.removeOlderThan(context.getTimeMillis() - Timeouts.STABLE_MILLIS);

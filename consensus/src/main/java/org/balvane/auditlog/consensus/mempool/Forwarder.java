@@ -243,7 +243,7 @@ public final class Forwarder {
         long now = context.getTimeMillis();
         List<Backlog> backlogs = new ArrayList<>();
         queues.forEach((producer, queue) -> {
-            for (Bundle bundle : queue.findRun(tree.getRoot().getProducerState(producer), 1)) {
+            for (Bundle bundle : queue.findRun(tree.getRoot(), producer, 1)) {
                 QueuedBundle first = Objects.requireNonNull(queue.findByEnd(bundle.getEndSequence()));
                 backlogs.add(new Backlog(
                         bundle,
@@ -259,11 +259,9 @@ public final class Forwarder {
     @Nullable
     Escalation createEscalation(ProducerId producer, long byteLimit) {
         ProducerQueue queue = Objects.requireNonNull(queues.get(producer));
-        List<Bundle> run = queue.findRun(
-                isEscalated(producer, queue)
-                        ? queue.escalatedEnd
-                        : tree.getRoot().getProducerState(producer),
-                byteLimit);
+        List<Bundle> run = isEscalated(producer, queue)
+                ? queue.findRunAfter(queue.escalatedEnd, byteLimit)
+                : queue.findRun(tree.getRoot(), producer, byteLimit);
         if (run.isEmpty()) {
             return null;
         }
@@ -364,11 +362,10 @@ public final class Forwarder {
 
     /** A full queue must take the bundle that its other bundles wait for. */
     private boolean isNextInSequence(@Nullable ProducerQueue queue, Bundle bundle) {
-        ProducerState state = tree.getRoot().getProducerState(bundle.getProducer());
         return queue != null
                 && totalWeight < 2 * DeliveryWindow.MAX_BYTES + OTHER_MEMBER_BYTES
-                && bundle.findContinuation(state) != null
-                && queue.findRun(state, 1).isEmpty();
+                && tree.getRoot().findContinuation(bundle) != null
+                && queue.findRun(tree.getRoot(), bundle.getProducer(), 1).isEmpty();
     }
 
     /** The leader took what was resent and nothing after it, so all later bundles are lost and return to the window. */

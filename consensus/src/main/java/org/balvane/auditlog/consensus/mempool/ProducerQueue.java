@@ -1,5 +1,8 @@
 package org.balvane.auditlog.consensus.mempool;
 
+import org.balvane.auditlog.format.ProducerId;
+import org.balvane.auditlog.ledger.LedgerState;
+import java.util.function.Function;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -69,8 +72,18 @@ final class ProducerQueue {
         return bundlesByEnd.tailMap(sequence, false).values();
     }
 
-    /** Returns consecutive bundles from {@code state} on, up to {@code byteLimit} and the entries of one block. */
-    List<Bundle> findRun(ProducerState state, long byteLimit) {
+    /** Returns consecutive bundles that continue {@code producer} in {@code ledger}, up to {@code byteLimit} and the entries of one block. */
+    List<Bundle> findRun(LedgerState ledger, ProducerId producer, long byteLimit) {
+        return findRun(ledger.getProducerState(producer), ledger::findContinuation, byteLimit);
+    }
+
+    /** Like {@link #findRun(LedgerState, ProducerId, long)}, from the end of an earlier run. */
+    List<Bundle> findRunAfter(ProducerState runEnd, long byteLimit) {
+        return findRun(runEnd, bundle -> bundle.findContinuation(runEnd), byteLimit);
+    }
+
+    /** A run is concatenated, so only its first bundle may have a session nonce. */
+    private List<Bundle> findRun(ProducerState state, Function<Bundle, @Nullable Bundle> findFirst, long byteLimit) {
         List<Bundle> run = new ArrayList<>();
         ProducerState end = state;
         long byteCount = 0;
@@ -78,7 +91,7 @@ final class ProducerQueue {
         for (QueuedBundle queued : bundlesByEnd
                 .subMap(state.nextSequence(), false, lastEndSequence, true)
                 .values()) {
-            Bundle next = queued.bundle.findContinuation(end);
+            Bundle next = run.isEmpty() ? findFirst.apply(queued.bundle) : queued.bundle.findContinuation(end);
             if (next != null) {
                 run.add(next);
                 end = next.getEnd();

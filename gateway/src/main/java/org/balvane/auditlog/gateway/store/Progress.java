@@ -14,8 +14,17 @@ import org.balvane.auditlog.format.ProducerState;
  */
 record Progress(Position next, ProducerId producer, ProducerState state) implements Encodable {
     static Bytes encodeKey(int spool, int shard) {
+        return encodeKey("progress", spool, shard);
+    }
+
+    /** Returns the key of the {@link Position} at which the stored numbering ends. It is absent while that numbering is in use. */
+    static Bytes encodeEndKey(int spool, int shard) {
+        return encodeKey("numbering-end", spool, shard);
+    }
+
+    private static Bytes encodeKey(String name, int spool, int shard) {
         return new Encoder(16)
-                .writeString("progress")
+                .writeString(name)
                 .writeU8(spool)
                 .writeU16(shard)
                 .toBytes();

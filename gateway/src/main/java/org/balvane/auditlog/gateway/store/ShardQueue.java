@@ -62,8 +62,14 @@ final class ShardQueue {
     private final long recoveredByteCount;
     private final CompletableFuture<Void> discontinuity = new CompletableFuture<>();
 
-    /** The end of the entries that an earlier process has spooled. */
+    /**
+     * The end of the entries that an earlier process may have sent. Later ones get a new session nonce, because a copy of
+     * this store may have continued the stored numbering with identical entries.
+     */
     private final long recoveredEnd;
+
+    /** Used by the delivery thread only: whether this process has called {@link #startNumbering}. */
+    private boolean hasOwnNumbering;
 
     /** Used by the spool's writer thread only. */
     private long assignedEnd;
@@ -113,11 +119,22 @@ final class ShardQueue {
             return true;
         });
         durableEnd = assignedEnd;
-        recoveredEnd = assignedEnd;
+        recoveredEnd = progress == null ? assignedEnd : endStoredNumbering();
         recoveredByteCount = byteCount.sum();
         if (progress != null && savedEnd < recoveredEnd) {
             earlierProducers.retainCredential(progress.producer().getClientId());
         }
+    }
+
+    /** Returns the end of the entries that the stored numbering covers. It is stored too, so further restarts do not extend it. */
+    private long endStoredNumbering() {
+        Bytes key = Progress.encodeEndKey(spool, shard);
+        Bytes stored = database.find(Table.DEFAULT, key);
+        if (stored != null) {
+            return Decoder.decode(stored, Position::readFrom).number();
+        }
+        database.write(batch -> batch.put(Table.DEFAULT, key, getPosition(assignedEnd).encode()));
+        return assignedEnd;
     }
 
     CompletableFuture<Void> awaitDiscontinuity() {
@@ -216,11 +233,18 @@ final class ShardQueue {
 
     private Progress findNumbering() throws ExecutionException, InterruptedException {
         Progress stored = getProgress();
-        if (stored != null && stored.producer().equals(stream.getId())) {
-            return stored;
+        if (hasOwnNumbering) {
+            return Objects.requireNonNull(stored);
         }
-        if (stored != null && stored.next().number() < recoveredEnd && !finishEarlierProducer(stored)) {
-            recoverReceipts(Objects.requireNonNull(getProgress()));
+        if (stored != null && stored.next().number() < recoveredEnd) {
+            if (stored.producer().equals(stream.getId())) {
+                Throwable problem = deliverRange(stream, stored, recoveredEnd);
+                if (problem != null) {
+                    throw new ExecutionException(problem);
+                }
+            } else if (!finishEarlierProducer(stored)) {
+                recoverReceipts(Objects.requireNonNull(getProgress()));
+            }
         }
         return startNumbering();
     }
@@ -321,7 +345,7 @@ final class ShardQueue {
                     entry.key()));
             state = new ProducerState(state.nextSequence() + 1, leaves.getLast().computeHash());
         }
-        return state.equals(end) ? leaves : null;
+        return state.equalsIgnoringNonce(end) ? leaves : null;
     }
 
     /** Returns false unless {@code leaf} is that of the first entry of the queue. */
@@ -335,7 +359,8 @@ final class ShardQueue {
             }
             encoded = database.get(Table.SPOOL, position.encode());
             Entry entry = Decoder.decode(encoded, Entry::readFrom);
-            if (!entry.key().equals(leaf.key()) || !Hash.compute(entry.data()).equals(leaf.entryHash())) {
+            if (!entry.key().equals(leaf.key()) || !Hash.compute(entry.data()).equals(leaf.entryHash())
+ || !Objects.requireNonNull(progress).state().lastLeafHash().equals(leaf.previousLeafHash())) {
                 return false;
             }
             recordSent(encoded.length());
@@ -354,14 +379,18 @@ final class ShardQueue {
         synchronized (this) {
             if (progress == null
                     ? state.nextSequence() > 0
-                    : progress.producer().equals(stream.getId())) {
+                    : progress.producer().equals(stream.getId()) && !progress.state().equalsIgnoringNonce(state)) {
                 discontinuity.complete(null);
             }
             start = new Progress(getPosition(savedEnd), stream.getId(), state);
             progress = start;
         }
-        database.write(start::putInto);
+        database.write(batch -> {
+            start.putInto(batch);
+            batch.delete(Table.DEFAULT, Progress.encodeEndKey(spool, shard));
+        });
         database.sync();
+        hasOwnNumbering = true;
         return start;
     }
 

@@ -96,7 +96,7 @@ final class BundleAdmission {
                     "the bundle has " + bundle.getEncodedLength() + " bytes; the limit is "
                             + Limits.MAX_SUBMITTED_BUNDLE_BYTES);
         }
-        if (bundle.getFirstSequence() == 0 && !bundle.getStart().equals(ProducerState.INITIAL)) {
+        if (bundle.getFirstSequence() == 0 && !bundle.getStart().equalsIgnoringNonce(ProducerState.INITIAL)) {
             throw new RefusalException(RefusalReason.INVALID, "sequence 0 has a previous leaf hash; expected zero");
         }
         context.requireCheckpoint();
@@ -167,12 +167,17 @@ final class BundleAdmission {
         LedgerState state = context.replica().getState();
         ProducerState logEnd = state.getProducerState(producer);
         // Null if the log already holds the bundle or contradicts it; the tracker then answers from the log.
-        Bundle unsaved = bundle.getFirstSequence() > logEnd.nextSequence() ? bundle : bundle.findContinuation(logEnd);
+        Bundle unsaved = bundle.getFirstSequence() > logEnd.nextSequence() ? bundle : state.findContinuation(bundle);
         try {
             if (bundle.getFirstSequence() > Math.max(refusedSequence, logEnd.nextSequence())) {
                 throw new RefusalException(
                         RefusalReason.OVERLOADED,
                         "the bundle follows sequence " + refusedSequence + ", which was refused");
+            }
+            if (unsaved == null && bundle.getStart().equalsIgnoringNonce(logEnd)) {
+                throw new RefusalException(
+                        RefusalReason.BEHIND,
+                        "the bundle has a session nonce, but the node is at ledger version " + state.getVersion());
             }
             String violation = unsaved == null ? null : state.findAppendViolation(producer, submission.certificate());
             if (violation != null) {

@@ -1,5 +1,7 @@
 package org.balvane.auditlog.node.service;
 
+import org.balvane.auditlog.format.ProducerState;
+import java.util.function.Supplier;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -155,6 +157,10 @@ public final class ClientService implements Acceptor, AutoCloseable {
         session.updateFlowControl();
     }
 
+    private void serveProducerEnd(ClientSession session, long requestId, Supplier<ProducerState> stateSupplier) {
+        gate.admit(session, requestId, new Freshness(0, true), 0, _ -> session.respond(requestId, new Response.ProducerEnd(stateSupplier.get())));
+    }
+
     private void handleRequest(ClientSession session, long requestId, Request request) {
         ServedReplica replica = context.replica();
         revocations.checkAccess(session, request);
@@ -170,14 +176,9 @@ public final class ClientService implements Acceptor, AutoCloseable {
                 admission.submit(requestId, append);
             }
             case Request.GetProducerState(ProducerId producer) ->
-                gate.admit(
-                        session,
-                        requestId,
-                        new Freshness(0, true),
-                        0,
-                        _ -> session.respond(
-                                requestId,
-                                new Response.ProducerEnd(replica.getState().getProducerState(producer))));
+                serveProducerEnd(session, requestId, () -> replica.getState().getProducerState(producer));
+            case Request.GetSessionStart(ProducerId producer, long nonce) ->
+                serveProducerEnd(session, requestId, () -> replica.getState().getSessionStart(producer, nonce));
             case Request.Read read ->
                 gate.admit(
                         session,

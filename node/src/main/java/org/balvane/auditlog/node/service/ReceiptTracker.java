@@ -116,7 +116,7 @@ final class ReceiptTracker {
                 return;
             }
             if (waiter.leaves.getFirstSequence() == logEnd.nextSequence()
-                    && !waiter.leaves.start().equals(logEnd)) {
+                    && !waiter.leaves.start().equalsIgnoringNonce(logEnd)) {
                 startLookup(waiter, end - 1, end, checkpoint);
                 return;
             }

@@ -130,7 +130,9 @@ public final class SimulatedProducer {
             random.nextBytes(data);
             entries.add(new Entry(routingKey, Bytes.wrap(data)));
         }
-        Bundle bundle = Bundle.sign(shard.getNewestHeader().origin(), id, signedEnd, entries, key);
+        // An idle producer stands for a process that has just started.
+        ProducerState start = pendingBundles.isEmpty() ? signedEnd.withSessionNonce(loop.getTimeMillis()) : signedEnd;
+        Bundle bundle = Bundle.sign(shard.getNewestHeader().origin(), id, start, entries, key);
         signedEnd = bundle.getEnd();
         pendingBundles.add(new PendingBundle(bundle, loop.getTimeMillis()));
     }

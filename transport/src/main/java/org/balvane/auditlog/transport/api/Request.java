@@ -47,7 +47,8 @@ public sealed interface Request extends Encodable {
             .register(
                     14,
                     FindLeaf.class,
-                    decoder -> new FindLeaf(decoder.readU64(), ProducerId.readFrom(decoder), decoder.readU64()));
+                    decoder -> new FindLeaf(decoder.readU64(), ProducerId.readFrom(decoder), decoder.readU64()))
+            .register(15, GetSessionStart.class, decoder -> new GetSessionStart(ProducerId.readFrom(decoder), decoder.readI64()));
 
     /**
      * The first request of a connection. The node sends each epoch after {@code knownEpoch} as a {@link
@@ -76,6 +77,14 @@ public sealed interface Request extends Encodable {
         @Override
         public void writeTo(Encoder encoder) {
             encoder.write(producer);
+        }
+    }
+
+    /** Like {@link GetProducerState}, but the answer holds {@code nonce} if the shard's ledger version allows one. */
+    record GetSessionStart(ProducerId producer, long nonce) implements Request {
+        @Override
+        public void writeTo(Encoder encoder) {
+            encoder.write(producer).writeI64(nonce);
         }
     }
 
