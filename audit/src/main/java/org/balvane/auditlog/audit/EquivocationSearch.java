@@ -55,6 +55,7 @@ final class EquivocationSearch {
         RetainedHeaders retained = RetainedHeaderFile.read(directory);
         uncommittedHeaders.addAll(retained.proposed());
         uncommittedHeaders.addAll(retained.relayed());
+        uncommittedHeaders.addAll(retained.unverified());
     }
 
     /** Returns verified proofs, at most one per member name, against the members that {@code logged} does not convict. */

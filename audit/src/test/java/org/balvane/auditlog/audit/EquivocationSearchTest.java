@@ -94,7 +94,7 @@ class EquivocationSearchTest {
 
     private void writeRetainedHeaders(SignedHeader... headers) throws Exception {
         writeMinority((store, onDurable) ->
-                store.writeRetainedHeaders(new RetainedHeaders(List.of(headers), List.of()), onDurable));
+                store.writeRetainedHeaders(new RetainedHeaders(List.of(headers), List.of(), List.of()), onDurable));
     }
 
     private void writeMinority(BiConsumer<LogStore, Runnable> write) throws Exception {

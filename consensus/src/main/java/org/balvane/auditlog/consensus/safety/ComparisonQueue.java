@@ -24,8 +24,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class ComparisonQueue {
     private static final Comparator<HeldHeader> ARRIVAL_ORDER = Comparator.comparingLong(held -> held.sequence);
-    private static final Comparator<HeldHeader> LOG_ORDER =
-            Comparator.comparing(HeldHeader::getHeader, HeaderIndex.LOG_ORDER).thenComparing(ARRIVAL_ORDER);
 
     /** What a header waits for. A group that is too large loses its last header in the cause's order. */
     enum Cause {
@@ -46,9 +44,9 @@ final class ComparisonQueue {
 
         private Comparator<HeldHeader> getOrder() {
             return switch (this) {
-                case FUTURE -> LOG_ORDER;
+                case FUTURE -> HeldHeader.LOG_ORDER;
                 case READ -> ARRIVAL_ORDER;
-                case MISSING_BLOCK, OTHER_HEADER -> LOG_ORDER.reversed();
+                case MISSING_BLOCK, OTHER_HEADER -> HeldHeader.LOG_ORDER.reversed();
             };
         }
     }

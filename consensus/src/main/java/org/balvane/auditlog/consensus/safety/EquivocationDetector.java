@@ -38,6 +38,7 @@ public final class EquivocationDetector {
     private final Convictions convictions;
     private final ProposedHeaders proposed = new ProposedHeaders();
     private final ComparisonQueue queue;
+    private final UnverifiedHeaders unverified;
     private final TermIndex terms;
     private final HeaderWriter writer;
     private long nextSequence;
@@ -56,8 +57,9 @@ public final class EquivocationDetector {
         this.convictions = convictions;
         int capacity = context.getCommittee().getMemberCount() * BlockTree.MAX_PROPOSAL_DEPTH;
         queue = new ComparisonQueue(capacity);
+        unverified = new UnverifiedHeaders(capacity);
         terms = new TermIndex(capacity);
-        writer = new HeaderWriter(context, tree, this::streamHeaders, getRepairMillis);
+        writer = new HeaderWriter(context, tree, this::streamHeaders, unverified, getRepairMillis);
         terms.add(tree.getRoot().getHeader(), null);
     }
 
@@ -67,6 +69,7 @@ public final class EquivocationDetector {
         Stream.concat(stored.proposed().stream(), earlyHeaders.stream())
                 .forEach(signed -> retainProposed(context.self, createHeld(signed, true)));
         stored.relayed().forEach(signed -> queue.add(createHeld(signed, false), context.self, Cause.READ));
+        stored.unverified().forEach(signed -> unverified.add(createHeld(signed, false), context.self));
     }
 
     /** Takes an authentic header of an elected leader. */
@@ -87,12 +90,14 @@ public final class EquivocationDetector {
     /** Takes an unverified header of any term. */
     void addRelayedHeader(int sender, SignedHeader signed) {
         BlockHeader header = signed.header();
-        if (header.epoch() > context.getEpoch()
-                || !header.origin().equals(context.getOrigin())
-                || !context.getCommittee().hasMember(header.leader())
-                || convictions.isConvicted(header.leader())
-                || reportConflict(sender, signed)
-                || isSlotOccupied(header)) {
+        if (!header.origin().equals(context.getOrigin()) || !context.getCommittee().hasMember(header.leader())) {
+            return;
+        }
+        if (header.epoch() > context.getEpoch()) {
+            unverified.add(createHeld(signed, false), sender);
+            return;
+        }
+        if (convictions.isConvicted(header.leader()) || reportConflict(sender, signed) || isSlotOccupied(header)) {
             return;
         }
 
@@ -127,6 +132,7 @@ public final class EquivocationDetector {
     }
 
     public void tick() {
+        verifyReachedHeaders();
         writer.tick();
         if (!isReading) {
             startNextRead();
@@ -136,6 +142,20 @@ public final class EquivocationDetector {
     /** Returns the pause after a disk operation. It is capped, because a long operation is a stall and no cost. */
     static long computeDiskPauseMillis(long operationMillis) {
         return Math.min((DISK_TIME_DIVISOR - 1) * (operationMillis + 1), OFFER_INTERVAL_MILLIS);
+    }
+
+    /** Takes one header per member and tick, which bounds the time of the signature checks. */
+    private void verifyReachedHeaders() {
+        for (int count = 0; count < context.getCommittee().getMemberCount(); count++) {
+            UnverifiedHeaders.Entry entry = unverified.pollVerifiable(context.getEpoch());
+            if (entry == null) {
+                return;
+            }
+            // A forgery mutes nobody, because its sender may have been replaced since.
+            if (entry.held().signed.isAuthentic(tree.getRoot().getConfigurations())) {
+                addRelayedHeader(entry.sender(), entry.held().signed);
+            }
+        }
     }
 
     private HeldHeader createHeld(SignedHeader signed, boolean isProposed) {

@@ -17,16 +17,18 @@ final class HeaderWriter {
     private final Context context;
     private final BlockTree tree;
     private final Supplier<Stream<HeldHeader>> streamHeaders;
+    private final UnverifiedHeaders unverified;
     private final LongSupplier getRepairMillis;
     private RetainedHeaders written = RetainedHeaders.EMPTY;
     private long nextPeriodicMillis = Context.NEVER;
     private long earliestWriteMillis = Context.NEVER;
 
     HeaderWriter(
-            Context context, BlockTree tree, Supplier<Stream<HeldHeader>> streamHeaders, LongSupplier getRepairMillis) {
+            Context context, BlockTree tree, Supplier<Stream<HeldHeader>> streamHeaders, UnverifiedHeaders unverified, LongSupplier getRepairMillis) {
         this.context = context;
         this.tree = tree;
         this.streamHeaders = streamHeaders;
+        this.unverified = unverified;
         this.getRepairMillis = getRepairMillis;
     }
 
@@ -44,7 +46,8 @@ final class HeaderWriter {
         boolean isFirstWrite = nextPeriodicMillis == Context.NEVER;
         boolean isDue = isPeriodic;
         List<HeldHeader> headers = streamHeaders.get().toList();
-        for (HeldHeader held : headers) {
+        List<HeldHeader> unverifiedHeaders = unverified.streamHeaders().toList();
+        for (HeldHeader held : Stream.concat(headers.stream(), unverifiedHeaders.stream()).toList()) {
             if (!held.isPersistent && (isFirstWrite || (isPeriodic && held.isAged) || !isInFlight(held))) {
                 held.isPersistent = true;
                 isDue = true;
@@ -55,7 +58,7 @@ final class HeaderWriter {
             nextPeriodicMillis = nowMillis + EquivocationDetector.OFFER_INTERVAL_MILLIS;
         }
         if (isDue) {
-            writeIfChanged(new RetainedHeaders(selectPersistent(headers, true), selectPersistent(headers, false)));
+            writeIfChanged(new RetainedHeaders(selectPersistent(headers, true), selectPersistent(headers, false), selectPersistent(unverifiedHeaders, false)));
         }
     }
 

@@ -1,14 +1,18 @@
 package org.balvane.auditlog.consensus.safety;
 
+import org.balvane.auditlog.format.HeaderIndex;
 import java.util.Comparator;
 import org.balvane.auditlog.format.BlockHeader;
 import org.balvane.auditlog.format.SignedHeader;
 
-/** An authentic header that is not known to be committed, and the progress of its comparison. */
+/** A header that is not known to be committed, and the progress of its comparison. It is authentic outside {@link UnverifiedHeaders}. */
 final class HeldHeader {
     /** By due time, so that a stream of new headers cannot postpone a repeated offer without limit. */
     static final Comparator<HeldHeader> OFFER_ORDER =
             Comparator.<HeldHeader>comparingLong(held -> held.nextOfferMillis).thenComparingLong(held -> held.sequence);
+
+    static final Comparator<HeldHeader> LOG_ORDER =
+            Comparator.comparing(HeldHeader::getHeader, HeaderIndex.LOG_ORDER).thenComparingLong(held -> held.sequence);
 
     final SignedHeader signed;
     final BlockKey key;

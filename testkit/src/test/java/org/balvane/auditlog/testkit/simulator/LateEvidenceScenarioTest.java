@@ -203,6 +203,35 @@ class LateEvidenceScenarioTest {
         assertLiarIsBanned();
     }
 
+    @ParameterizedTest
+    @CsvSource({"false,false", "true,false", "false,true", "true,true"})
+    void headerOfAnEpochThatTheWitnessHasNotReachedConvictsItsSigner(boolean restarts, boolean isFlooded) {
+        scenario.network.isolate(MemberSet.of(witness));
+        int other = scenario.getFollowers(2).without(witness).toArray()[0];
+        scenario.simulation.rotateKeys(MemberSet.of(other));
+        scenario.waitUntil(() -> scenario.shard.getNewestHeader().epoch() == 1);
+        BlockHeader root = scenario.shard.getNewestHeader();
+        BlockHeader first = createUnelectedHeader(root, 1, 999, 1);
+        sendHeader(other, createUnelectedHeader(root, 1, 999, 2));
+
+        Signer wrongKey = scenario.simulation.getConsortium().getSigningKeys(other).getFirst();
+        scenario.shard.getNode(witness).receive(liar, new HeaderOffer(SignedHeader.sign(first, wrongKey)));
+        sendHeader(witness, first);
+        for (int index = 0; isFlooded && index < FLOOD_HEADER_COUNT; index++) {
+            sendHeader(witness, createUnelectedHeader(root, 1 + index % 5, 1000 + index, 1));
+        }
+        if (restarts) {
+            restartNode(witness);
+        }
+        scenario.simulation.rotateKeys(MemberSet.of(other));
+        waitForLongDistance();
+        assertThat(scenario.getStanding(liar).banned()).isFalse();
+
+        scenario.network.heal();
+
+        assertLiarIsBanned();
+    }
+
     @Test
     void twoLateUncommittedHeadersConvictASignerThatSentManyOthers() {
         BlockHeader root = scenario.shard.getNewestHeader();
@@ -352,9 +381,13 @@ class LateEvidenceScenarioTest {
 
     /** Returns the first header of a term that the liar never led. Two with different {@code bootId} conflict. */
     private BlockHeader createUnelectedHeader(BlockHeader base, long term, long bootId) {
+        return createUnelectedHeader(base, 0, term, bootId);
+    }
+
+    private BlockHeader createUnelectedHeader(BlockHeader base, int epoch, long term, long bootId) {
         return new BlockHeader(
                 base.origin(),
-                new Leadership(0, term, liar, bootId, 1),
+                new Leadership(epoch, term, liar, bootId, 1),
                 1,
                 Hash.ZERO,
                 base.payload(),
