@@ -67,10 +67,18 @@ final class VectorsTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"v2/new", "v2/upgraded", "v3/new", "v3/upgraded"})
-    void acceptsLogsOfLaterLedgerVersions(String set) throws IOException {
+    @CsvSource({"v2/new, 23", "v2/upgraded, 23", "v3/new, 27", "v3/upgraded, 27"})
+    void acceptsLogsOfLaterLedgerVersions(String set, int leafCount) throws IOException {
         assertThat(readLog(VECTORS.resolveSibling(set), "data-directory").getLeaves())
-                .hasSize(23);
+                .hasSize(leafCount);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"nonce-before-upgrade", "nonce-of-nine-bytes"})
+    void rejectsAnInvalidSessionNonce(String name) {
+        assertThatThrownBy(() -> readLog(VECTORS.resolveSibling("v3/upgraded"), name))
+                .isInstanceOf(ProofException.class)
+                .hasMessageContaining("does not continue its producer's sequence");
     }
 
     @ParameterizedTest
