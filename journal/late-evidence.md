@@ -69,7 +69,7 @@ What remains cannot be closed in bounded memory, since a signer can sign without
 - A node that is cut off, lacks the blocks, or has not yet read the terms since its restart cannot tell fillers from the header that matters.
 - Neither half of the pair is committed, both arrive late, and the signer has displaced the first.
 
-A crash also loses a header that the node has not voted for: within a tick and a sync, or within a second if its payload seems to be arriving.
+A crash also loses a header that the node has not voted for: within a tick and a sync, or, until [later](#later-epochs-and-a-shorter-crash-window), within a second if its payload seems to be arriving.
 
 ## Offers that a flood postponed
 
@@ -80,3 +80,26 @@ Offers now go to each group in turn, and within a group by due time. `lostOfferI
 `LateEvidenceFuzzTest` sends one of five kinds of conflicting header amid random restarts, snapshots, handovers and key rotations. 120 seeds passed before this change.
 
 Discarding the headers of terms that another member led would not close the remaining limit: a signer can use any skipped term, or any height above the end of its own term.
+
+## Later epochs and a shorter crash window
+
+A node dropped a header of an epoch that it had not reached, because it could not verify it. A signer could so give half of a proof to a lagging node at no risk.
+
+| Option | Outcome |
+|---|---|
+| Queue it with the future headers | Not built: the queue has one header per slot, so a forgery would exclude the real one |
+| Verify it with the current key | Not built: it misses a signer whose key was rotated |
+| A separate set of `256 n` by sender, stored in the header file, and verified at `n` per tick once the epoch is reached | Chosen |
+
+A header whose parent was known and whose payload seemed to be arriving waited for the periodic write, up to a second. Unless the node has voted for it, it now waits one retransmission time:
+100 ms plus two hops. Writes of the header file in the same four seeds, over all 16 nodes:
+
+| Case | Before | Now |
+|---|---|---|
+| `--load 0.5` | 4 | 59 |
+| `--load 0.5 --fault PAUSES` | 8 | 38 |
+| `--load 1.5` | 4 | 20 |
+| `--load 1.5 --variant disk` | 56 | 56 |
+| `--load 0.5 --fault LEADER_CRASHES` | 33 | 173 |
+
+Throughput, p50 and p99 were identical in 19 of the 20 runs. In the other, p50 went from 142 to 139 ms. No window of zero exists, since a crash can precede any sync.

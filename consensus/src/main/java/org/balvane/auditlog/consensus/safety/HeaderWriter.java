@@ -62,22 +62,19 @@ final class HeaderWriter {
         }
     }
 
-    /** Returns whether an honest node has stored the block, or its payload is arriving and its parent is known or may still be repaired. */
+    /** Returns whether an honest node has stored the header, or its payload is arriving and a lost part may still be repaired. */
     private boolean isInFlight(HeldHeader held) {
         PendingBlock block = tree.find(held.key);
         if (block == null || block.invalid) {
             return false;
         }
-        BlockKey parentKey = BlockKey.ofParent(held.getHeader());
-        PendingBlock parent = tree.find(parentKey);
-        boolean isLinked = parent == null ? tree.findState(parentKey) != null : parent.header != null;
         boolean isArriving = block.block != null
                 || block.busy
                 || !block.holders.isEmpty()
                 || held.getHeader().payload().dataChunkCount()
                         > context.getCommittee().getFaultLimit();
         boolean isRecent = context.getTimeMillis() - held.arrivalMillis < getRepairMillis.getAsLong();
-        return block.endorsed || block.durable || (isArriving && (isLinked || isRecent));
+        return block.endorsed || block.durable || block.prepareSignature != null || (isArriving && isRecent);
     }
 
     private static List<SignedHeader> selectPersistent(List<HeldHeader> headers, boolean isProposed) {

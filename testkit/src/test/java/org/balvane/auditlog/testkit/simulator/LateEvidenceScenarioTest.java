@@ -310,6 +310,22 @@ class LateEvidenceScenarioTest {
     }
 
     @Test
+    void headerWithoutAVoteIsWrittenOnceItsChunksAreOverdue() {
+        scenario.network.isolate(MemberSet.of(witness));
+        BlockHeader orphan = forkHeader(scenario.shard.getNewestHeader(), 10);
+        BlockHeader child = createCodedChild(orphan);
+        sendHeader(witness, orphan);
+        sendHeader(witness, child);
+
+        // The retransmission time is a little over two ticks here.
+        scenario.runFor(5 * Context.TICK_MILLIS + scenario.settings.maxSyncMillis);
+
+        assertThat(scenario.shard.getDisk(witness).getRetainedHeaders().proposed())
+                .map(SignedHeader::header)
+                .contains(child);
+    }
+
+    @Test
     void headerSurvivesACrashAtItsEarlyVote() {
         long lastHeight = scenario.shard.getNewestHeader().height() + 10;
         AtomicBoolean hasVoted = new AtomicBoolean();
