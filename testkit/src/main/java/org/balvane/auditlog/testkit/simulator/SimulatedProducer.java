@@ -103,6 +103,10 @@ public final class SimulatedProducer {
                     logged.nextSequence() <= signedEnd.nextSequence()
                             && (end.nextSequence() < logged.nextSequence() || end.equals(logged)),
                     () -> source + " logs entries that producer " + id + " did not sign");
+            if (pendingBundles.isEmpty()) {
+                // An idle producer continues like a process that has just started.
+                signedEnd = state.getSessionStart(id, loop.getTimeMillis());
+            }
             Acknowledgement acknowledgement =
                     new Acknowledgement(id, end, certified, pending.createdMillis(), loop.getTimeMillis());
             newestAcknowledgement = acknowledgement;
@@ -130,9 +134,7 @@ public final class SimulatedProducer {
             random.nextBytes(data);
             entries.add(new Entry(routingKey, Bytes.wrap(data)));
         }
-        // An idle producer stands for a process that has just started.
-        ProducerState start = pendingBundles.isEmpty() ? signedEnd.withSessionNonce(loop.getTimeMillis()) : signedEnd;
-        Bundle bundle = Bundle.sign(shard.getNewestHeader().origin(), id, start, entries, key);
+        Bundle bundle = Bundle.sign(shard.getNewestHeader().origin(), id, signedEnd, entries, key);
         signedEnd = bundle.getEnd();
         pendingBundles.add(new PendingBundle(bundle, loop.getTimeMillis()));
     }
