@@ -1,10 +1,5 @@
 package org.balvane.auditlog.audit;
 
-import org.balvane.auditlog.format.merkle.MerkleFrontier;
-import org.balvane.auditlog.format.LedgerSummary;
-import org.balvane.auditlog.format.Hash;
-import org.balvane.auditlog.format.ProducerState;
-import org.balvane.auditlog.format.Bundle;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -18,6 +13,7 @@ import java.util.stream.IntStream;
 import org.balvane.auditlog.format.Anchor;
 import org.balvane.auditlog.format.Block;
 import org.balvane.auditlog.format.BlockHeader;
+import org.balvane.auditlog.format.Bundle;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.CertifiedCheckpoint;
 import org.balvane.auditlog.format.Checkpoint;
@@ -30,12 +26,15 @@ import org.balvane.auditlog.format.Ed25519;
 import org.balvane.auditlog.format.Entry;
 import org.balvane.auditlog.format.Evidence;
 import org.balvane.auditlog.format.Handover;
+import org.balvane.auditlog.format.Hash;
+import org.balvane.auditlog.format.LedgerSummary;
 import org.balvane.auditlog.format.LedgerUpgrade;
 import org.balvane.auditlog.format.Member;
 import org.balvane.auditlog.format.MemberSet;
 import org.balvane.auditlog.format.MemberSignatures;
 import org.balvane.auditlog.format.Payload;
 import org.balvane.auditlog.format.ProducerId;
+import org.balvane.auditlog.format.ProducerState;
 import org.balvane.auditlog.format.Report;
 import org.balvane.auditlog.format.SignedConfiguration;
 import org.balvane.auditlog.format.SignedHeader;
@@ -45,6 +44,7 @@ import org.balvane.auditlog.format.json.EvidenceFile;
 import org.balvane.auditlog.format.json.GenesisFile;
 import org.balvane.auditlog.format.json.Json;
 import org.balvane.auditlog.format.json.SignedConfigurationJson;
+import org.balvane.auditlog.format.merkle.MerkleFrontier;
 import org.balvane.auditlog.format.receipt.Receipt;
 import org.balvane.auditlog.format.receipt.TlogProof;
 import org.balvane.auditlog.ledger.BlockBuilder;
@@ -138,11 +138,15 @@ final class VectorGenerator {
                 Bundle.sign(
                         chain.getOrigin(),
                         PRODUCER,
-                        new ProducerState(end.nextSequence(), new Hash(hash.word0(), hash.word1(), hash.word2() ^ 1, 7)),
+                        new ProducerState(
+                                end.nextSequence(), new Hash(hash.word0(), hash.word1(), hash.word2() ^ 1, 7)),
                         chain.createEntries(1, 20),
                         chain.getClientKey(PRODUCER.getClientId())));
         for (ProducerId producer : List.of(PRODUCER, new ProducerId(0, 0, 1))) {
-            chain.append(List.of(), List.of(chain.signSessionStart(producer, -1, chain.createEntries(2, 20))), Handover.NONE);
+            chain.append(
+                    List.of(),
+                    List.of(chain.signSessionStart(producer, -1, chain.createEntries(2, 20))),
+                    Handover.NONE);
         }
     }
 
@@ -150,10 +154,19 @@ final class VectorGenerator {
     private void addInvalidBundle(String name, Bundle bundle) throws IOException {
         LedgerSummary parent = chain.getState().getHeader().summary();
         MerkleFrontier tree = bundle.extendTree(chain.getState().getFrontier()).end();
-        addInvalidBlock(name, new Draft(
-                new Payload(List.of(), List.of(bundle)),
-                new LedgerSummary(tree.size(), tree.computeRoot(), parent.stateHash(), parent.timeMillis(), parent.window(), parent.eligible(), parent.banned()),
-                Handover.NONE));
+        addInvalidBlock(
+                name,
+                new Draft(
+                        new Payload(List.of(), List.of(bundle)),
+                        new LedgerSummary(
+                                tree.size(),
+                                tree.computeRoot(),
+                                parent.stateHash(),
+                                parent.timeMillis(),
+                                parent.window(),
+                                parent.eligible(),
+                                parent.banned()),
+                        Handover.NONE));
     }
 
     /** Returns a report in which the leader is farther than the other members. */

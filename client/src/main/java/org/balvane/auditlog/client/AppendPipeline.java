@@ -173,8 +173,8 @@ final class AppendPipeline {
 
     private CompletableFuture<ProducerState> queryState() {
         if (stateQuery == null) {
-            stateQuery =
-                    ProducerStateQuery.fetchSessionStart(shard, producer, link::recordProblem, () -> !isIdle() && !isPreparing);
+            stateQuery = ProducerStateQuery.fetchSessionStart(
+                    shard, producer, link::recordProblem, () -> !isIdle() && !isPreparing);
             shard.handle(
                     stateQuery,
                     state -> {

@@ -22,7 +22,8 @@ final class ProducerStateQuery {
     /** Finds the state from which this process signs, which has a new session nonce. See {@link AgreementQuery#start}. */
     static CompletableFuture<ProducerState> fetchSessionStart(
             ShardContext shard, ProducerId producer, Consumer<Throwable> onProblem, BooleanSupplier isStillNeeded) {
-        return start(shard, producer, new Request.GetSessionStart(producer, RANDOM.nextLong()), onProblem, isStillNeeded);
+        return start(
+                shard, producer, new Request.GetSessionStart(producer, RANDOM.nextLong()), onProblem, isStillNeeded);
     }
 
     static CompletableFuture<ProducerState> fetchEnd(ShardContext shard, ProducerId producer) {
@@ -30,12 +31,15 @@ final class ProducerStateQuery {
     }
 
     private static CompletableFuture<ProducerState> start(
-            ShardContext shard, ProducerId producer, Request request, Consumer<Throwable> onProblem, BooleanSupplier isStillNeeded) {
+            ShardContext shard,
+            ProducerId producer,
+            Request request,
+            Consumer<Throwable> onProblem,
+            BooleanSupplier isStillNeeded) {
         AgreementQuery.Question<ProducerState> question = new AgreementQuery.Question<>(
                 "the state of producer " + producer,
-                connection -> connection
-                        .call(request, Response.ProducerEnd.class)
-                        .thenApply(Response.ProducerEnd::state));
+                connection ->
+                        connection.call(request, Response.ProducerEnd.class).thenApply(Response.ProducerEnd::state));
         return AgreementQuery.start(shard, question, onProblem, isStillNeeded);
     }
 }

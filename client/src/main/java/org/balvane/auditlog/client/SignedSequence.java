@@ -191,7 +191,8 @@ final class SignedSequence {
         ProducerState ownEnd = findStateAfter(sequence);
         if (!proof.leaf().producer().equals(producer)
                 || ownEnd == null
-                || ownEnd.equalsIgnoringNonce(new ProducerState(sequence + 1, proof.leaf().computeHash()))) {
+                || ownEnd.equalsIgnoringNonce(
+                        new ProducerState(sequence + 1, proof.leaf().computeHash()))) {
             throw new VerificationException(
                     "the leaf at index " + proof.index() + " does not conflict with producer " + producer);
         }

@@ -17,7 +17,6 @@ import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.Encoder;
 import org.balvane.auditlog.format.Hash;
 import org.balvane.auditlog.format.Limits;
-import org.balvane.auditlog.format.json.AtomicFiles;
 import org.jspecify.annotations.Nullable;
 
 /** The exclusive use of one stream number among the processes that share a state directory. */

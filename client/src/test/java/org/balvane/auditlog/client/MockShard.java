@@ -281,7 +281,7 @@ final class MockShard implements AutoCloseable {
                     .toList();
         }
         ProducerState logEnd = getProducerState(bundle.getProducer());
-Bundle unsaved = bundle.getStart().equalsIgnoringNonce(logEnd) ? bundle : bundle.findContinuation(logEnd);
+        Bundle unsaved = bundle.getStart().equalsIgnoringNonce(logEnd) ? bundle : bundle.findContinuation(logEnd);
         if (unsaved != null) {
             addEntries(bundle.getProducer(), unsaved.getStart(), unsaved.getEntries());
         }

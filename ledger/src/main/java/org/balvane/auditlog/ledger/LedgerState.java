@@ -141,7 +141,9 @@ public final class LedgerState {
     /** Returns the part of {@code bundle} that continues its producer's sequence, or null for a duplicate, a gap or a conflict. */
     public @Nullable Bundle findContinuation(Bundle bundle) {
         ProducerState end = getProducerState(bundle.getProducer());
-        return ClientRegistry.isValidStart(bundle.getStart(), end, getVersion()) ? bundle : bundle.findContinuation(end);
+        return ClientRegistry.isValidStart(bundle.getStart(), end, getVersion())
+                ? bundle
+                : bundle.findContinuation(end);
     }
 
     /** Returns the client's key, or null if it is unregistered, revoked, or certified by a retired admin key. */

@@ -1,8 +1,5 @@
 package org.balvane.auditlog.ledger;
 
-import org.balvane.auditlog.format.Handover;
-import org.balvane.auditlog.format.ProducerId;
-import org.balvane.auditlog.format.Bundle;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -10,12 +7,15 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.balvane.auditlog.format.Block;
+import org.balvane.auditlog.format.Bundle;
 import org.balvane.auditlog.format.Configuration;
 import org.balvane.auditlog.format.ConfigurationChain;
+import org.balvane.auditlog.format.Handover;
 import org.balvane.auditlog.format.LedgerUpgrade;
 import org.balvane.auditlog.format.LedgerVersion;
 import org.balvane.auditlog.format.MemberSet;
 import org.balvane.auditlog.format.MemberSignatures;
+import org.balvane.auditlog.format.ProducerId;
 import org.balvane.auditlog.format.Signature;
 import org.balvane.auditlog.format.TestCluster;
 import org.balvane.auditlog.format.VerificationException;
@@ -80,7 +80,8 @@ final class LedgerVersionTest {
     private void assertAdmission(Bundle bundle, boolean isAdmitted) {
         LedgerState state = chain.getState();
         assertThat(state.findContinuation(bundle) != null).isEqualTo(isAdmitted);
-        assertThat(new BlockBuilder(state, state.getHeader().leadership()).tryAdd(bundle)).isEqualTo(isAdmitted);
+        assertThat(new BlockBuilder(state, state.getHeader().leadership()).tryAdd(bundle))
+                .isEqualTo(isAdmitted);
     }
 
     @Test

@@ -219,7 +219,12 @@ public final class TestChain {
 
     /** Like {@link #signBundle}, with a session nonce whatever the ledger version. */
     public Bundle signSessionStart(ProducerId producer, long nonce, List<Entry> entries) {
-        return Bundle.sign(getOrigin(), producer, getState().getProducerState(producer).withSessionNonce(nonce), entries, getClientKey(producer.getClientId()));
+        return Bundle.sign(
+                getOrigin(),
+                producer,
+                getState().getProducerState(producer).withSessionNonce(nonce),
+                entries,
+                getClientKey(producer.getClientId()));
     }
 
     /** Returns two headers of the newest epoch that {@code member} signed for one height. */

@@ -11,17 +11,14 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.stream.IntStream;
 import org.balvane.auditlog.client.AuditLogClient;
 import org.balvane.auditlog.client.ProducerStream;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.Entry;
 import org.balvane.auditlog.format.Limits;
-import org.balvane.auditlog.format.json.Toml;
 import org.balvane.auditlog.launcher.ClusterGenerator;
 import org.balvane.auditlog.launcher.LaunchHooks;
 import org.balvane.auditlog.launcher.LocalCluster;
@@ -391,7 +388,8 @@ final class ClientCommandsIT {
             client.append(new Entry(Bytes.fromUtf8("k"), Bytes.fromUtf8("b"))).get();
         }
 
-        Auditlog.run(createPlaintextArguments(receiptsFile, writeInput("a\nb\nb\n"))).expectExitCode(0);
+        Auditlog.run(createPlaintextArguments(receiptsFile, writeInput("a\nb\nb\n")))
+                .expectExitCode(0);
         assertThat(readLog()).containsExactly("a", "b", "b", "b");
         assertThat(receiptsFile).content().hasLineCount(3).doesNotContain("\"index\":2,");
     }

@@ -134,7 +134,8 @@ final class LateEvidenceIT {
         };
         try (LogStore store = LogStore.open(
                 dataDirectory, headers[0].header().origin(), 3, LogStore.DEFAULT_SEGMENT_BYTES, listener)) {
-            store.writeRetainedHeaders(new RetainedHeaders(List.of(headers), List.of(), List.of()), () -> durable.complete(true));
+            store.writeRetainedHeaders(
+                    new RetainedHeaders(List.of(headers), List.of(), List.of()), () -> durable.complete(true));
             durable.get(1, TimeUnit.MINUTES);
         }
     }

@@ -208,7 +208,8 @@ final class StoredHistoryIT {
         byte[] data = new byte[1000];
         new Random(SEED).nextBytes(data);
         try (ProducerStream stream = client.lockStream(receipts.getFirst().leaf().producer().stream())) {
-            SavedEntry saved = stream.openProducer(0, new ProducerState(0, receipts.getFirst().leaf().previousLeafHash()))
+            SavedEntry saved = stream.openProducer(
+                            0, new ProducerState(0, receipts.getFirst().leaf().previousLeafHash()))
                     .append(0, new Entry(Bytes.EMPTY, Bytes.wrap(data)))
                     .get(1, TimeUnit.MINUTES);
             assertThat(saved.getReceipt().index()).isZero();

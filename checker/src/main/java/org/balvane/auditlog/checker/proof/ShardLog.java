@@ -260,7 +260,8 @@ public final class ShardLog {
         // From ledger version 3, the last 8 bytes may be a session nonce.
         int linkLength = ledgerVersion >= 3 ? Hashes.LENGTH - Long.BYTES : Hashes.LENGTH;
         ProofException.requireTrue(
-                firstSequence == tail.nextSequence && Arrays.equals(previousLeafHash, 0, linkLength, tail.leafHash, 0, linkLength),
+                firstSequence == tail.nextSequence
+                        && Arrays.equals(previousLeafHash, 0, linkLength, tail.leafHash, 0, linkLength),
                 "a bundle does not continue its producer's sequence");
         tail.leafHash = previousLeafHash;
         int entryCount = input.readU32();

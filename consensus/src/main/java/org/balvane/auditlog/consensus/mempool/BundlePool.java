@@ -22,7 +22,6 @@ import org.balvane.auditlog.format.Bundle;
 import org.balvane.auditlog.format.ClientCertificate;
 import org.balvane.auditlog.format.Limits;
 import org.balvane.auditlog.format.ProducerId;
-import org.balvane.auditlog.format.ProducerState;
 import org.balvane.auditlog.ledger.LedgerState;
 import org.jspecify.annotations.Nullable;
 
@@ -317,7 +316,8 @@ public final class BundlePool {
     private boolean isContinuation(int sender, Bundle bundle, LedgerState tip) {
         Producer producer = producers.get(bundle.getProducer());
         ProducerQueue queue = producer == null ? null : producer.queues.get(sender);
-        List<Bundle> run = queue == null ? List.of() : queue.findRun(tip, bundle.getProducer(), Forwarder.OTHER_MEMBER_BYTES);
+        List<Bundle> run =
+                queue == null ? List.of() : queue.findRun(tip, bundle.getProducer(), Forwarder.OTHER_MEMBER_BYTES);
         return tip.findContinuation(bundle) != null
                 || (!run.isEmpty() && bundle.findContinuation(run.getLast().getEnd()) != null);
     }

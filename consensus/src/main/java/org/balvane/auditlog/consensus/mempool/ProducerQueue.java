@@ -1,8 +1,5 @@
 package org.balvane.auditlog.consensus.mempool;
 
-import org.balvane.auditlog.format.ProducerId;
-import org.balvane.auditlog.ledger.LedgerState;
-import java.util.function.Function;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -10,11 +7,14 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.balvane.auditlog.consensus.runtime.Context;
 import org.balvane.auditlog.format.Bundle;
 import org.balvane.auditlog.format.ClientCertificate;
 import org.balvane.auditlog.format.Limits;
+import org.balvane.auditlog.format.ProducerId;
 import org.balvane.auditlog.format.ProducerState;
+import org.balvane.auditlog.ledger.LedgerState;
 import org.jspecify.annotations.Nullable;
 
 /** One producer's waiting bundles. They may overlap, conflict or leave gaps, since retries are re-bundled and reordered. */

@@ -90,7 +90,8 @@ public final class EquivocationDetector {
     /** Takes an unverified header of any term. */
     void addRelayedHeader(int sender, SignedHeader signed) {
         BlockHeader header = signed.header();
-        if (!header.origin().equals(context.getOrigin()) || !context.getCommittee().hasMember(header.leader())) {
+        if (!header.origin().equals(context.getOrigin())
+                || !context.getCommittee().hasMember(header.leader())) {
             return;
         }
         if (header.epoch() > context.getEpoch()) {

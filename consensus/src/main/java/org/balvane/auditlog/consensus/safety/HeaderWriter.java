@@ -24,7 +24,11 @@ final class HeaderWriter {
     private long earliestWriteMillis = Context.NEVER;
 
     HeaderWriter(
-            Context context, BlockTree tree, Supplier<Stream<HeldHeader>> streamHeaders, UnverifiedHeaders unverified, LongSupplier getRepairMillis) {
+            Context context,
+            BlockTree tree,
+            Supplier<Stream<HeldHeader>> streamHeaders,
+            UnverifiedHeaders unverified,
+            LongSupplier getRepairMillis) {
         this.context = context;
         this.tree = tree;
         this.streamHeaders = streamHeaders;
@@ -47,7 +51,8 @@ final class HeaderWriter {
         boolean isDue = isPeriodic;
         List<HeldHeader> headers = streamHeaders.get().toList();
         List<HeldHeader> unverifiedHeaders = unverified.streamHeaders().toList();
-        for (HeldHeader held : Stream.concat(headers.stream(), unverifiedHeaders.stream()).toList()) {
+        for (HeldHeader held :
+                Stream.concat(headers.stream(), unverifiedHeaders.stream()).toList()) {
             if (!held.isPersistent && (isFirstWrite || (isPeriodic && held.isAged) || !isInFlight(held))) {
                 held.isPersistent = true;
                 isDue = true;
@@ -58,7 +63,10 @@ final class HeaderWriter {
             nextPeriodicMillis = nowMillis + EquivocationDetector.OFFER_INTERVAL_MILLIS;
         }
         if (isDue) {
-            writeIfChanged(new RetainedHeaders(selectPersistent(headers, true), selectPersistent(headers, false), selectPersistent(unverifiedHeaders, false)));
+            writeIfChanged(new RetainedHeaders(
+                    selectPersistent(headers, true),
+                    selectPersistent(headers, false),
+                    selectPersistent(unverifiedHeaders, false)));
         }
     }
 

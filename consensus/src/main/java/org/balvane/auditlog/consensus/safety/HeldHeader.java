@@ -1,8 +1,8 @@
 package org.balvane.auditlog.consensus.safety;
 
-import org.balvane.auditlog.format.HeaderIndex;
 import java.util.Comparator;
 import org.balvane.auditlog.format.BlockHeader;
+import org.balvane.auditlog.format.HeaderIndex;
 import org.balvane.auditlog.format.SignedHeader;
 
 /** A header that is not known to be committed, and the progress of its comparison. It is authentic outside {@link UnverifiedHeaders}. */

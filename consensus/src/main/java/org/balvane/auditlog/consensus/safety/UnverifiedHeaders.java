@@ -33,7 +33,9 @@ final class UnverifiedHeaders {
         if (!headers.add(held.signed)) {
             return;
         }
-        groupsBySender.computeIfAbsent(sender, _ -> new TreeSet<>(HeldHeader.LOG_ORDER)).add(held);
+        groupsBySender
+                .computeIfAbsent(sender, _ -> new TreeSet<>(HeldHeader.LOG_ORDER))
+                .add(held);
         if (headers.size() > capacity) {
             Map.Entry<Integer, NavigableSet<HeldHeader>> largest = groupsBySender.entrySet().stream()
                     .max(Comparator.comparingInt(group -> group.getValue().size()))

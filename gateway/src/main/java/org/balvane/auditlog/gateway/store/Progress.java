@@ -23,11 +23,7 @@ record Progress(Position next, ProducerId producer, ProducerState state) impleme
     }
 
     private static Bytes encodeKey(String name, int spool, int shard) {
-        return new Encoder(16)
-                .writeString(name)
-                .writeU8(spool)
-                .writeU16(shard)
-                .toBytes();
+        return new Encoder(16).writeString(name).writeU8(spool).writeU16(shard).toBytes();
     }
 
     static Progress readFrom(Decoder decoder) {

@@ -133,7 +133,8 @@ final class ShardQueue {
         if (stored != null) {
             return Decoder.decode(stored, Position::readFrom).number();
         }
-        database.write(batch -> batch.put(Table.DEFAULT, key, getPosition(assignedEnd).encode()));
+        database.write(
+                batch -> batch.put(Table.DEFAULT, key, getPosition(assignedEnd).encode()));
         return assignedEnd;
     }
 
@@ -359,8 +360,9 @@ final class ShardQueue {
             }
             encoded = database.get(Table.SPOOL, position.encode());
             Entry entry = Decoder.decode(encoded, Entry::readFrom);
-            if (!entry.key().equals(leaf.key()) || !Hash.compute(entry.data()).equals(leaf.entryHash())
- || !Objects.requireNonNull(progress).state().lastLeafHash().equals(leaf.previousLeafHash())) {
+            if (!entry.key().equals(leaf.key())
+                    || !Hash.compute(entry.data()).equals(leaf.entryHash())
+                    || !Objects.requireNonNull(progress).state().lastLeafHash().equals(leaf.previousLeafHash())) {
                 return false;
             }
             recordSent(encoded.length());
@@ -379,7 +381,8 @@ final class ShardQueue {
         synchronized (this) {
             if (progress == null
                     ? state.nextSequence() > 0
-                    : progress.producer().equals(stream.getId()) && !progress.state().equalsIgnoringNonce(state)) {
+                    : progress.producer().equals(stream.getId())
+                            && !progress.state().equalsIgnoringNonce(state)) {
                 discontinuity.complete(null);
             }
             start = new Progress(getPosition(savedEnd), stream.getId(), state);

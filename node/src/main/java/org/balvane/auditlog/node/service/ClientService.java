@@ -1,7 +1,5 @@
 package org.balvane.auditlog.node.service;
 
-import org.balvane.auditlog.format.ProducerState;
-import java.util.function.Supplier;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -12,6 +10,7 @@ import java.util.Set;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.balvane.auditlog.format.Block;
 import org.balvane.auditlog.format.Bundle;
 import org.balvane.auditlog.format.Bytes;
@@ -21,6 +20,7 @@ import org.balvane.auditlog.format.ClientRevocation;
 import org.balvane.auditlog.format.Evidence;
 import org.balvane.auditlog.format.FormatException;
 import org.balvane.auditlog.format.ProducerId;
+import org.balvane.auditlog.format.ProducerState;
 import org.balvane.auditlog.node.service.ReceiptTracker.LoggedBundle;
 import org.balvane.auditlog.storage.HistoryUnavailableException;
 import org.balvane.auditlog.storage.LogHistory;
@@ -158,7 +158,12 @@ public final class ClientService implements Acceptor, AutoCloseable {
     }
 
     private void serveProducerEnd(ClientSession session, long requestId, Supplier<ProducerState> stateSupplier) {
-        gate.admit(session, requestId, new Freshness(0, true), 0, _ -> session.respond(requestId, new Response.ProducerEnd(stateSupplier.get())));
+        gate.admit(
+                session,
+                requestId,
+                new Freshness(0, true),
+                0,
+                _ -> session.respond(requestId, new Response.ProducerEnd(stateSupplier.get())));
     }
 
     private void handleRequest(ClientSession session, long requestId, Request request) {

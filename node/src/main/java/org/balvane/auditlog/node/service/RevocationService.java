@@ -49,7 +49,7 @@ final class RevocationService {
         if (request instanceof Request.WatchConfigurations
                 || request instanceof Request.GetStatus
                 || request instanceof Request.GetProducerState
- || request instanceof Request.GetSessionStart
+                || request instanceof Request.GetSessionStart
                 || request instanceof Request.SubmitRevocation) {
             return;
         }

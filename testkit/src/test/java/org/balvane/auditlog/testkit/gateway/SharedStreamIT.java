@@ -11,14 +11,14 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import org.balvane.auditlog.launcher.LaunchHooks;
-import org.balvane.auditlog.launcher.LocalCluster;
 import org.balvane.auditlog.client.AuditLogClient;
 import org.balvane.auditlog.client.ProducerStream;
 import org.balvane.auditlog.client.SavedEntry;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.Entry;
 import org.balvane.auditlog.format.json.Toml;
+import org.balvane.auditlog.launcher.LaunchHooks;
+import org.balvane.auditlog.launcher.LocalCluster;
 import org.balvane.auditlog.testkit.Auditlog;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -137,11 +137,20 @@ final class SharedStreamIT {
     }
 
     private static void saveEntry(GatewayProcess gateway, String idempotencyKey) throws Exception {
-        waitUntil(idempotencyKey + " is saved", () -> postEntry(gateway, idempotencyKey).statusCode() == 200);
+        waitUntil(
+                idempotencyKey + " is saved",
+                () -> postEntry(gateway, idempotencyKey).statusCode() == 200);
     }
 
     private static HttpResponse<String> postEntry(GatewayProcess gateway, String idempotencyKey) throws Exception {
         return gateway.post(
-                "/v1/batches", "login", "Content-Type", "text/plain", "Routing-Key", KEY, "Idempotency-Key", idempotencyKey);
+                "/v1/batches",
+                "login",
+                "Content-Type",
+                "text/plain",
+                "Routing-Key",
+                KEY,
+                "Idempotency-Key",
+                idempotencyKey);
     }
 }

@@ -214,7 +214,8 @@ class LateEvidenceScenarioTest {
         BlockHeader first = createUnelectedHeader(root, 1, 999, 1);
         sendHeader(other, createUnelectedHeader(root, 1, 999, 2));
 
-        Signer wrongKey = scenario.simulation.getConsortium().getSigningKeys(other).getFirst();
+        Signer wrongKey =
+                scenario.simulation.getConsortium().getSigningKeys(other).getFirst();
         scenario.shard.getNode(witness).receive(liar, new HeaderOffer(SignedHeader.sign(first, wrongKey)));
         sendHeader(witness, first);
         for (int index = 0; isFlooded && index < FLOOD_HEADER_COUNT; index++) {

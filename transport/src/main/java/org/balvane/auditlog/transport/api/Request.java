@@ -48,7 +48,10 @@ public sealed interface Request extends Encodable {
                     14,
                     FindLeaf.class,
                     decoder -> new FindLeaf(decoder.readU64(), ProducerId.readFrom(decoder), decoder.readU64()))
-            .register(15, GetSessionStart.class, decoder -> new GetSessionStart(ProducerId.readFrom(decoder), decoder.readI64()));
+            .register(
+                    15,
+                    GetSessionStart.class,
+                    decoder -> new GetSessionStart(ProducerId.readFrom(decoder), decoder.readI64()));
 
     /**
      * The first request of a connection. The node sends each epoch after {@code knownEpoch} as a {@link

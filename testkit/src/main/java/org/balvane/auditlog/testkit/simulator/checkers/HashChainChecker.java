@@ -73,7 +73,9 @@ final class HashChainChecker extends Checker {
                 () -> node + " logs a block at height " + header.height() + " with a wrong parent or payload");
         for (Bundle bundle : stored.payload().bundles()) {
             require(
-                    bundle.getStart().equalsIgnoringNonce(producerStates.getOrDefault(bundle.getProducer(), ProducerState.INITIAL)),
+                    bundle.getStart()
+                            .equalsIgnoringNonce(
+                                    producerStates.getOrDefault(bundle.getProducer(), ProducerState.INITIAL)),
                     () -> node + " logs " + bundle + ", which does not continue its sequence");
             producerStates.put(bundle.getProducer(), bundle.getEnd());
             frontier = frontier.append(bundle.getLeafHashes());
