@@ -1,5 +1,6 @@
 package org.balvane.auditlog.consensus.safety;
 
+import java.util.Objects;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -64,7 +65,7 @@ final class UnverifiedHeaders {
     /** Also ends the turn of the entry's sender. */
     private void remove(Entry entry) {
         headers.remove(entry.held.signed);
-        NavigableSet<HeldHeader> group = groupsBySender.remove(entry.sender);
+        NavigableSet<HeldHeader> group = Objects.requireNonNull(groupsBySender.remove(entry.sender));
         group.remove(entry.held);
         if (!group.isEmpty()) {
             groupsBySender.putLast(entry.sender, group);
