@@ -1,11 +1,11 @@
 package org.balvane.auditlog.consensus.safety;
 
-import java.util.Objects;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.NavigableSet;
+import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.TreeSet;
