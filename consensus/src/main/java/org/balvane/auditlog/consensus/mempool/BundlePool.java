@@ -54,7 +54,6 @@ public final class BundlePool {
     private static final class Producer {
         final Map<Integer, ProducerQueue> queues = new TreeMap<>();
         long waitingSinceMillis;
-        long gapRequestedMillis = Context.NEVER;
 
         Producer(long nowMillis) {
             waitingSinceMillis = nowMillis;
@@ -195,9 +194,9 @@ public final class BundlePool {
                 long waitedMillis = now - first.queuedMillis;
                 if (first.bundle.getFirstSequence() > nextSequence
                         && waitedMillis >= GAP_MILLIS
-                        && now - producer.gapRequestedMillis
+                        && now - queue.gapRequestedMillis
                                 >= Math.max(estimator.getRoundTripMillis(sender) + GAP_MILLIS, waitedMillis / 2)) {
-                    producer.gapRequestedMillis = now;
+                    queue.gapRequestedMillis = now;
                     context.send(sender, new ForwardRequest(id, nextSequence, first.bundle.getFirstSequence()));
                 }
             });

@@ -36,6 +36,9 @@ final class ProducerQueue {
     /** At a home node: the end of the bundles that it has escalated. */
     ProducerState escalatedEnd = ProducerState.INITIAL;
 
+    /** At the leader: when it last asked this queue's sender to fill a gap. Another sender's gap may be forged. */
+    long gapRequestedMillis = Context.NEVER;
+
     private final NavigableMap<Long, QueuedBundle> bundlesByEnd = new TreeMap<>();
     private final Consumer<QueuedBundle> onRemove;
 
