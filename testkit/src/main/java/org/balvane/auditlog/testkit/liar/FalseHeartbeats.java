@@ -29,7 +29,7 @@ final class FalseHeartbeats implements Behavior {
     private final Kind kind;
 
     /** A mutable copy of a heartbeat that has an echo. */
-    private static final class Fields {
+    static final class Fields {
         final Heartbeat.Echo echo;
         long bootId;
         long sentMillis;
