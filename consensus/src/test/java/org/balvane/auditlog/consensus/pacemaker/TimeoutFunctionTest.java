@@ -23,6 +23,7 @@ class TimeoutFunctionTest {
         // Candidates that are skipped at once waste nothing.
         "ELECTION, 30, 0, 13, 300, 14, 810",
         // After f + 1 failures the slack doubles with each further one, up to a limit.
+        "ELECTION, 30, 0, 14, 9000, 14, 210",
         "ELECTION, 30, 0, 15, 9000, 14, 450",
         "ELECTION, 30, 0, 17, 9000, 14, 1530",
         "ELECTION, 30, 0, 1000, 9000, 14, 2590",

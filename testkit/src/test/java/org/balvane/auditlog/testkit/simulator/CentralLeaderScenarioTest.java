@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import org.balvane.auditlog.format.Handover;
 import org.balvane.auditlog.format.MemberSet;
 import org.balvane.auditlog.testkit.liar.Lie;
@@ -89,12 +91,39 @@ class CentralLeaderScenarioTest {
     void fourteenLiarsGetAtMostOneHandoverFromACentralLeaderThatIsNotSettled() {
         Scenario scenario = Scenario.startWithLiars(45, 2);
         int leader = scenario.shard.getLeader();
-        scenario.shard.setLies(Set.of(Lie.FALSE_REPORTS, Lie.FALSE_SUSPICIONS));
+        scenario.shard.setLies(Set.of(Lie.FALSE_REPORTS, Lie.FALSE_SUSPICIONS, Lie.CONFLICTING_ESCALATIONS));
+        scenario.network.cut(MemberSet.of(leader), scenario.getFollowers(1));
 
         scenario.assertNoElectionFor(40_000);
 
         assertThat(scenario.shard.getNewestHeader().summary().eligible()).isEqualTo(MemberSet.ofAll(45));
         assertThat(scenario.getStanding(leader).strikes()).isZero();
+    }
+
+    /** Each liar hands over as soon as it leads, which causes the most changes of leader. */
+    @Test
+    void membersWithForgedTimestampsGetOneCentralHandoverEach() {
+        Settings settings = createSettings(10);
+        settings.liars = Scenario.findCandidates(settings, 4, settings.getFaultLimit());
+        Scenario scenario = new Scenario(settings);
+        scenario.shard.setLies(Set.of(Lie.PRETEND_CENTRAL, Lie.FALSE_REPORTS));
+        Map<Long, Integer> successorsByTerm = new TreeMap<>();
+        scenario.simulation.getLoop().repeat(10, () -> {
+            if (scenario.shard.getNewestHeader().handover() == Handover.REMOTE) {
+                successorsByTerm.put(
+                        scenario.getTerm(), scenario.shard.getNextCandidates(1).toArray()[0]);
+            }
+            settings.liars.forEach(
+                    liar -> scenario.shard.getNode(liar).getReplica().requestHandover(Handover.OPERATOR));
+        });
+
+        scenario.runFor(600_000);
+
+        assertThat(successorsByTerm.values())
+                .filteredOn(settings.liars::contains)
+                .containsExactlyInAnyOrderElementsOf(settings.liars);
+        assertThat(settings.liars.contains(scenario.shard.getLeader())).isFalse();
+        scenario.assertStableFor(600_000);
     }
 
     @Test

@@ -227,6 +227,8 @@ class RegressionTest {
     @Test
     void deposedLiarLeavesNoStretchedTimeoutsToItsAccomplices() {
         Scenario scenario = Scenario.startWithLiars(45, 1);
+        List<Long> latenciesMillis =
+                Scenario.recordLatencies(scenario.shard.getWorkload().getProducers());
         scenario.shard.setLies(Set.of(Lie.INFLATE_TIMEOUTS));
         // The first liar leads for as long as it can.
         int follower = scenario.getFollower();
@@ -237,6 +239,9 @@ class RegressionTest {
         long outageMillis = scenario.waitUntil(() -> !scenario.settings.liars.contains(scenario.shard.getLeader()));
         Scenario.printMeasurement("14 liars in a row, the first inflates timeouts, ms", outageMillis);
         assertThat(outageMillis).isLessThan(10_000);
+        // Unlike outageMillis, the latencies include the timeout that deposed the first liar.
+        scenario.waitForReceipt();
+        assertThat(latenciesMillis).allMatch(latencyMillis -> latencyMillis < 10_000);
     }
 
     @Test

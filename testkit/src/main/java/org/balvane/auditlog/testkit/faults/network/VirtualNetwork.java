@@ -188,7 +188,8 @@ public final class VirtualNetwork {
         return port.index > memberCount ? ports.get(current.member()) : port;
     }
 
-    private static String getName(int member) {
+    /** Returns the name of the namespace of {@code member}, and of its device. */
+    public static String getName(int member) {
         return "member-" + member;
     }
 

@@ -4,8 +4,9 @@ import java.io.IOException;
 import java.util.List;
 import java.util.stream.Collectors;
 import org.balvane.auditlog.checker.history.FaultKind;
+import org.balvane.auditlog.testkit.faults.network.VirtualNetwork;
 
-/** Partitions one member's host from its peers with nftables. */
+/** Drops or limits the packets between one member's host and its peers. */
 final class Firewall {
     private final MemberHost host;
     private final List<String> hostNames;
@@ -17,6 +18,13 @@ final class Firewall {
         this.host = host;
         this.hostNames = hostNames;
         this.faults = faults;
+    }
+
+    /** Limits the host's uplink to {@code megabits} a second, unless that is empty. A limit excuses no promise, so it is not recorded. */
+    void limitRate(String megabits) throws IOException, InterruptedException {
+        String queue = megabits.isEmpty() ? "pfifo" : "tbf rate " + megabits + "mbit burst 64k latency 70ms";
+        String command = "tc qdisc replace dev " + VirtualNetwork.getName(host.member()) + " root " + queue;
+        Programs.runProgram(host.getCommandPrefix(), (Object[]) command.split(" ", -1));
     }
 
     /** Replaces the set of blocked peers. */

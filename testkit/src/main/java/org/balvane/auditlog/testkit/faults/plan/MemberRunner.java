@@ -125,6 +125,7 @@ public final class MemberRunner {
                         .boxed()
                         .toList());
             case HEAL -> firewall.blockPeers(List.of());
+            case LIMIT_LINK -> firewall.limitRate(step.argument());
             case BACK_UP -> {
                 boolean wasPaused = faults.isActive(FaultKind.PAUSED);
                 setPaused(true);

@@ -29,6 +29,8 @@ public record Step(double seconds, Action action, String members, String argumen
         /** Drops all packets between the named members and the others, or only those in the argument. */
         PARTITION,
         HEAL,
+        /** Limits what the members send to the argument's Mbit/s, or lifts the limit. Only a run on one machine can use it. */
+        LIMIT_LINK,
         BACK_UP,
         /** Kills, and puts back the newest backup. */
         RESTORE,

@@ -89,6 +89,7 @@ public final class Workload {
             startTask(() -> workload.readers.followLog(shard));
         }
         startTask(() -> workload.requestHandovers(memberDirectory.resolve("operator.toml")));
+        startTask(workload::logHedges);
         startTask(() -> workload.readers.probeNodes(true));
         startTask(() -> workload.readers.probeNodes(false));
         startTask(() -> workload.appendEntries(
@@ -113,6 +114,17 @@ public final class Workload {
                 operator.requestHandover(0);
             } catch (IOException e) {
                 System.err.println("no handover: " + e);
+            }
+        }
+    }
+
+    private void logHedges() throws InterruptedException {
+        long loggedCount = 0;
+        while (true) {
+            Thread.sleep(Duration.ofSeconds(1));
+            if (client.getHedgeCount() > loggedCount) {
+                loggedCount = client.getHedgeCount();
+                System.err.println(System.currentTimeMillis() + " hedge count: " + loggedCount);
             }
         }
     }
