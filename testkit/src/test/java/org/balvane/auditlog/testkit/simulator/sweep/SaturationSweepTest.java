@@ -10,6 +10,8 @@ final class SaturationSweepTest {
     @ParameterizedTest
     @CsvSource(textBlock = """
             # variant, members, link, rtt, loss, queue, load, skew
+            NARROW,     4,    25,   1, 0,   20, 4,   0
+            NARROW,     4,    50, 300, 5,  250, 1.5, 1
             NARROW,     4, 10000,  20, 0,   50, 0.1, 1
             NARROW,     7,    50,  70, 2,   50, 0.9, 1
             NARROW,     7,    50,  70, 2, 1000, 2,   2
@@ -47,9 +49,7 @@ final class SaturationSweepTest {
     @ParameterizedTest
     @CsvSource(textBlock = """
             # link, rtt, loss, queue, load, skew, seed
-            25,   1, 0,  20, 4,   0, 1
             25,   1, 0,  20, 4,   0, 3
-            50, 300, 5, 250, 1.5, 1, 1
             50, 300, 5, 250, 1.5, 1, 2
             50, 300, 5, 250, 1.5, 1, 3
             """)
