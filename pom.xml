@@ -18,6 +18,7 @@
     <module>gateway</module>
     <module>audit</module>
     <module>launcher</module>
+    <module>history</module>
     <module>loadgen</module>
     <module>cli</module>
     <module>checker</module>

@@ -10,6 +10,11 @@
 
   <dependencies>
     <dependency>
+      <groupId>org.balvane.auditlog</groupId>
+      <artifactId>auditlog-history</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
       <groupId>org.bouncycastle</groupId>
       <artifactId>bcprov-jdk18on</artifactId>
       <version>${bouncycastle.version}</version>

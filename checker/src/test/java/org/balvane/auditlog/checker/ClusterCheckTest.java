@@ -9,13 +9,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
-import org.balvane.auditlog.checker.history.Event;
-import org.balvane.auditlog.checker.history.FaultKind;
 import org.balvane.auditlog.checker.verdict.ClusterCheck;
 import org.balvane.auditlog.checker.verdict.Findings;
 import org.balvane.auditlog.checker.verdict.MemberReport;
 import org.balvane.auditlog.checker.verdict.Operation;
 import org.balvane.auditlog.checker.verdict.Promise;
+import org.balvane.auditlog.history.Event;
+import org.balvane.auditlog.history.FaultKind;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -40,7 +40,7 @@ final class ClusterCheckTest {
             addFault(member, FaultKind.CLIENT_DOWN, List.of(), END_MILLIS, 2 * END_MILLIS);
             addFault(member, FaultKind.DOWN, List.of(), END_MILLIS + 1000, 2 * END_MILLIS);
             for (long time = START_MILLIS + member; time < END_MILLIS; time += 1000) {
-                operations.add(new Operation(member, Operation.Kind.APPEND, time, time + 100, time, time + 1));
+                operations.add(createOperation(member, Operation.Kind.APPEND, time, time + 100, time, time + 1));
             }
         }
     }
@@ -67,7 +67,7 @@ final class ClusterCheckTest {
     @ParameterizedTest
     @CsvSource({"CONFIRMED_READ, P5", "APPEND, ORDER"})
     void catchesAnOperationBehindAnotherMembersReceipt(Operation.Kind kind, Promise expected) {
-        operations.add(new Operation(0, kind, 20_500, 20_600, 20_002, 20_003));
+        operations.add(createOperation(0, kind, 20_500, 20_600, 20_002, 20_003));
         assertThat(findViolations()).containsExactly(expected);
     }
 
@@ -139,8 +139,22 @@ final class ClusterCheckTest {
         assertThat(findViolations()).isEqualTo(isViolation ? Set.of(Promise.P8) : Set.of());
     }
 
+    @Test
+    void catchesAPauseThatSpansTheReturnAndSecondFailureOfAMemberOutsideTheQuorum() {
+        addFault(3, FaultKind.DOWN, List.of(), 10_500, 14_000);
+        addFault(3, FaultKind.DOWN, List.of(), 16_000, 30_000);
+        operations.removeIf(operation -> isBetween(operation, 10_500, 20_500));
+
+        assertThat(findViolations()).containsExactly(Promise.P8);
+    }
+
+    private static Operation createOperation(
+            int member, Operation.Kind kind, long startMillis, long endMillis, long position, long certifiedSize) {
+        return new Operation(member, kind, 1000 * startMillis, 1000 * endMillis, position, certifiedSize, List.of());
+    }
+
     private static boolean isBetween(Operation operation, long startMillis, long endMillis) {
-        return operation.startMillis() >= startMillis && operation.startMillis() < endMillis;
+        return operation.getStartMillis() >= startMillis && operation.getStartMillis() < endMillis;
     }
 
     private void addFault(int member, FaultKind kind, List<Integer> peers, long startMillis, long endMillis) {
@@ -171,7 +185,13 @@ final class ClusterCheckTest {
                                     .filter(operation -> operation.member() == member)
                                     .toList());
                     return new MemberReport(
-                            member, MEMBER_COUNT, Findings.createEmpty(), List.of(), equivocations, List.of(shard));
+                            member,
+                            MEMBER_COUNT,
+                            Findings.createEmpty(),
+                            List.of(),
+                            equivocations,
+                            Set.of(),
+                            List.of(shard));
                 })
                 .toList();
         return new ClusterCheck(reports, faults, 0).getFindings().getViolatedPromises();

@@ -9,15 +9,13 @@ import org.junit.jupiter.api.Test;
 final class IndependenceTest {
     @Test
     void verdictsUseNoCodeOfTheProductOrTestkit() {
-        String root = "org.balvane.auditlog.checker";
+        String[] packages = {"org.balvane.auditlog.checker", "org.balvane.auditlog.history"};
         noClasses()
-                .that()
-                .resideInAnyPackage(root + ".history", root + ".proof", root + ".verdict")
                 .should()
                 .dependOnClassesThat()
-                .haveNameMatching("org\\.balvane\\.auditlog\\.(?!checker\\.).*")
+                .haveNameMatching("org\\.balvane\\.auditlog\\.(?!(checker|history)\\.).*")
                 .check(new ClassFileImporter()
                         .withImportOption(new ImportOption.DoNotIncludeTests())
-                        .importPackages(root));
+                        .importPackages(packages));
     }
 }

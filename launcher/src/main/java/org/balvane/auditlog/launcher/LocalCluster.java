@@ -15,6 +15,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeoutException;
 import java.util.function.IntConsumer;
 import java.util.function.Predicate;
@@ -37,6 +38,9 @@ public final class LocalCluster implements AutoCloseable {
     private final NodeLauncher launcher;
     private final List<String> jvmOptions;
     private final Map<NodeId, String> hostsByNode = new LinkedHashMap<>();
+
+    /** The command line of a process that is still starting may lack its marker. */
+    private final Map<NodeId, NodeProcess> launchedProcesses = new ConcurrentHashMap<>();
 
     private LocalCluster(ClusterDirectory directory, LaunchHooks hooks) throws IOException {
         this.directory = directory;
@@ -185,10 +189,17 @@ public final class LocalCluster implements AutoCloseable {
 
     /** Sends SIGTERM, so that leaders hand over, and SIGKILL to a node that still runs after 20 s. */
     public void stop(Collection<NodeId> nodes) throws IOException, InterruptedException {
+        stop(nodes, STOP_TIMEOUT);
+    }
+
+    /** Returns false if a node had to be killed, because it still ran after {@code timeout}. */
+    public boolean stop(Collection<NodeId> nodes, Duration timeout) throws IOException, InterruptedException {
         List<NodeProcess> processes = findProcesses(nodes);
         NodeProcess.sendSignal(processes, "TERM");
         NodeProcess.sendSignal(processes, "CONT");
-        killProcesses(waitForExit(processes));
+        List<NodeProcess> remaining = waitForExit(processes, timeout);
+        killProcesses(remaining);
+        return remaining.isEmpty();
     }
 
     /** Sends SIGKILL to all of {@code nodes} at once and waits until they have exited. */
@@ -215,7 +226,10 @@ public final class LocalCluster implements AutoCloseable {
     }
 
     private Optional<NodeProcess> findProcess(NodeId node) throws IOException {
-        return NodeProcess.find(directory.getMember(node.member()).getNodeDirectory(node.shard()));
+        NodeProcess launched = launchedProcesses.get(node);
+        return launched != null && !launched.hasExited()
+                ? Optional.of(launched)
+                : NodeProcess.find(directory.getMember(node.member()).getNodeDirectory(node.shard()));
     }
 
     private List<NodeProcess> findProcesses(Collection<NodeId> nodes) throws IOException {
@@ -238,22 +252,25 @@ public final class LocalCluster implements AutoCloseable {
                 }
                 int hostNodeCount = selectNodes(other -> getHost(other).equals(getHost(node)))
                         .size();
-                return launcher.launch(node, hostNodeCount, jvmOptions);
+                NodeProcess process = launcher.launch(node, hostNodeCount, jvmOptions);
+                launchedProcesses.put(node, process);
+                return process;
             }
         }
     }
 
     private static void killProcesses(List<NodeProcess> processes) throws IOException, InterruptedException {
         NodeProcess.sendSignal(processes, "KILL");
-        List<NodeProcess> remaining = waitForExit(processes);
+        List<NodeProcess> remaining = waitForExit(processes, STOP_TIMEOUT);
         if (!remaining.isEmpty()) {
             throw new IOException("process " + remaining.getFirst().getPid() + " did not exit after SIGKILL");
         }
     }
 
     /** Returns the processes that still run after the timeout. */
-    private static List<NodeProcess> waitForExit(List<NodeProcess> processes) throws InterruptedException {
-        Instant deadline = Instant.now().plus(STOP_TIMEOUT);
+    private static List<NodeProcess> waitForExit(List<NodeProcess> processes, Duration timeout)
+            throws InterruptedException {
+        Instant deadline = Instant.now().plus(timeout);
         List<NodeProcess> remaining = new ArrayList<>(processes);
         while (!remaining.isEmpty() && Instant.now().isBefore(deadline)) {
             Thread.sleep(POLL_INTERVAL);

@@ -24,14 +24,27 @@ final class NodeLauncher {
 
     /** @param hostNodeCount the number of nodes that share this machine's cores */
     NodeProcess launch(NodeId node, int hostNodeCount, List<String> jvmOptions) throws IOException {
+        MemberDirectory member = directory.getMember(node.member());
+        return NodeProcess.start(member.getNodeDirectory(node.shard()), member.getLogFile(node.shard()), marker -> {
+            List<String> command = new ArrayList<>(hooks.getCommandPrefix(node));
+            command.addAll(hooks.findLaunchScript(node)
+                    .map(script -> createScriptCommand(script, marker))
+                    .orElseGet(() -> createJavaCommand(node, hostNodeCount, jvmOptions, marker)));
+            command.add(member.getNodeSettingsFile(node.shard()).toString());
+            return command;
+        });
+    }
+
+    private static List<String> createScriptCommand(Path script, String marker) {
+        String options = marker + " " + System.getenv().getOrDefault("AUDITLOG_JAVA_OPTIONS", "");
+        return List.of("env", "AUDITLOG_JAVA_OPTIONS=" + options, script.toString(), "node", "--config");
+    }
+
+    private List<String> createJavaCommand(NodeId node, int hostNodeCount, List<String> jvmOptions, String marker) {
         Path root = Path.of(Objects.requireNonNull(System.getProperty("auditlog.root"), "auditlog.root is not set"))
                 .toAbsolutePath();
-        MemberDirectory member = directory.getMember(node.member());
-
-        List<String> launcher = new ArrayList<>(hooks.getCommandPrefix(node));
-        launcher.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
-
-        List<String> arguments = new ArrayList<>();
+        List<String> arguments = new ArrayList<>(
+                List.of(Path.of(System.getProperty("java.home"), "bin", "java").toString(), marker));
         arguments.add("@" + root.resolve("conf/common.jvm.options"));
         for (String name : NATIVE_LIBRARY_PROPERTIES) {
             arguments.add("-D" + name + "=" + System.getProperty(name, ""));
@@ -51,9 +64,7 @@ final class NodeLauncher {
         arguments.addAll(jvmOptions);
         arguments.addAll(hooks.getJvmOptions(node));
         arguments.addAll(List.of("-cp", String.join(File.pathSeparator, classPath), hooks.getMainClass(node)));
-        arguments.add(member.getNodeSettingsFile(node.shard()).toString());
-        return NodeProcess.start(
-                member.getNodeDirectory(node.shard()), member.getLogFile(node.shard()), launcher, arguments);
+        return arguments;
     }
 
     /**

@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.balvane.auditlog.format.Domain;
 import org.balvane.auditlog.format.json.Json;
@@ -28,14 +29,12 @@ final class NodeProcess {
         this.handle = handle;
     }
 
-    /** Runs {@code launcher}, which ends with the path of java, with {@code arguments}. It outlives this process. */
-    static NodeProcess start(Path directory, Path logFile, List<String> launcher, List<String> arguments)
+    /** Runs the command that {@code createCommand} returns for the marker, a JVM option. It outlives this process. */
+    static NodeProcess start(Path directory, Path logFile, Function<String, List<String>> createCommand)
             throws IOException {
         String marker = "-Dauditlog.instance=" + UUID.randomUUID();
         List<String> command = new ArrayList<>(List.of("nohup"));
-        command.addAll(launcher);
-        command.add(marker);
-        command.addAll(arguments);
+        command.addAll(createCommand.apply(marker));
         ProcessBuilder builder = new ProcessBuilder(command)
                 .directory(directory.toFile())
                 .redirectInput(new File("/dev/null"))

@@ -14,8 +14,7 @@ import org.balvane.auditlog.client.AppendException;
 import org.balvane.auditlog.format.Entry;
 import org.balvane.auditlog.format.Hash;
 import org.balvane.auditlog.format.ProducerId;
-import org.balvane.auditlog.loadgen.history.Event;
-import org.balvane.auditlog.loadgen.history.HistoryWriter;
+import org.balvane.auditlog.history.Event;
 import org.balvane.auditlog.loadgen.result.ReceiptRun;
 import org.balvane.auditlog.loadgen.result.Tallies;
 import org.balvane.auditlog.loadgen.workload.PlannedEntry;
@@ -134,7 +133,8 @@ public final class LoadGenerator {
                     history.toMicros(completedNanos),
                     Hash.compute(planned.entry().data()).toString(),
                     saved.index(),
-                    history.writeCheckpoint(saved.certified())));
+                    history.writeCheckpoint(saved.certified()),
+                    null));
         }
         synchronized (this) {
             collectors

@@ -19,7 +19,6 @@ import org.balvane.auditlog.format.Domain;
 import org.balvane.auditlog.format.FormatException;
 import org.balvane.auditlog.format.MemberSet;
 import org.balvane.auditlog.launcher.LocalCluster;
-import org.balvane.auditlog.loadgen.history.HistoryWriter;
 import org.balvane.auditlog.loadgen.result.RunResult;
 import org.balvane.auditlog.loadgen.result.Tallies;
 import org.balvane.auditlog.loadgen.workload.Workload;

@@ -1,10 +1,10 @@
 package org.balvane.auditlog.testkit;
 
 import org.balvane.auditlog.cli.Main;
+import org.balvane.auditlog.testkit.faults.CheckCommand;
 import org.balvane.auditlog.testkit.faults.FaultsCommand;
 import org.balvane.auditlog.testkit.faults.network.NetworkCommand;
 import org.balvane.auditlog.testkit.gateway.GatewayLoadCommand;
-import org.balvane.auditlog.testkit.history.CheckCommand;
 import org.balvane.auditlog.testkit.simulator.SimulateCommand;
 import org.balvane.auditlog.testkit.simulator.sweep.SweepCommand;
 import picocli.CommandLine.Command;

@@ -36,7 +36,8 @@ final class ArchitectureTest {
         "gateway, format transport client",
         "audit, format ledger storage",
         "launcher, format storage transport node client gateway",
-        "loadgen, format transport client gateway launcher",
+        "history, history",
+        "loadgen, format transport client gateway launcher history",
         "cli, format ledger consensus storage transport node client gateway audit launcher loadgen",
     })
     void moduleUsesOnlyItsDependencies(String module, String dependencies) {

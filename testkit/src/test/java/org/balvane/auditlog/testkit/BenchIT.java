@@ -94,7 +94,7 @@ final class BenchIT {
         assertThat(Auditlog.runTestkit("check", "--genesis", clusterPath.resolve("genesis.json"), history)
                         .expectExitCode(0)
                         .output())
-                .contains("P1 quorum receipts: holds in 390 checks");
+                .containsPattern("P1 +held +390 ");
     }
 
     @Test

@@ -78,6 +78,10 @@ public final class Epoch {
         return 2 * memberCount / 3 + 1;
     }
 
+    public String formatHash() {
+        return Hashes.formatHex(Hashes.computeHash(message));
+    }
+
     public int getMemberCount() {
         return members.size();
     }

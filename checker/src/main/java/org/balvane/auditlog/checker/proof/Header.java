@@ -53,6 +53,15 @@ public final class Header {
         return height;
     }
 
+    public long getTerm() {
+        return term;
+    }
+
+    /** Returns the code of the reason why this block ends its term, or 0. */
+    public int getHandover() {
+        return handover;
+    }
+
     public int getLeader() {
         return leader;
     }
@@ -70,6 +79,18 @@ public final class Header {
     }
 
     String formatCheckpoint() {
+        return formatCheckpoint(
+                genesisHash,
+                shard,
+                treeSize,
+                treeRoot,
+                epoch,
+                height,
+                HexFormat.of().parseHex(hash));
+    }
+
+    static String formatCheckpoint(
+            byte[] genesisHash, int shard, long treeSize, byte[] treeRoot, int epoch, long height, byte[] headerHash) {
         Base64.Encoder base64 = Base64.getEncoder();
         return "auditlog/%s/%d\n%d\n%s\nblock/v1 %d %d %s\n"
                 .formatted(
@@ -79,7 +100,7 @@ public final class Header {
                         base64.encodeToString(treeRoot),
                         epoch,
                         height,
-                        base64.encodeToString(HexFormat.of().parseHex(hash)));
+                        base64.encodeToString(headerHash));
     }
 
     /** Returns whether both headers are of one term and leader, and cannot lie on one chain. */

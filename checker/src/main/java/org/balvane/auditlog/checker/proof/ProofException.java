@@ -8,7 +8,7 @@ public final class ProofException extends RuntimeException {
         super(message);
     }
 
-    static void requireTrue(boolean condition, String failureMessage) {
+    public static void requireTrue(boolean condition, String failureMessage) {
         if (!condition) {
             throw new ProofException(failureMessage);
         }

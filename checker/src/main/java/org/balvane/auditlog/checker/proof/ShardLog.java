@@ -50,12 +50,17 @@ public final class ShardLog {
     private final Set<Long> revokedClients = new HashSet<>();
     private int ledgerVersion;
 
-    /** Throws a {@link ProofException} if the segments below {@code directories} are not one certified hash chain from genesis. */
-    public ShardLog(Epoch genesis, int shard, List<Path> directories) throws IOException {
+    /** Creates an empty log, which knows only the keys of {@code genesis}. */
+    public ShardLog(Epoch genesis, int shard) {
         this.shard = shard;
         genesisHash = Hashes.computeHash(genesis.message);
         epochs.add(genesis);
         ledgerVersion = genesis.readInitialLedgerVersion();
+    }
+
+    /** Throws a {@link ProofException} if the segments below {@code directories} are not one certified hash chain from genesis. */
+    public ShardLog(Epoch genesis, int shard, List<Path> directories) throws IOException {
+        this(genesis, shard);
         Segments segments = new Segments(directories);
         List<Segments.Block> blocks = segments.findCommittedBlocks();
         for (Segments.Block block : blocks) {

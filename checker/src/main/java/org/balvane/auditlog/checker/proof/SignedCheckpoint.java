@@ -2,6 +2,7 @@ package org.balvane.auditlog.checker.proof;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Base64;
 import java.util.HashMap;
@@ -11,7 +12,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import tools.jackson.databind.JsonNode;
 
-/** A C2SP signed note whose signatures are a quorum. */
+/** A checkpoint whose signatures are a quorum. */
 public final class SignedCheckpoint {
     private static final Pattern TEXT = Pattern.compile("(.+)\n(\\d+)\n(.+)\nblock/v1 (\\d+) (\\d+) .+\n");
     private static final int KEY_ID_LENGTH = 4;
@@ -21,12 +22,13 @@ public final class SignedCheckpoint {
     private final long treeSize;
     private final byte[] treeRoot;
     private final long height;
+    private final List<Integer> signers;
 
     /** Throws unless a quorum of one of the epochs in {@code log} signed {@code note} for that shard. */
     public SignedCheckpoint(String note, ShardLog log) {
         Matcher fields = TEXT.matcher(note);
         ProofException.requireTrue(fields.lookingAt(), "the checkpoint is malformed");
-        ProofException.requireTrue(fields.group(1).equals(log.getOrigin()), "the checkpoint is of another origin");
+
         text = fields.group();
         shard = log.getShard();
         treeSize = Long.parseLong(fields.group(2));
@@ -46,7 +48,30 @@ public final class SignedCheckpoint {
                 ProofException.requireTrue(signatures.put(member, signature) == null, "a member signed twice");
             }
         }
+        signers = verifySignatures(log, epoch, signatures);
+    }
+
+    /** Likewise for the canonical encoding of a certified checkpoint. */
+    public SignedCheckpoint(byte[] encoding, ShardLog log) {
+        Input input = new Input(ByteBuffer.wrap(encoding));
+        byte[] genesisHash = input.readHash();
+        shard = input.readU16();
+        treeSize = input.readU64();
+        treeRoot = input.readHash();
+        int epoch = input.readU32();
+        height = input.readU64();
+        text = Header.formatCheckpoint(genesisHash, shard, treeSize, treeRoot, epoch, height, input.readHash());
+        signers = verifySignatures(log, log.getEpoch(epoch), input.readMemberSignatures());
+    }
+
+    private List<Integer> verifySignatures(ShardLog log, Epoch epoch, Map<Integer, byte[]> signatures) {
+        ProofException.requireTrue(text.startsWith(log.getOrigin() + "\n"), "the checkpoint is of another origin");
         epoch.verifyQuorum(text.getBytes(UTF_8), signatures, Epoch.Member::signingKey);
+        return List.copyOf(signatures.keySet());
+    }
+
+    public List<Integer> getSigners() {
+        return signers;
     }
 
     public long getTreeSize() {

@@ -7,9 +7,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import org.balvane.auditlog.checker.history.Event;
+import org.balvane.auditlog.history.Event;
 
 /** The second stage: checks the promises that span members. */
 public final class ClusterCheck {
@@ -19,6 +18,7 @@ public final class ClusterCheck {
     private final StringBuilder statistics = new StringBuilder();
     private final FaultTimeline timeline;
     private final long clockErrorMillis;
+    private final boolean isExternal;
 
     /**
      * @param externalFaults faults that the members' runners did not inject themselves
@@ -28,7 +28,9 @@ public final class ClusterCheck {
         int memberCount = reports.getFirst().memberCount();
         List<Integer> members =
                 reports.stream().map(MemberReport::member).sorted().toList();
-        if (!members.equals(IntStream.range(0, memberCount).boxed().toList())) {
+        isExternal = members.equals(List.of(MemberReport.EXTERNAL));
+        if (!isExternal
+                && !members.equals(IntStream.range(0, memberCount).boxed().toList())) {
             throw new IllegalArgumentException(
                     "the reports are of members " + members + "; expected each of " + memberCount);
         }
@@ -36,7 +38,7 @@ public final class ClusterCheck {
         List<Event.Fault> faults = new ArrayList<>(externalFaults);
         Map<Integer, List<MemberReport.Shard>> logsByShard = new TreeMap<>();
         for (MemberReport report : reports) {
-            findings.addAll(report.findings(), "member " + report.member() + ", ");
+            findings.addAll(report.findings(), isExternal ? "" : "member " + report.member() + ", ");
             faults.addAll(report.faults());
             report.shards()
                     .forEach(log -> logsByShard
@@ -52,6 +54,10 @@ public final class ClusterCheck {
         return findings;
     }
 
+    FaultTimeline getTimeline() {
+        return timeline;
+    }
+
     public String formatResult() {
         return statistics + findings.formatTable();
     }
@@ -59,12 +65,13 @@ public final class ClusterCheck {
     private void checkShard(int shard, List<MemberReport.Shard> logs) {
         List<Operation> operations = logs.stream()
                 .flatMap(log -> log.operations().stream())
-                .sorted(Comparator.comparingLong(Operation::startMillis))
+                .sorted(Comparator.comparingLong(Operation::startUs))
                 .toList();
         Findings shardFindings = Findings.createEmpty();
-        checkLogs(logs, operations, shardFindings);
+        checkLogs(logs.stream().filter(log -> !log.headerHashes().isEmpty()).toList(), operations, shardFindings);
         checkFreshness(operations, clockErrorMillis, shardFindings);
-        if (clockErrorMillis > 0) {
+        // The operations of one member's report share a clock; those of external clients need not.
+        if (clockErrorMillis > 0 && !isExternal) {
             logs.forEach(log -> checkFreshness(log.operations(), 0, shardFindings));
         }
         checkMinorities(operations, shardFindings);
@@ -101,9 +108,9 @@ public final class ClusterCheck {
 
     /** An append or confirmed read must lie beyond every checkpoint that any client held before it began. */
     private static void checkFreshness(List<Operation> operations, long errorMillis, Findings findings) {
-        NavigableMap<Long, Long> certifiedSizesByTime = new TreeMap<>(Map.of(0L, 0L));
+        NavigableMap<Long, Long> certifiedSizesByTime = new TreeMap<>(Map.of(Long.MIN_VALUE, 0L));
         operations.forEach(
-                operation -> certifiedSizesByTime.merge(operation.endMillis(), operation.certifiedSize(), Math::max));
+                operation -> certifiedSizesByTime.merge(operation.endUs(), operation.certifiedSize(), Math::max));
         long largestSize = 0;
         for (Map.Entry<Long, Long> entry : certifiedSizesByTime.entrySet()) {
             largestSize = Math.max(largestSize, entry.getValue());
@@ -111,7 +118,7 @@ public final class ClusterCheck {
         }
         for (Operation operation : operations) {
             long earlierSize = certifiedSizesByTime
-                    .lowerEntry(operation.startMillis() - errorMillis)
+                    .lowerEntry(operation.startUs() - 1000 * errorMillis)
                     .getValue();
             if (operation.needsQuorum() && operation.position() < earlierSize) {
                 findings.addViolation(
@@ -124,13 +131,11 @@ public final class ClusterCheck {
     private void checkMinorities(List<Operation> operations, Findings shardFindings) {
         List<Operation> isolated = operations.parallelStream()
                 .filter(operation -> operation.kind() != Operation.Kind.UNCONFIRMED_READ)
-                .filter(operation ->
-                        !timeline.mayReachQuorum(operation.member(), operation.startMillis(), operation.startMillis()))
+                .filter(operation -> !timeline.mayReachQuorum(operation, operation.getStartMillis()))
                 .toList();
         for (Operation operation : isolated) {
             shardFindings.countCheck(Promise.P7);
-            if (operation.needsQuorum()
-                    && !timeline.mayReachQuorum(operation.member(), operation.startMillis(), operation.endMillis())) {
+            if (operation.needsQuorum() && !timeline.mayReachQuorum(operation, operation.getEndMillis())) {
                 shardFindings.addViolation(Promise.P7, operation + " succeeded without a reachable quorum");
             }
         }
@@ -138,31 +143,21 @@ public final class ClusterCheck {
 
     /** Checks P8 for each member, and returns the longest pause. */
     private long checkProgress(List<Operation> operations, Findings shardFindings) {
-        Map<Integer, List<Operation>> appendsByMember = operations.stream()
-                .filter(operation -> operation.kind() == Operation.Kind.APPEND)
-                .collect(Collectors.groupingBy(Operation::member));
+        Map<Integer, List<Operation>> appendsByMember = Pauses.groupAppendsByMember(operations);
         long longestPause = 0;
-        for (FaultTimeline.HealthyPeriod period : timeline.findHealthyPeriods()) {
+        for (FaultTimeline.HealthyPeriod period : timeline.findHealthyPeriods(isExternal)) {
             shardFindings.countCheck(Promise.P8);
-            long pause = measurePause(period, appendsByMember.getOrDefault(period.member(), List.of()));
+            long pause = Pauses.measureLongest(
+                    appendsByMember.getOrDefault(period.member(), List.of()),
+                    period.startMillis(),
+                    period.endMillis(),
+                    period.endMillis(),
+                    !isExternal);
             if (pause > MAX_PAUSE_MILLIS) {
                 shardFindings.addViolation(Promise.P8, "no new receipt for " + pause + " ms in " + period);
             }
             longestPause = Math.max(longestPause, pause);
         }
         return longestPause;
-    }
-
-    /** Returns the longest time from any instant of {@code period} until an append sent after it was saved. */
-    private static long measurePause(FaultTimeline.HealthyPeriod period, List<Operation> appends) {
-        long nextReceiptMillis = period.endMillis();
-        long longestPause = 0;
-        for (Operation append : appends.reversed()) {
-            if (append.startMillis() >= period.startMillis()) {
-                longestPause = Math.max(longestPause, nextReceiptMillis - append.startMillis());
-                nextReceiptMillis = Math.min(nextReceiptMillis, append.endMillis());
-            }
-        }
-        return Math.max(longestPause, nextReceiptMillis - period.startMillis());
     }
 }

@@ -4,8 +4,8 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
-import org.balvane.auditlog.checker.history.Event;
-import org.balvane.auditlog.checker.history.FaultKind;
+import org.balvane.auditlog.history.Event;
+import org.balvane.auditlog.history.FaultKind;
 
 /** P6 across members: every log of every shard convicts and bans each provable equivocator, and no honest member. */
 final class ConvictionCheck {
@@ -27,6 +27,8 @@ final class ConvictionCheck {
                 .flatMap(report -> report.equivocations().stream())
                 .filter(equivocation -> isProvable(equivocation, timeline))
                 .forEach(equivocation -> provableMembers.add(equivocation.member()));
+        reports.forEach(report -> provableMembers.addAll(report.expectedBans()));
+        equivocators.addAll(provableMembers);
         List<MemberReport.Shard> logs =
                 reports.stream().flatMap(report -> report.shards().stream()).toList();
         Set<Integer> expectedMembers = new TreeSet<>(provableMembers);

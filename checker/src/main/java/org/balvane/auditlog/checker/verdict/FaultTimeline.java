@@ -15,9 +15,9 @@ import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.balvane.auditlog.checker.history.Event;
-import org.balvane.auditlog.checker.history.FaultKind;
 import org.balvane.auditlog.checker.proof.Epoch;
+import org.balvane.auditlog.history.Event;
+import org.balvane.auditlog.history.FaultKind;
 
 /**
  * The faults of all members over time. Each fault begins and ends within a known interval, so a state is either certain
@@ -26,15 +26,10 @@ import org.balvane.auditlog.checker.proof.Epoch;
 final class FaultTimeline {
     private static final long NEVER_MILLIS = Long.MAX_VALUE / 2;
     private static final Set<FaultKind> STOPPED_KINDS = EnumSet.of(FaultKind.DOWN, FaultKind.PAUSED);
-    private static final Set<FaultKind> UNHEALTHY_KINDS = EnumSet.of(
-            FaultKind.DOWN,
-            FaultKind.PAUSED,
-            FaultKind.STARTING,
-            FaultKind.RECOVERING,
-            FaultKind.LYING,
-            FaultKind.EQUIVOCATED);
+    private static final Set<FaultKind> UNHEALTHY_KINDS =
+            EnumSet.complementOf(EnumSet.of(FaultKind.BLOCKED, FaultKind.CLIENT_DOWN));
 
-    /** A time in which {@code member} sent load, and belonged to a healthy, connected quorum that lost no member. */
+    /** A time in which {@code member} sent load to a healthy, connected quorum that lost no member. */
     record HealthyPeriod(int member, long startMillis, long endMillis) {}
 
     /** One fault, from the event that began it to the event that ended or replaced it. */
@@ -70,14 +65,27 @@ final class FaultTimeline {
                 .collect(Collectors.toSet());
     }
 
-    /** Returns false only if faults that lasted the whole interval left fewer than a quorum reachable from the host of {@code member}. */
-    boolean mayReachQuorum(int member, long startMillis, long endMillis) {
-        List<Event.Fault> faults = findFaults(span -> span.begin().endMillis() + clockErrorMillis < startMillis
-                && endMillis < span.earliestEndMillis() - clockErrorMillis);
-        return faults.isEmpty()
-                || findReachableMembers(member, findMembersWithout(faults, STOPPED_KINDS), findBlockedPeers(faults))
+    /**
+     * Returns false only if faults that lasted from the start of {@code operation} until {@code endMillis} left fewer than
+     * a quorum of its signers connected or, without signers, fewer than a quorum reachable from its member's host.
+     */
+    boolean mayReachQuorum(Operation operation, long endMillis) {
+        List<Event.Fault> faults =
+                findFaults(span -> span.begin().endMillis() + clockErrorMillis < operation.getStartMillis()
+                        && endMillis < span.earliestEndMillis() - clockErrorMillis);
+        if (faults.isEmpty()) {
+            return true;
+        }
+        BitSet runningMembers = findMembersWithout(faults, STOPPED_KINDS);
+        List<BitSet> blockedPeers = findBlockedPeers(faults);
+        List<Integer> signers = operation.signers();
+        return signers.isEmpty()
+                ? findReachableMembers(operation.member(), runningMembers, blockedPeers)
                                 .cardinality()
-                        >= quorum;
+                        >= quorum
+                : signers.stream()
+                        .map(signer -> findReachableMembers(signer, runningMembers, blockedPeers))
+                        .anyMatch(side -> signers.stream().filter(side::get).count() >= quorum);
     }
 
     /** Returns the members that formed a connected quorum throughout the interval, with no fault but equivocation. */
@@ -92,30 +100,42 @@ final class FaultTimeline {
                 .get(member);
     }
 
-    List<HealthyPeriod> findHealthyPeriods() {
+    /** With {@code isExternal}, the clients of members outside the quorum reach it too. */
+    List<HealthyPeriod> findHealthyPeriods(boolean isExternal) {
+        record State(long timeMillis, BitSet side, BitSet senders) {}
         SortedSet<Long> boundaries = new TreeSet<>();
         for (Span span : spans) {
             boundaries.add(span.begin().startMillis() - clockErrorMillis);
             boundaries.add(span.latestEndMillis() + clockErrorMillis);
         }
-        List<HealthyPeriod> periods = new ArrayList<>();
-        Map<Integer, Long> startsByMember = new HashMap<>();
-        BitSet previousSide = new BitSet();
+        List<State> states = new ArrayList<>();
         for (long time : boundaries.headSet(NEVER_MILLIS)) {
             List<Event.Fault> faults = findPossibleFaults(time, time);
             BitSet side = findHealthyQuorum(faults);
             BitSet senders = findMembersWithout(faults, EnumSet.of(FaultKind.CLIENT_DOWN));
-            senders.and(side);
-            previousSide.andNot(side);
-            for (int member = 0; member < memberCount; member++) {
-                if (startsByMember.containsKey(member) && (!senders.get(member) || !previousSide.isEmpty())) {
-                    periods.add(new HealthyPeriod(member, startsByMember.remove(member), time));
-                }
-                if (senders.get(member)) {
-                    startsByMember.putIfAbsent(member, time);
+            if (!isExternal || side.isEmpty()) {
+                senders.and(side);
+            }
+            states.add(new State(time, side, senders));
+        }
+        List<HealthyPeriod> periods = new ArrayList<>();
+        long[] coveredUntilMillis = new long[memberCount];
+        for (int index = 0; index < states.size(); index++) {
+            State first = states.get(index);
+            BitSet senders = (BitSet) first.senders().clone();
+            for (int next = index + 1; next < states.size() && !senders.isEmpty(); next++) {
+                State later = states.get(next);
+                boolean hasLostMember = !first.side().stream().allMatch(later.side()::get);
+                for (int member : senders.stream().toArray()) {
+                    if (hasLostMember || !later.senders().get(member)) {
+                        senders.clear(member);
+                        if (later.timeMillis() > coveredUntilMillis[member]) {
+                            periods.add(new HealthyPeriod(member, first.timeMillis(), later.timeMillis()));
+                            coveredUntilMillis[member] = later.timeMillis();
+                        }
+                    }
                 }
             }
-            previousSide = side;
         }
         return periods;
     }

@@ -32,11 +32,11 @@ public record Findings(
         return table.toString();
     }
 
-    void countCheck(Promise promise) {
+    public synchronized void countCheck(Promise promise) {
         checkCounts.merge(promise, 1L, Long::sum);
     }
 
-    void addViolation(Promise promise, String detail) {
+    public synchronized void addViolation(Promise promise, String detail) {
         violationCounts.merge(promise, 1L, Long::sum);
         addExample(promise, detail);
     }

@@ -4,10 +4,12 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import org.balvane.auditlog.checker.history.Event;
+import java.util.Set;
+import java.util.TreeSet;
 import org.balvane.auditlog.checker.proof.Epoch;
 import org.balvane.auditlog.checker.proof.ProofException;
 import org.balvane.auditlog.checker.proof.ShardLog;
+import org.balvane.auditlog.history.Event;
 
 /** The first stage: checks one member's history against the final logs of its own nodes. */
 public final class MemberCheck {
@@ -29,6 +31,12 @@ public final class MemberCheck {
             }
             shards.add(new ShardCheck(member, shard, log, findings).checkHistory(history));
         }
+        return createReport(genesis, member, history, shards, findings);
+    }
+
+    static MemberReport createReport(
+            Epoch genesis, int member, List<Event> history, List<MemberReport.Shard> shards, Findings findings) {
+        Set<Integer> expectedBans = new TreeSet<>();
         List<Event.Fault> faults = new ArrayList<>();
         List<Event.Equivocation> equivocations = new ArrayList<>();
         for (Event event : history) {
@@ -36,10 +44,13 @@ public final class MemberCheck {
                 faults.add(fault);
             } else if (event instanceof Event.Equivocation equivocation) {
                 equivocations.add(equivocation);
+            } else if (event instanceof Event.ExpectedBan ban) {
+                expectedBans.add(ban.member());
             } else if (event instanceof Event.Defect defect) {
                 findings.addViolation(Promise.RECOVERY, defect.toString());
             }
         }
-        return new MemberReport(member, genesis.getMemberCount(), findings, faults, equivocations, shards);
+        return new MemberReport(
+                member, genesis.getMemberCount(), findings, faults, equivocations, expectedBans, shards);
     }
 }

@@ -10,7 +10,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
-import org.balvane.auditlog.checker.history.Event;
+import org.balvane.auditlog.history.Event;
 import tools.jackson.databind.json.JsonMapper;
 
 /** The result of checking one member's history against its own logs. It is small enough to collect from many hosts. */
@@ -20,7 +20,11 @@ public record MemberReport(
         Findings findings,
         List<Event.Fault> faults,
         List<Event.Equivocation> equivocations,
+        Set<Integer> expectedBans,
         List<Shard> shards) {
+    /** The {@code member} of a report on external clients: those of any members, which reach every node whatever the faults. */
+    static final int EXTERNAL = -1;
+
     /**
      * The member's final log of one shard, and its operations there.
      *

@@ -8,12 +8,12 @@ import java.nio.file.Path;
 import java.util.List;
 import org.balvane.auditlog.format.FormatException;
 import org.balvane.auditlog.format.MemberSet;
+import org.balvane.auditlog.history.FaultKind;
 import org.balvane.auditlog.launcher.ClusterDirectory;
 import org.balvane.auditlog.launcher.ClusterGenerator;
 import org.balvane.auditlog.launcher.LaunchHooks;
 import org.balvane.auditlog.launcher.LocalCluster;
 import org.balvane.auditlog.launcher.NodeId;
-import org.balvane.auditlog.testkit.faults.FaultState.Fault;
 import org.balvane.auditlog.testkit.faults.network.VirtualNetwork;
 
 /** A second machine with one member's disk, keys and address, as when a virtual machine is copied. */
@@ -40,11 +40,11 @@ final class Clones {
                 testbed.directory.getGenesisFile(),
                 testbed.directory.path().resolve("cluster.json"),
                 copy.path());
-        ProcessFaults.pause(testbed, original);
+        testbed.injector.pause(original);
         runProgram("cp", "-aT", testbed.directory.getMember(member).path(), memberCopy);
-        ProcessFaults.resume(testbed, original);
+        testbed.injector.resume(original);
 
-        testbed.state.add(Fault.CLONED, original);
+        testbed.state.setFault(FaultKind.CLONED, original, true);
         testbed.getNetwork().attachClone(member, peers);
         LocalCluster clone = LocalCluster.open(copy.path(), HOOKS);
         for (NodeId node : testbed.getNodes(original)) {
@@ -53,10 +53,10 @@ final class Clones {
     }
 
     static void kill(Testbed testbed) throws IOException {
-        if (!testbed.state.getMembers(Fault.CLONED).isEmpty()) {
+        if (testbed.state.isActive(FaultKind.CLONED)) {
             LocalCluster.open(getPath(testbed), HOOKS).close();
             testbed.getNetwork().detachClone();
-            testbed.state.remove(Fault.CLONED, testbed.all);
+            testbed.state.setFault(FaultKind.CLONED, testbed.all, false);
         }
     }
 

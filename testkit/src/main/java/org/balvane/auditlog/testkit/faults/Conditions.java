@@ -11,9 +11,9 @@ import java.util.function.BiPredicate;
 import java.util.regex.Pattern;
 import org.balvane.auditlog.format.FormatException;
 import org.balvane.auditlog.format.MemberSet;
+import org.balvane.auditlog.history.FaultKind;
 import org.balvane.auditlog.launcher.NodeId;
 import org.balvane.auditlog.node.monitoring.Health;
-import org.balvane.auditlog.testkit.faults.disk.DataFiles;
 import org.balvane.auditlog.transport.api.NodeStatus;
 
 /** The conditions of {@code await} and {@code hold}. Each applies to every node of the selected members. */
@@ -44,7 +44,7 @@ final class Conditions {
             heights.put(shard, testbed.fetchHeader(shard).height());
         }
         NodeTest isCaughtUp = node -> isReady(testbed, node)
-                && new DataFiles(testbed.getDataDirectory(node)).isGapless()
+                && testbed.injector.getFiles(node).isGapless()
                 && readMetric(testbed, node, "auditlog_height") >= heights.getOrDefault(node.shard(), 0L);
         return _ -> findFailingNodes(testbed, members, _ -> isCaughtUp, false);
     }
@@ -111,7 +111,7 @@ final class Conditions {
                 .filter(Health::ready)
                 .isPresent();
         if (isReady) {
-            testbed.state.remove(FaultState.Fault.DATA_LOST, MemberSet.of(node.member()));
+            testbed.state.setFault(FaultKind.RECOVERING, MemberSet.of(node.member()), false);
         }
         return isReady;
     }

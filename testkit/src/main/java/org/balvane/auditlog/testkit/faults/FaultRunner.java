@@ -7,15 +7,14 @@ import java.util.List;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import org.balvane.auditlog.history.FaultKind;
 import org.balvane.auditlog.loadgen.LoadGenerator;
 import org.balvane.auditlog.loadgen.result.Tallies;
 import org.balvane.auditlog.loadgen.workload.GeneratedWorkload;
 import org.balvane.auditlog.loadgen.workload.Workload;
-import org.balvane.auditlog.testkit.faults.FaultState.Fault;
 import org.balvane.auditlog.testkit.faults.Schedule.Facility;
 import org.balvane.auditlog.testkit.faults.network.BulkFlow;
 import org.balvane.auditlog.testkit.faults.probe.ReadProbe;
-import org.balvane.auditlog.testkit.history.HistoryCheck;
 
 /** Runs a schedule under load, undoes its faults, lets every node catch up, and checks the history and the logs. */
 final class FaultRunner {
@@ -37,8 +36,13 @@ final class FaultRunner {
         try (testbed) {
             runner.run();
         }
-        boolean isClean = HistoryCheck.checkPromises(
-                testbed.chain, null, List.of(testbed.getHistoryFile()), testbed.directory, Duration.ZERO, output);
+        boolean isClean = CheckCommand.checkHistories(
+                testbed.directory.getGenesisFile(),
+                null,
+                List.of(testbed.getHistoryFile()),
+                testbed.directory,
+                0,
+                output);
         return isClean && !runner.hasFailed;
     }
 
@@ -46,10 +50,10 @@ final class FaultRunner {
         Schedule schedule = testbed.schedule;
         testbed.printProgress("starting %d members in %d shards, at %.0f entries/s"
                 .formatted(schedule.memberCount, schedule.shardCount, schedule.rate));
-        ProcessFaults.start(testbed, testbed.all);
+        testbed.injector.start(testbed.all);
         testbed.cluster.waitUntilReady(testbed.cluster.getNodes(), START_TIMEOUT);
         testbed.clients.prepareAppends();
-        testbed.state.recordChange("start of the load", () -> {});
+        testbed.runChange("start of the load", _ -> {});
         FutureTask<Boolean> load = startLoad();
         try (ReadProbe _ = new ReadProbe(
                 testbed.observer, testbed.history, () -> testbed.getNodes(testbed.state.getResponsive()))) {
@@ -59,7 +63,7 @@ final class FaultRunner {
                 }
             }
             runStep("(undo all faults)", _ -> {
-                testbed.state.recordChange("end of all faults", this::undoFaults);
+                testbed.runChange("end of all faults", _ -> undoFaults());
                 Expectations.waitForAppend(testbed, schedule.recoveryTimeout);
             });
         } finally {
@@ -79,7 +83,7 @@ final class FaultRunner {
         if (schedule.facilities.contains(Facility.NETWORK)) {
             testbed.printProgress("switch: " + testbed.getNetwork().takeStatistics());
         }
-        ProcessFaults.stop(testbed, testbed.all);
+        testbed.injector.stop(testbed.all);
     }
 
     private FutureTask<Boolean> startLoad() {
@@ -115,12 +119,12 @@ final class FaultRunner {
             NetworkFaults.heal(testbed);
         }
         if (testbed.schedule.facilities.contains(Facility.SHIM)) {
-            ProcessFaults.offsetClocks(testbed, testbed.all, Duration.ZERO);
+            testbed.getShim().setClockOffset(testbed.all, Duration.ZERO);
             DiskFaults.delaySyncs(testbed, testbed.all, Duration.ZERO);
         }
-        DiskFaults.free(testbed, testbed.state.getMembers(Fault.FULL_DISK));
+        DiskFaults.free(testbed, testbed.state.getMembers(FaultKind.FULL_DISK));
         // A node that exited by itself stays down, and so fails the wait for the whole log.
-        ProcessFaults.start(
-                testbed, testbed.state.getMembers(Fault.DOWN).union(testbed.state.getMembers(Fault.PAUSED)));
+        testbed.injector.start(
+                testbed.state.getMembers(FaultKind.DOWN).union(testbed.state.getMembers(FaultKind.PAUSED)));
     }
 }

@@ -1,101 +1,96 @@
 package org.balvane.auditlog.testkit.faults;
 
+import java.io.IOException;
 import java.util.EnumMap;
-import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import org.balvane.auditlog.format.MemberSet;
-import org.balvane.auditlog.loadgen.history.Event;
-import org.balvane.auditlog.loadgen.history.HistoryWriter;
+import org.balvane.auditlog.history.Event;
+import org.balvane.auditlog.history.FaultKind;
 
-/** Which faults are in force. It records them in the history, which tells the checkers what each period allows. */
-final class FaultState {
-    /** The reasons why a member does not count toward the quorum that must make progress. */
-    enum Fault {
-        DOWN,
-        PAUSED,
-        LYING,
-        /** Its data was wiped, restored or damaged, and it has not been seen ready since. */
-        DATA_LOST,
-        FULL_DISK,
-        SLOW_DISK,
-        /** Outside the largest side of a partition, or with a blocked or slow link. */
-        BAD_LINK,
-        CLONED
+/** Which faults are in force. It records each change in the history. Every member starts as DOWN. Thread-safe. */
+public final class FaultState {
+    /** Causes or undoes a fault. */
+    public interface Injection {
+        void run() throws IOException, InterruptedException;
     }
 
-    interface Injection {
-        void run() throws Exception;
-    }
-
-    private final int shardCount;
     private final MemberSet all;
-    private final HistoryWriter history;
-    private final Map<Fault, MemberSet> faulty = new EnumMap<>(Fault.class);
-    private List<MemberSet> sides;
+    private final Consumer<Event> history;
+    private final LongSupplier clockMillis;
+    private final Map<FaultKind, MemberSet> faulty = new EnumMap<>(FaultKind.class);
 
-    FaultState(int memberCount, int shardCount, HistoryWriter history) {
-        this.shardCount = shardCount;
-        this.all = MemberSet.ofAll(memberCount);
+    /** {@code clockMillis} must be the clock of the clients' events. */
+    public FaultState(MemberSet all, Consumer<Event> history, LongSupplier clockMillis) {
+        this.all = all;
         this.history = history;
-        this.sides = List.of(all);
-        faulty.put(Fault.DOWN, all);
+        this.clockMillis = clockMillis;
+        faulty.put(FaultKind.DOWN, all);
     }
 
-    synchronized MemberSet getMembers(Fault fault) {
-        return faulty.getOrDefault(fault, MemberSet.EMPTY);
+    public synchronized MemberSet getMembers(FaultKind kind) {
+        return faulty.getOrDefault(kind, MemberSet.EMPTY);
     }
 
-    synchronized void add(Fault fault, MemberSet members) {
-        faulty.put(fault, getMembers(fault).union(members));
+    /** Returns whether any member has the fault. */
+    public boolean isActive(FaultKind kind) {
+        return !getMembers(kind).isEmpty();
     }
 
-    synchronized void remove(Fault fault, MemberSet members) {
-        faulty.put(fault, getMembers(fault).subtract(members));
+    /** Returns the members whose processes run and are not paused. */
+    public synchronized MemberSet getRunning() {
+        return all.subtract(getMembers(FaultKind.DOWN)).subtract(getMembers(FaultKind.PAUSED));
     }
 
-    synchronized void setSides(List<MemberSet> newSides) {
-        sides = newSides;
-    }
-
-    /** Returns the honest members whose processes run and are not paused. */
+    /** Returns the running members that are honest. */
     synchronized MemberSet getResponsive() {
-        return getRunning().subtract(getMembers(Fault.LYING));
+        return getRunning().subtract(getMembers(FaultKind.LYING));
     }
 
-    /** Runs {@code injection}, which also updates this state. While it runs, the history allows any connectivity. */
-    void recordChange(String cause, Injection injection) throws Exception {
-        long startUs = history.readClockMicros();
-        MemberSet healthyBefore = getHealthy();
+    /** Records a change that takes effect now. */
+    public void setFault(FaultKind kind, MemberSet members, boolean isActive) {
+        for (int member : trackFault(kind, members, isActive)) {
+            writeFault(member, kind, isActive, MemberSet.EMPTY, readClockMillis());
+        }
+    }
+
+    /** Records a change that takes effect at some time while {@code injection} runs. */
+    public void setFault(FaultKind kind, MemberSet members, boolean isActive, Injection injection)
+            throws IOException, InterruptedException {
+        long startMillis = readClockMillis();
+        MemberSet changed = trackFault(kind, members, isActive);
         try {
             injection.run();
         } finally {
-            writeConditions(startUs, List.of(all), healthyBefore.intersect(getHealthy()), "(running) " + cause);
-            MemberSet running = getRunning();
-            writeConditions(
-                    history.readClockMicros(),
-                    sides.stream().map(running::intersect).toList(),
-                    getHealthy(),
-                    cause);
+            changed.forEach(member -> writeFault(member, kind, isActive, MemberSet.EMPTY, startMillis));
         }
     }
 
-    private synchronized MemberSet getRunning() {
-        return all.subtract(getMembers(Fault.DOWN)).subtract(getMembers(Fault.PAUSED));
+    /** Sets the state without recording it, and returns the members for which it changed. */
+    public synchronized MemberSet trackFault(FaultKind kind, MemberSet members, boolean isActive) {
+        MemberSet previous = getMembers(kind);
+        faulty.put(kind, isActive ? previous.union(members) : previous.subtract(members));
+        return isActive ? members.subtract(previous) : members.intersect(previous);
     }
 
-    private synchronized MemberSet getHealthy() {
-        return faulty.values().stream().reduce(all, MemberSet::subtract);
+    /** Records an event since {@code startMillis} without tracking it, as for one with peers or one that another process ends. */
+    public void writeFault(int member, FaultKind kind, boolean isActive, MemberSet peers, long startMillis) {
+        history.accept(new Event.Fault(
+                member,
+                kind,
+                isActive,
+                IntStream.of(peers.toArray()).boxed().toList(),
+                startMillis,
+                readClockMillis()));
     }
 
-    private void writeConditions(long timeUs, List<MemberSet> groups, MemberSet healthy, String cause) {
-        for (int shard = 0; shard < shardCount; shard++) {
-            history.write(new Event.Conditions(
-                    shard, timeUs, groups.stream().map(FaultState::toList).toList(), toList(healthy), cause));
-        }
+    public void recordDefect(String detail) {
+        history.accept(new Event.Defect(readClockMillis(), detail));
     }
 
-    private static List<Integer> toList(MemberSet members) {
-        return IntStream.of(members.toArray()).boxed().toList();
+    public long readClockMillis() {
+        return clockMillis.getAsLong();
     }
 }

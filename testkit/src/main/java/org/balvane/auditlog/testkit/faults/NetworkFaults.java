@@ -2,12 +2,10 @@ package org.balvane.auditlog.testkit.faults;
 
 import java.io.IOException;
 import java.time.Duration;
-import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.ExecutionException;
 import org.balvane.auditlog.format.MemberSet;
-import org.balvane.auditlog.testkit.faults.FaultState.Fault;
+import org.balvane.auditlog.history.FaultKind;
 import org.balvane.auditlog.testkit.faults.network.BulkFlow;
 
 /** Faults of the links between members. Clients still reach every node. */
@@ -16,22 +14,27 @@ final class NetworkFaults {
 
     /** Replaces all link faults by a split into {@code sides}. */
     static void partition(Testbed testbed, List<MemberSet> sides) {
-        heal(testbed);
+        long startMillis = testbed.state.readClockMillis();
+        testbed.getNetwork().healLinks();
         sides.forEach(side -> testbed.getNetwork().blockLinks(side, testbed.all.subtract(side)));
-        testbed.state.setSides(sides);
-        testbed.state.add(
-                Fault.BAD_LINK, testbed.all.subtract(Collections.max(sides, Comparator.comparingInt(MemberSet::size))));
+        for (MemberSet side : sides) {
+            MemberSet peers = testbed.all.subtract(side);
+            side.forEach(member ->
+                    testbed.state.writeFault(member, FaultKind.BLOCKED, !peers.isEmpty(), peers, startMillis));
+        }
+        testbed.state.setFault(FaultKind.BAD_LINK, testbed.all, false);
     }
 
     /** Drops packets in one direction. Without the smaller group, the other members are still fully connected. */
     static void block(Testbed testbed, MemberSet sources, MemberSet destinations) {
+        testbed.state.setFault(
+                FaultKind.BAD_LINK, sources.size() <= destinations.size() ? sources : destinations, true);
         testbed.getNetwork().blockLinks(sources, destinations);
-        testbed.state.add(Fault.BAD_LINK, sources.size() <= destinations.size() ? sources : destinations);
     }
 
     static void degrade(Testbed testbed, MemberSet members, double megabitsPerSecond, Duration extraDelay) {
+        testbed.state.setFault(FaultKind.BAD_LINK, members, true);
         members.forEach(member -> testbed.getNetwork().degradeLink(member, megabitsPerSecond, extraDelay));
-        testbed.state.add(Fault.BAD_LINK, members);
     }
 
     static void startFlow(Testbed testbed, MemberSet source, MemberSet destination)
@@ -46,8 +49,6 @@ final class NetworkFaults {
     }
 
     static void heal(Testbed testbed) {
-        testbed.getNetwork().healLinks();
-        testbed.state.setSides(List.of(testbed.all));
-        testbed.state.remove(Fault.BAD_LINK, testbed.all);
+        partition(testbed, List.of(testbed.all));
     }
 }

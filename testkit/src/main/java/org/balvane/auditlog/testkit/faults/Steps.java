@@ -6,9 +6,11 @@ import java.util.List;
 import java.util.Set;
 import org.balvane.auditlog.format.FormatException;
 import org.balvane.auditlog.format.MemberSet;
+import org.balvane.auditlog.launcher.NodeId;
 import org.balvane.auditlog.testkit.faults.Schedule.Action;
 import org.balvane.auditlog.testkit.faults.Schedule.Facility;
 import org.balvane.auditlog.testkit.faults.disk.DataFiles;
+import org.balvane.auditlog.testkit.faults.probe.StalledReaders;
 import org.balvane.auditlog.testkit.liar.Lie;
 
 /** Parses one step of a schedule. */
@@ -33,39 +35,46 @@ final class Steps {
 
     private Action parseAction() {
         return switch (keyword) {
-            case "kill" -> parseFault(ProcessFaults::kill);
-            case "stop" -> parseFault(ProcessFaults::stop);
-            case "start" -> parseFault(ProcessFaults::start);
-            case "pause" -> parseFault(ProcessFaults::pause);
-            case "resume" -> parseFault(ProcessFaults::resume);
+            case "kill" -> parseFault((testbed, members) -> testbed.injector.kill(members));
+            case "stop" -> parseFault((testbed, members) -> testbed.injector.stop(members));
+            case "start" -> parseFault((testbed, members) -> testbed.injector.start(members));
+            case "pause" -> parseFault((testbed, members) -> testbed.injector.pause(members));
+            case "resume" -> parseFault((testbed, members) -> testbed.injector.resume(members));
             case "clock" -> {
                 Duration offset = words.readDuration();
                 yield parseFault(
-                        Facility.SHIM, (testbed, members) -> ProcessFaults.offsetClocks(testbed, members, offset));
+                        Facility.SHIM, (testbed, members) -> testbed.getShim().setClockOffset(members, offset));
             }
             case "stall-readers" -> {
                 int count = (int) words.readNumber();
-                yield parseFault((testbed, members) -> ProcessFaults.stallReaders(testbed, members, count));
+                yield parseFault((testbed, members) -> {
+                    for (NodeId node : testbed.getNodes(members)) {
+                        StalledReaders.connectReaders(testbed.observer, node, count, testbed.all.size());
+                    }
+                });
             }
 
             case "lie" -> {
                 schedule.facilities.add(Facility.LYING_NODES);
                 Selector liars = schedule.readSelector(words);
-                Set<Lie> lies = Lies.parse(words);
+                Set<Lie> lies = Lies.parse(words.readAll());
                 yield recordFault(liars, (testbed, members) -> Lies.apply(testbed, members, lies));
             }
 
-            case "back-up" -> parseFault(DiskFaults::backUp);
+            case "back-up" -> parseFault((testbed, members) -> testbed.injector.backUp(members));
             case "restore" ->
-                parseFault((testbed, members) -> DiskFaults.replaceData(testbed, members, DataFiles::restoreBackup));
-            case "wipe" -> parseFault((testbed, members) -> DiskFaults.replaceData(testbed, members, DataFiles::wipe));
+                parseFault((testbed, members) -> testbed.injector.replaceData(members, DataFiles::restoreBackup));
+            case "wipe" -> parseFault((testbed, members) -> testbed.injector.replaceData(members, DataFiles::wipe));
             case "tear-tail" -> parseFault(DiskFaults::tearTails);
             case "flip-bit" ->
-                parseFault((testbed, members) -> DiskFaults.changeFiles(testbed, members, DataFiles::flipBit));
-            case "power-loss" -> parseFault(Facility.DISK_IMAGES, DiskFaults::cutPower);
+                parseFault((testbed, members) -> testbed.injector.changeFiles(members, DataFiles::flipBit));
+            case "power-loss" ->
+                parseFault(Facility.DISK_IMAGES, (testbed, members) -> testbed.injector.cutPower(members));
             case "fill-disk" -> parseFault(Facility.DISK_IMAGES, DiskFaults::fill);
             case "free-disk" -> parseFault(Facility.DISK_IMAGES, DiskFaults::free);
-            case "skip-syncs" -> parseFault(Facility.SHIM, DiskFaults::skipSyncs);
+            case "skip-syncs" ->
+                parseFault(
+                        Facility.SHIM, (testbed, members) -> testbed.getShim().skipSyncs(members));
             case "slow-disk" -> {
                 Duration delay = words.readDuration();
                 yield parseFault(Facility.SHIM, (testbed, members) -> DiskFaults.delaySyncs(testbed, members, delay));
@@ -181,15 +190,15 @@ final class Steps {
                 remaining = remaining.subtract(sides.getLast());
             }
             sides.add(remaining);
-            testbed.state.recordChange(
+            testbed.runChange(
                     "partition " + sides.stream().map(MemberSet::size).toList(),
-                    () -> NetworkFaults.partition(testbed, sides));
+                    _ -> NetworkFaults.partition(testbed, sides));
         };
     }
 
     private Action recordNetworkChange(String cause, Action action) {
         schedule.facilities.add(Facility.NETWORK);
-        return testbed -> testbed.state.recordChange(cause, () -> action.run(testbed));
+        return testbed -> testbed.runChange(cause, action);
     }
 
     private Action parseFault(Facility facility, MemberAction action) {
@@ -206,7 +215,7 @@ final class Steps {
         return testbed -> {
             MemberSet members = selector.evaluate(testbed);
             String description = members.size() <= 3 ? members.toString() : members.size() + " members";
-            testbed.state.recordChange(keyword + " " + description, () -> action.run(testbed, members));
+            testbed.runChange(keyword + " " + description, _ -> action.run(testbed, members));
         };
     }
 }

@@ -16,6 +16,7 @@ import org.balvane.auditlog.format.BlockHeader;
 import org.balvane.auditlog.format.ConfigurationChain;
 import org.balvane.auditlog.format.MemberSet;
 import org.balvane.auditlog.format.json.GenesisFile;
+import org.balvane.auditlog.history.Event;
 import org.balvane.auditlog.launcher.ClusterDirectory;
 import org.balvane.auditlog.launcher.ClusterGenerator;
 import org.balvane.auditlog.launcher.HostAssignment;
@@ -23,9 +24,8 @@ import org.balvane.auditlog.launcher.LaunchHooks;
 import org.balvane.auditlog.launcher.LocalCluster;
 import org.balvane.auditlog.launcher.NodeId;
 import org.balvane.auditlog.loadgen.ClientPool;
-import org.balvane.auditlog.loadgen.history.HistoryWriter;
+import org.balvane.auditlog.loadgen.HistoryWriter;
 import org.balvane.auditlog.testkit.faults.Schedule.Facility;
-import org.balvane.auditlog.testkit.faults.disk.DiskImage;
 import org.balvane.auditlog.testkit.faults.network.BulkFlow;
 import org.balvane.auditlog.testkit.faults.network.VirtualNetwork;
 import org.balvane.auditlog.testkit.faults.probe.Observer;
@@ -45,6 +45,7 @@ final class Testbed implements AutoCloseable {
     final ConfigurationChain chain;
     final HistoryWriter history;
     final FaultState state;
+    final FaultInjector injector;
     final Observer observer;
     final ClientPool clients;
     final List<BulkFlow> flows = new ArrayList<>();
@@ -59,7 +60,8 @@ final class Testbed implements AutoCloseable {
     private @Nullable ProgressMark mark;
 
     /** Generates the cluster in the empty directory {@code path}, and starts no node. */
-    Testbed(Schedule schedule, Path path, PrintWriter output) throws IOException, CertificateException {
+    Testbed(Schedule schedule, Path path, PrintWriter output)
+            throws IOException, CertificateException, InterruptedException {
         this.schedule = schedule;
         this.output = output;
         int memberCount = schedule.memberCount;
@@ -72,14 +74,14 @@ final class Testbed implements AutoCloseable {
                 ? new Shim(directory.path().resolve("shim"), memberCount)
                 : null;
         cluster = LocalCluster.open(path, new Hooks());
-        if (schedule.facilities.contains(Facility.DISK_IMAGES)) {
-            for (NodeId node : cluster.getNodes()) {
-                new DiskImage(getDataDirectory(node)).create(schedule.diskMebibytes);
-            }
-        }
+
         chain = GenesisFile.read(directory.getGenesisFile());
         history = new HistoryWriter(getHistoryFile(), chain.getGenesisHash());
-        state = new FaultState(memberCount, schedule.shardCount, history);
+        state = new FaultState(all, history::write, () -> history.readClockMicros() / 1000);
+        injector = new FaultInjector(cluster, state, directory.path());
+        if (schedule.facilities.contains(Facility.DISK_IMAGES)) {
+            injector.changeImages(all, image -> image.create(schedule.diskMebibytes));
+        }
         observer = new Observer(directory, chain);
         clients = new ClientPool(directory, all, ClientOptions.DEFAULT, CLIENT_THREAD_COUNT);
     }
@@ -104,12 +106,15 @@ final class Testbed implements AutoCloseable {
         return directory.path().resolve("history.jsonl");
     }
 
-    Path getDataDirectory(NodeId node) {
-        return directory.getMember(node.member()).getDataDirectory(node.shard());
+    /** Runs {@code action}, and names the periods during and after it. */
+    void runChange(String cause, Schedule.Action action) throws Exception {
+        history.write(new Event.Period(state.readClockMillis(), "(running) " + cause));
+        action.run(this);
+        history.write(new Event.Period(state.readClockMillis(), cause));
     }
 
     List<NodeId> getNodes(MemberSet members) {
-        return cluster.selectNodes(node -> members.contains(node.member()));
+        return injector.getNodes(members);
     }
 
     void nameMembers(String name, MemberSet members) {

@@ -36,11 +36,13 @@ final class Words {
     }
 
     String readRest(String description) {
-        StringBuilder text = new StringBuilder(readWord(description));
-        while (hasNext()) {
-            text.append(' ').append(words.removeFirst());
-        }
-        return text.toString();
+        return (readWord(description) + " " + String.join(" ", readAll())).strip();
+    }
+
+    List<String> readAll() {
+        List<String> remaining = List.copyOf(words);
+        words.clear();
+        return remaining;
     }
 
     double readNumber() {

@@ -41,9 +41,7 @@ final class FaultScheduleIT {
 
         String output = runSchedule(file, option).expectExitCode(0).output();
 
-        assertThat(output)
-                .containsPattern("P2 durability: holds in [0-9]{3,}")
-                .containsPattern("P5 fresh reads: holds");
+        assertThat(output).containsPattern("P2 +held +[0-9]{3,}").containsPattern("P5 +held");
     }
 
     /** These schedules set their own member count, load and network, and state the throughput that they expect. */
@@ -56,7 +54,7 @@ final class FaultScheduleIT {
         assertThat(Auditlog.runTestkit("faults", file, "--directory", directory.resolve("cluster"))
                         .expectExitCode(0)
                         .output())
-                .containsPattern("P2 durability: holds in [0-9]{3,}");
+                .containsPattern("P2 +held +[0-9]{3,}");
     }
 
     @Test
@@ -70,7 +68,7 @@ final class FaultScheduleIT {
                 power-loss all
                 """);
 
-        assertThat(runSchedule(file, null).expectExitCode(1).output()).contains("P2 durability: VIOLATED");
+        assertThat(runSchedule(file, null).expectExitCode(1).output()).containsPattern("P2 +VIOLATED");
     }
 
     private Auditlog.Result runSchedule(Path file, String option) throws IOException, InterruptedException {

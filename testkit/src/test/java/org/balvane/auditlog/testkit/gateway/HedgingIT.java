@@ -196,7 +196,7 @@ final class HedgingIT {
 
     private static void setSyncDelay(Duration delay) throws IOException {
         for (int member = 0; member < MEMBER_COUNT; member++) {
-            shim.setSyncDelay(member, delay);
+            shim.setSyncDelay(MemberSet.of(member), delay);
         }
     }
 

@@ -15,6 +15,7 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.ExternalPrograms;
+import org.balvane.auditlog.format.MemberSet;
 import org.balvane.auditlog.format.json.Toml;
 import org.balvane.auditlog.gateway.GatewaySettings;
 import org.balvane.auditlog.launcher.ClusterGenerator;
@@ -144,7 +145,7 @@ class OperationsIT {
         GatewayProcess.waitUntil(
                 "a log time", () -> Auditlog.run(arguments).output().contains("within 30 s"));
         Shim shim = new Shim(root.resolve("shim"), 1);
-        shim.setClockOffset(0, Duration.ofHours(1));
+        shim.setClockOffset(MemberSet.of(0), Duration.ofHours(1));
         ProcessBuilder check = Auditlog.createProcess(arguments).redirectErrorStream(true);
         check.command(Stream.concat(shim.getCommandPrefix(0).stream(), check.command().stream())
                 .toList());

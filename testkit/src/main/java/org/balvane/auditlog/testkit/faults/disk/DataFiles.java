@@ -14,7 +14,7 @@ import org.balvane.auditlog.storage.SegmentFiles;
 import org.balvane.auditlog.storage.SegmentRange;
 
 /** Faults in the files of one node's data directory, which may be a mount point. */
-public record DataFiles(Path directory) {
+public record DataFiles(Path directory, Path backupDirectory) {
     private static final int TORN_WRITE_LENGTH = 3000;
 
     public void wipe() throws IOException {
@@ -23,13 +23,18 @@ public record DataFiles(Path directory) {
 
     /** Replaces the backup. The node must be stopped or paused. */
     public void backUp() throws IOException {
-        ClusterGenerator.deleteTree(getBackupDirectory());
-        runProgram("cp", "-a", directory, getBackupDirectory());
+        ClusterGenerator.deleteTree(backupDirectory);
+        runProgram("cp", "-a", directory, backupDirectory);
     }
 
     public void restoreBackup() throws IOException {
         wipe();
-        runProgram("cp", "-aT", getBackupDirectory(), directory);
+        runProgram("cp", "-aT", backupDirectory, directory);
+    }
+
+    /** Makes a wipe or restore survive a power loss. */
+    public void syncFileSystem() throws IOException {
+        runProgram("sync", "--file-system", directory);
     }
 
     /** Flips one bit in the middle of the oldest sealed segment. */
@@ -91,9 +96,5 @@ public record DataFiles(Path directory) {
                         .orElseThrow(() ->
                                 new IOException(directory + " has no " + (isSealed ? "sealed" : "open") + " segment"))
                         .path();
-    }
-
-    private Path getBackupDirectory() {
-        return directory.resolveSibling("backup");
     }
 }

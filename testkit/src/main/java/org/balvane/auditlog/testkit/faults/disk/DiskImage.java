@@ -8,7 +8,9 @@ import java.io.OutputStream;
 import java.lang.foreign.Arena;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.time.Duration;
 import org.balvane.auditlog.launcher.ClusterGenerator;
 import org.balvane.auditlog.testkit.faults.system.Libc;
 
@@ -16,6 +18,7 @@ import org.balvane.auditlog.testkit.faults.system.Libc;
 public record DiskImage(Path mountPoint) {
     private static final long EXT4_IOC_SHUTDOWN = 0x8004587DL;
     private static final int EXT4_GOING_FLAGS_NOLOGFLUSH = 2;
+    private static final int MAX_UNMOUNT_COUNT = 20;
 
     /** Moves the directory's content into a new sparse image, and mounts that. */
     public void create(int mebibytes) throws IOException {
@@ -40,9 +43,18 @@ public record DiskImage(Path mountPoint) {
     }
 
     /** Replays the file system's journal, as a boot does. */
-    public void remount() throws IOException {
-        runProgram("umount", mountPoint);
+    public void remount() throws IOException, InterruptedException {
+        unmount();
         mount();
+    }
+
+    /** Replaces the image by an ordinary directory, which outlasts the private mount namespace. */
+    public void convertToDirectory() throws IOException, InterruptedException {
+        Path copy = mountPoint.resolveSibling("disk-content");
+        runProgram("cp", "-a", mountPoint, copy);
+        unmount();
+        Files.delete(getImageFile());
+        Files.move(copy, mountPoint, StandardCopyOption.REPLACE_EXISTING);
     }
 
     /** Takes all free space. */
@@ -62,6 +74,21 @@ public record DiskImage(Path mountPoint) {
 
     public void free() throws IOException {
         Files.delete(getFillerFile());
+    }
+
+    /** A child that another thread has just forked keeps the mount busy, until it closes its inherited descriptors. */
+    private void unmount() throws IOException, InterruptedException {
+        for (int attempt = 1; ; attempt++) {
+            try {
+                runProgram("umount", mountPoint);
+                return;
+            } catch (IOException e) {
+                if (attempt == MAX_UNMOUNT_COUNT) {
+                    throw e;
+                }
+                Thread.sleep(Duration.ofMillis(500));
+            }
+        }
     }
 
     private void mount() throws IOException {

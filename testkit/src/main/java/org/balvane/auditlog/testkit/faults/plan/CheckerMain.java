@@ -5,10 +5,10 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ExecutionException;
-import org.balvane.auditlog.checker.history.Event;
-import org.balvane.auditlog.checker.history.HistoryFile;
 import org.balvane.auditlog.checker.verdict.ClusterCheck;
 import org.balvane.auditlog.checker.verdict.MemberReport;
+import org.balvane.auditlog.history.Event;
+import org.balvane.auditlog.history.HistoryFile;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -180,7 +180,7 @@ public final class CheckerMain {
         for (Path file : reportFiles) {
             reports.add(MemberReport.readFile(file));
         }
-        List<Event> events = faultsFile == null ? List.of() : HistoryFile.readFile(faultsFile);
+        List<Event> events = faultsFile == null ? List.of() : HistoryFile.readFile(faultsFile, _ -> true);
         return printVerdict(new ClusterCheck(
                 reports, events.stream().map(Event.Fault.class::cast).toList(), clockErrorMillis));
     }

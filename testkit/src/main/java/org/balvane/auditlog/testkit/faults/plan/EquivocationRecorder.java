@@ -8,8 +8,6 @@ import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
-import org.balvane.auditlog.checker.history.Event;
-import org.balvane.auditlog.checker.history.FaultKind;
 import org.balvane.auditlog.consensus.ReplicaHost;
 import org.balvane.auditlog.consensus.message.Ballot;
 import org.balvane.auditlog.consensus.message.Chunk;
@@ -22,6 +20,8 @@ import org.balvane.auditlog.consensus.message.TermEndCause;
 import org.balvane.auditlog.format.BlockHeader;
 import org.balvane.auditlog.format.Limits;
 import org.balvane.auditlog.format.MemberSet;
+import org.balvane.auditlog.history.Event;
+import org.balvane.auditlog.history.FaultKind;
 import org.balvane.auditlog.testkit.liar.ForwardingHost;
 
 /** Stands between a lying replica and its network, and records the first conflicting proposals of each of its terms. */

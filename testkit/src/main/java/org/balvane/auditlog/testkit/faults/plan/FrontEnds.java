@@ -14,11 +14,12 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
-import org.balvane.auditlog.checker.history.Event;
-import org.balvane.auditlog.checker.history.HistoryFile;
 import org.balvane.auditlog.checker.proof.Hashes;
 import org.balvane.auditlog.client.AuditLogClient;
 import org.balvane.auditlog.format.Bytes;
+import org.balvane.auditlog.history.Event;
+import org.balvane.auditlog.history.HistoryFile;
+import org.balvane.auditlog.testkit.faults.system.Programs;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.dataformat.toml.TomlMapper;
 
@@ -35,7 +36,8 @@ final class FrontEnds {
     /** Of the first attempt; later ones live longer, so that a slow machine makes progress. */
     private static final int MAX_COMMAND_LIFETIME_MILLIS = 4_000;
     /** The programs end with the workload, as they do when their machine crashes. */
-    private static final List<String> COMMAND = List.of("setpriv", "--pdeathsig", "KILL", Programs.AUDITLOG.toString());
+    private static final List<String> COMMAND =
+            List.of("setpriv", "--pdeathsig", "KILL", Programs.getAuditlog().toString());
 
     private final Path memberDirectory;
     private final Path outputDirectory;
@@ -92,14 +94,14 @@ final class FrontEnds {
                 HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
         for (int number = 0; ; number++) {
             String line = createLine("http", number);
-            String entryHash = recordSend("http", line);
+            Event.Sent sent = recordSend("http", line);
             HttpRequest request = HttpRequest.newBuilder(URI.create("http://127.0.0.1:" + port + "/v1/entries"))
                     .header("Authorization", "Bearer " + token)
                     .header("Routing-Key", "http")
                     .header("Idempotency-Key", "entry-" + number)
                     .POST(HttpRequest.BodyPublishers.ofString(line))
                     .build();
-            while (!tryPost(http, request, entryHash)) {
+            while (!tryPost(http, request, sent)) {
                 Thread.sleep(INTERVAL_MILLIS);
             }
         }
@@ -125,7 +127,7 @@ final class FrontEnds {
             List<String> lines = IntStream.range(firstNumber, firstNumber + LINES_PER_COMMAND)
                     .mapToObj(number -> createLine("command", number))
                     .toList();
-            List<String> entryHashes =
+            List<Event.Sent> sends =
                     lines.stream().map(line -> recordSend("command", line)).toList();
             Path inputFile = Files.write(directory.resolve(batch + ".txt"), lines);
             for (long attempt = 1; !isFinished(receiptsFile); attempt++) {
@@ -148,7 +150,7 @@ final class FrontEnds {
             }
             List<String> receipts = Files.readAllLines(receiptsFile);
             for (int index = 0; index < LINES_PER_COMMAND; index++) {
-                recordReceipt(entryHashes.get(index), receipts.get(index));
+                recordReceipt(sends.get(index), receipts.get(index));
             }
         }
     }
@@ -159,7 +161,7 @@ final class FrontEnds {
                 && Files.readAllLines(receiptsFile).size() >= LINES_PER_COMMAND;
     }
 
-    private boolean tryPost(HttpClient http, HttpRequest request, String entryHash) throws InterruptedException {
+    private boolean tryPost(HttpClient http, HttpRequest request, Event.Sent sent) throws InterruptedException {
         HttpResponse<String> response;
         try {
             response = http.send(request, HttpResponse.BodyHandlers.ofString());
@@ -167,7 +169,7 @@ final class FrontEnds {
             return false;
         }
         if (response.statusCode() == 201) {
-            recordReceipt(entryHash, response.body());
+            recordReceipt(sent, response.body());
         } else if (response.statusCode() != 429 && response.statusCode() != 503) {
             history.writeEvent(new Event.Defect(System.currentTimeMillis(), "the gateway answered " + response.body()));
         }
@@ -179,20 +181,22 @@ final class FrontEnds {
     }
 
     /** The name of {@code stream} is also the routing key. */
-    private String recordSend(String stream, String line) {
+    private Event.Sent recordSend(String stream, String line) {
         String entryHash = Hashes.formatHex(Hashes.computeHash(line.getBytes(UTF_8)));
-        history.writeEvent(new Event.Sent(
+        Event.Sent sent = new Event.Sent(
+                client.getClientId().member(),
+                client.computeShard(Bytes.fromUtf8(stream)),
+                HistoryFile.readWallClockMicros(),
                 entryHash,
                 stream,
-                true,
-                client.computeShard(Bytes.fromUtf8(stream)),
                 stream,
-                System.currentTimeMillis()));
-        return entryHash;
+                true);
+        history.writeEvent(sent);
+        return sent;
     }
 
-    private void recordReceipt(String entryHash, String receipt) {
-        history.writeEvent(new Event.Saved(
-                entryHash, System.currentTimeMillis(), JsonMapper.shared().readTree(receipt)));
+    private void recordReceipt(Event.Sent sent, String receipt) {
+        history.writeEvent(sent.toSaved(
+                HistoryFile.readWallClockMicros(), JsonMapper.shared().readTree(receipt)));
     }
 }

@@ -3,17 +3,20 @@ package org.balvane.auditlog.testkit.faults.plan;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Objects;
-import org.balvane.auditlog.checker.history.HistoryFile;
 import org.balvane.auditlog.consensus.ReplicaConfig;
 import org.balvane.auditlog.consensus.ReplicaHost;
 import org.balvane.auditlog.consensus.message.Message;
+import org.balvane.auditlog.history.HistoryFile;
 import org.balvane.auditlog.node.NodeDecorator;
 import org.balvane.auditlog.node.NodeMain;
+import org.balvane.auditlog.node.relay.SiblingMessage;
 import org.balvane.auditlog.testkit.liar.LyingNodeMain;
 import org.jspecify.annotations.Nullable;
 
 /** Runs testkit's lying node behind an {@link EquivocationRecorder}. */
 public final class LiarMain implements NodeDecorator {
+    static final String HISTORY_DIRECTORY_PROPERTY = "auditlog.history";
+
     private final LyingNodeMain liar;
     private final HistoryFile history;
     private @Nullable EquivocationRecorder recorder;
@@ -23,11 +26,14 @@ public final class LiarMain implements NodeDecorator {
         this.history = history;
     }
 
-    /** The arguments are the path of node.toml and the history directory. */
+    /** The only argument is the path of node.toml. */
     public static void main(String[] arguments) throws IOException, InterruptedException {
         Path settingsFile = Path.of(arguments[0]);
         NodeMain.run(
-                settingsFile, new LiarMain(new LyingNodeMain(settingsFile), new HistoryFile(Path.of(arguments[1]))));
+                settingsFile,
+                new LiarMain(
+                        new LyingNodeMain(settingsFile),
+                        HistoryFile.createUnbuffered(Path.of(System.getProperty(HISTORY_DIRECTORY_PROPERTY)))));
     }
 
     @Override
@@ -40,5 +46,10 @@ public final class LiarMain implements NodeDecorator {
     public boolean shouldDeliver(int sender, Message message) {
         Objects.requireNonNull(recorder).observeIncoming(sender, message);
         return liar.shouldDeliver(sender, message);
+    }
+
+    @Override
+    public void observeSiblingMessage(SiblingMessage message) {
+        liar.observeSiblingMessage(message);
     }
 }

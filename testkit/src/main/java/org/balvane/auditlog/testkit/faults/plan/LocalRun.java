@@ -13,6 +13,7 @@ import java.util.concurrent.Future;
 import java.util.stream.IntStream;
 import org.balvane.auditlog.checker.verdict.MemberReport;
 import org.balvane.auditlog.testkit.faults.network.VirtualNetwork;
+import org.balvane.auditlog.testkit.faults.system.Programs;
 
 /** Runs all members on this machine, each in a namespace of testkit's network. */
 public final class LocalRun {
@@ -29,20 +30,17 @@ public final class LocalRun {
     /** Runs {@code command} beside a new private network, and returns its exit code. */
     public static int runInNetwork(int memberCount, String profile, Object... checkerArguments)
             throws IOException, InterruptedException {
-        List<String> prefix = Programs.extendCommand(
-                List.of(),
-                Programs.ROOT.resolve("bin/testkit"),
+        List<String> command = Programs.createCommand(
+                Programs.getRoot().resolve("bin/testkit"),
                 "network",
                 "--members",
                 memberCount,
                 "--profile",
                 profile,
                 "--",
-                Programs.ROOT.resolve("bin/check-promises"));
-        return new ProcessBuilder(Programs.extendCommand(prefix, checkerArguments))
-                .inheritIO()
-                .start()
-                .waitFor();
+                Programs.getRoot().resolve("bin/check-promises"),
+                List.of(checkerArguments));
+        return new ProcessBuilder(command).inheritIO().start().waitFor();
     }
 
     public static MemberHost getMemberHost(Path directory, int member) {
@@ -59,7 +57,7 @@ public final class LocalRun {
                 .mapToObj(member -> getMemberHost(directory, member))
                 .toList();
         for (MemberHost host : hosts) {
-            Programs.runProgram(List.of("cp", "-a"), template.path(), Files.createDirectory(host.outputDirectory()));
+            Programs.runProgram("cp", "-a", template.path(), Files.createDirectory(host.outputDirectory()));
         }
         long startMillis = System.currentTimeMillis() + START_DELAY_MILLIS;
         List<MemberRunner> runners = applyConcurrently(hosts, host -> new MemberRunner(host, startMillis));

@@ -6,10 +6,11 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.balvane.auditlog.checker.history.HistoryFile;
 import org.balvane.auditlog.checker.proof.Epoch;
 import org.balvane.auditlog.checker.verdict.MemberCheck;
 import org.balvane.auditlog.checker.verdict.MemberReport;
+import org.balvane.auditlog.history.HistoryFile;
+import org.balvane.auditlog.launcher.MemberDirectory;
 import org.balvane.auditlog.testkit.faults.network.VirtualNetwork;
 
 /**
@@ -53,7 +54,7 @@ public record MemberHost(int member, RunDirectory run, Path outputDirectory, boo
     }
 
     Path getDataDirectory(int shard) {
-        return run.getNodeDirectory(member, shard).resolve("data");
+        return new MemberDirectory(getMemberDirectory()).getDataDirectory(shard);
     }
 
     Path getArchiveDirectory() {

@@ -3,51 +3,65 @@ package org.balvane.auditlog.testkit.faults.plan;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
-import java.nio.file.StandardOpenOption;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
 import java.util.function.Predicate;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.balvane.auditlog.checker.history.Event;
-import org.balvane.auditlog.checker.history.FaultKind;
-import org.balvane.auditlog.checker.history.HistoryFile;
+import org.balvane.auditlog.format.MemberSet;
+import org.balvane.auditlog.history.Event;
+import org.balvane.auditlog.history.FaultKind;
+import org.balvane.auditlog.history.HistoryFile;
+import org.balvane.auditlog.launcher.LaunchHooks;
+import org.balvane.auditlog.launcher.LocalCluster;
+import org.balvane.auditlog.launcher.NodeId;
+import org.balvane.auditlog.testkit.faults.FaultInjector;
+import org.balvane.auditlog.testkit.faults.FaultState;
+import org.balvane.auditlog.testkit.faults.disk.DataFiles;
+import org.balvane.auditlog.testkit.faults.disk.DiskImage;
+import org.balvane.auditlog.testkit.faults.system.Programs;
 import org.balvane.auditlog.testkit.liar.Lie;
-import tools.jackson.databind.json.JsonMapper;
 
 /** Performs one member's steps of the plan. */
 public final class MemberRunner {
     private static final long POLL_INTERVAL_MILLIS = 100;
     private static final long WAIT_TIMEOUT_MILLIS = 120_000;
+    private static final int DISK_IMAGE_MIB = 4096;
 
     private final MemberHost host;
     private final RunDirectory.Settings settings;
     private final List<Step> plan;
     private final long planStartMillis;
-    private final FaultRecorder faults;
+    private final HistoryFile history;
+    private final FaultState faults;
     private final Firewall firewall;
     private final WorkloadProcess workload;
     private final Pruner pruner;
-    private final List<Node> nodes = new ArrayList<>();
+    private final MemberSet self;
+    private final LocalCluster cluster;
+    private final FaultInjector injector;
     private final boolean mayLie;
     private long planDelayMillis;
     private boolean isUpgraded;
 
-    public MemberRunner(MemberHost host, long planStartMillis) throws IOException {
+    public MemberRunner(MemberHost host, long planStartMillis) throws IOException, InterruptedException {
         this.host = host;
         this.planStartMillis = planStartMillis;
         settings = host.run().readSettings();
         plan = host.run().readPlan();
-        faults = new FaultRecorder(host.member(), host.getHistoryDirectory());
+        self = MemberSet.of(host.member());
+        history = HistoryFile.createUnbuffered(host.getHistoryDirectory());
+        faults = new FaultState(self, history::writeEvent, System::currentTimeMillis);
+        cluster = LocalCluster.open(host.run().path(), new Hooks());
+        injector = new FaultInjector(cluster, faults, host.outputDirectory());
         firewall = new Firewall(host, settings.hosts(), faults);
         workload = new WorkloadProcess(host, planStartMillis, faults);
         pruner = new Pruner(host);
-        for (int shard = 0; shard < settings.shardCount(); shard++) {
-            nodes.add(new Node(host, shard));
+        if (host.isVirtual()) {
+            injector.changeImages(self, image -> image.create(DISK_IMAGE_MIB));
         }
         mayLie = plan.stream()
                 .anyMatch(step -> step.namesMember(host.member())
@@ -60,7 +74,7 @@ public final class MemberRunner {
     public void runPlan() throws IOException, InterruptedException {
         Thread.sleep(Math.max(0, planStartMillis - System.currentTimeMillis()));
         long bootMillis = System.currentTimeMillis();
-        startNodes();
+        injector.launch(self);
         workload.start();
         for (Step step : plan) {
             long dueMillis = getDueMillis(step);
@@ -87,10 +101,10 @@ public final class MemberRunner {
     /** Stops the nodes, which seals their segments. */
     public void stopMember() throws IOException, InterruptedException {
         pruner.stop();
-        stopNodes("TERM");
-        faults.close();
+        stopNodes();
+        history.close();
         if (host.isVirtual()) {
-            forEachNode(Node::removeDiskImage);
+            injector.changeImages(self, DiskImage::convertToDirectory);
         }
     }
 
@@ -102,8 +116,9 @@ public final class MemberRunner {
     private void resumeFault(Step step) {
         if (step.namesMember(host.member())) {
             switch (step.action()) {
-                case LIE -> faults.trackFault(FaultKind.LYING, !step.argument().isEmpty());
-                case RESTORE, WIPE -> faults.trackFault(FaultKind.RECOVERING, true);
+                case LIE ->
+                    faults.trackFault(FaultKind.LYING, self, !step.argument().isEmpty());
+                case RESTORE, WIPE -> faults.trackFault(FaultKind.RECOVERING, self, true);
                 default -> {}
             }
         }
@@ -111,42 +126,41 @@ public final class MemberRunner {
 
     private void performStep(Step step) throws IOException, InterruptedException {
         switch (step.action()) {
-            case KILL -> stopNodes("KILL");
-            case STOP -> stopNodes("TERM");
-            case POWER_OFF -> changeDisks(Node::discardUnsyncedWrites);
-            case START -> startNodes();
-            case PAUSE -> setPaused(true);
-            case RESUME -> setPaused(false);
+            case KILL -> killNodes();
+            case STOP -> stopNodes();
+            case POWER_OFF -> {
+                killNodes();
+                pruner.stop();
+                injector.cutPower(self);
+            }
+            case START -> injector.launch(self);
+            case PAUSE -> injector.pause(self);
+            case RESUME -> injector.resume(self);
             case PARTITION ->
-                firewall.blockPeers(IntStream.range(0, settings.hosts().size())
-                        .filter(peer -> peer != host.member() && !step.namesMember(peer))
-                        .filter(peer -> step.argument().isEmpty()
-                                || Step.parseMembers(step.argument()).contains(peer))
-                        .boxed()
-                        .toList());
-            case HEAL -> firewall.blockPeers(List.of());
+                firewall.blockPeers(MemberSet.select(
+                        settings.hosts().size(),
+                        peer -> peer != host.member()
+                                && !step.namesMember(peer)
+                                && (step.argument().isEmpty()
+                                        || Step.parseMembers(step.argument()).contains(peer))));
+            case HEAL -> firewall.blockPeers(MemberSet.EMPTY);
             case LIMIT_LINK -> firewall.limitRate(step.argument());
-            case BACK_UP -> {
-                boolean wasPaused = faults.isActive(FaultKind.PAUSED);
-                setPaused(true);
-                forEachNode(Node::backUpDisk);
-                setPaused(wasPaused);
-            }
+            case BACK_UP -> injector.backUp(self);
             case RESTORE, WIPE -> {
-                changeDisks(step.action() == Step.Action.WIPE ? Node::wipeDisk : Node::restoreDisk);
-                faults.setFault(FaultKind.RECOVERING, true, System.currentTimeMillis());
+                killNodes();
+                pruner.stop();
+                injector.replaceData(
+                        self, step.action() == Step.Action.WIPE ? DataFiles::wipe : DataFiles::restoreBackup);
+                injector.changeFiles(self, DataFiles::syncFileSystem);
             }
-            case LIE -> {
-                long startMillis = System.currentTimeMillis();
-                writeLies(
-                        step,
-                        step.argument().isEmpty()
-                                ? List.of()
-                                : List.of(step.argument().split(",", -1)));
-                faults.setFault(FaultKind.LYING, !step.argument().isEmpty(), startMillis);
-            }
+            case LIE ->
+                faults.setFault(
+                        FaultKind.LYING,
+                        self,
+                        !step.argument().isEmpty(),
+                        () -> injector.writeLies(self, Step.parseMembers(step.members()), step.parseLies()));
             // The node is honest while it does not lead, and records the fault itself when it does.
-            case EQUIVOCATE -> writeLies(step, List.of(Lie.EQUIVOCATE.name()));
+            case EQUIVOCATE -> injector.writeLies(self, Step.parseMembers(step.members()), Set.of(Lie.EQUIVOCATE));
             case HAND_OVER -> {
                 if (isLeader()) {
                     startCommand(
@@ -169,8 +183,8 @@ public final class MemberRunner {
                 boolean needsRestart = !isUpgraded && !faults.isActive(FaultKind.DOWN);
                 isUpgraded = true;
                 if (needsRestart) {
-                    stopNodes("TERM");
-                    startNodes();
+                    stopNodes();
+                    injector.launch(self);
                 }
             }
             case AWAIT_ANSWERS -> {
@@ -181,80 +195,26 @@ public final class MemberRunner {
         }
     }
 
-    private interface NodeAction {
-        void applyTo(Node node) throws IOException, InterruptedException;
+    private void killNodes() throws IOException, InterruptedException {
+        checkNodes();
+        injector.kill(self);
     }
 
-    private void forEachNode(NodeAction action) throws IOException, InterruptedException {
-        for (Node node : nodes) {
-            action.applyTo(node);
-        }
-    }
-
-    private void changeDisks(NodeAction action) throws IOException, InterruptedException {
-        stopNodes("KILL");
-        pruner.stop();
-        forEachNode(action);
-    }
-
-    private void startNodes() throws IOException, InterruptedException {
-        if (faults.isActive(FaultKind.DOWN)) {
-            faults.setFault(FaultKind.STARTING, true, System.currentTimeMillis());
-            faults.setFault(FaultKind.DOWN, false, System.currentTimeMillis());
-            Path root = isUpgraded ? Programs.ROOT : Path.of(Objects.requireNonNull(settings.oldRoot()));
-            forEachNode(node -> node.startProcess(root, mayLie));
-        }
-    }
-
-    private void stopNodes(String signal) throws IOException, InterruptedException {
-        pollProcesses();
-        checkInternalFailures();
-        long startMillis = System.currentTimeMillis();
-        forEachNode(node -> node.sendSignal(signal));
-        setPaused(false);
-        for (Node node : nodes) {
-            if (!node.awaitExit()) {
-                faults.recordDefect("a node did not exit after SIG" + signal);
-            }
-        }
-        faults.setFault(FaultKind.DOWN, true, startMillis);
-    }
-
-    private void setPaused(boolean isPaused) throws IOException, InterruptedException {
-        if (isPaused != faults.isActive(FaultKind.PAUSED) && !faults.isActive(FaultKind.DOWN)) {
-            long startMillis = System.currentTimeMillis();
-            forEachNode(node -> node.sendSignal(isPaused ? "STOP" : "CONT"));
-            faults.setFault(FaultKind.PAUSED, isPaused, startMillis);
-        }
-    }
-
-    private void writeLies(Step step, List<String> lies) throws IOException {
-        List<Integer> liars = Step.parseMembers(step.members());
-        int victim = IntStream.iterate(0, member -> member + 1)
-                .filter(member -> !liars.contains(member))
-                .findFirst()
-                .orElseThrow();
-        Path temporaryFile = host.getMemberDirectory().resolve("lies.tmp");
-        Files.write(
-                temporaryFile,
-                JsonMapper.shared().writeValueAsBytes(Map.of("lies", lies, "liars", liars, "victim", victim)),
-                StandardOpenOption.CREATE,
-                StandardOpenOption.SYNC);
-        Files.move(temporaryFile, temporaryFile.resolveSibling("lies.json"), StandardCopyOption.ATOMIC_MOVE);
+    private void stopNodes() throws IOException, InterruptedException {
+        checkNodes();
+        injector.stop(self);
     }
 
     private void submitRotation() throws IOException {
         try (Stream<Path> signatureFiles = Files.list(host.run().getRotationDirectory())) {
-            startCommand(Stream.concat(
-                            Stream.of(
-                                    "configuration",
-                                    "submit",
-                                    "--genesis",
-                                    host.run().getGenesisFile(),
-                                    "--client",
-                                    host.getMemberDirectory().resolve("client.toml")),
-                            signatureFiles)
-                    .toArray());
+            startCommand(
+                    "configuration",
+                    "submit",
+                    "--genesis",
+                    host.run().getGenesisFile(),
+                    "--client",
+                    host.getMemberDirectory().resolve("client.toml"),
+                    signatureFiles.toList());
         }
     }
 
@@ -262,8 +222,9 @@ public final class MemberRunner {
     private void startCommand(Object... arguments) throws IOException {
         Programs.startProgram(
                 host.outputDirectory().resolve("commands.log"),
-                Programs.extendCommand(host.getCommandPrefix(), Programs.AUDITLOG),
-                arguments);
+                host.getCommandPrefix(),
+                Programs.getAuditlog(),
+                Programs.createCommand(arguments));
     }
 
     private void pollProcesses() throws IOException, InterruptedException {
@@ -271,22 +232,32 @@ public final class MemberRunner {
         if (!isRunning()) {
             return;
         }
-        if (!nodes.stream().allMatch(Node::isAlive)) {
+        if (hasExitedNode()) {
             faults.recordDefect("a node exited by itself");
-            faults.setFault(FaultKind.DOWN, true, System.currentTimeMillis());
-            forEachNode(node -> node.sendSignal("KILL"));
+            injector.kill(self);
         } else if (faults.isActive(FaultKind.STARTING) && matchesAllNodes(metrics -> !metrics.isEmpty())) {
-            faults.setFault(FaultKind.STARTING, false, System.currentTimeMillis());
+            faults.setFault(FaultKind.STARTING, self, false);
         } else if (faults.isActive(FaultKind.RECOVERING) && matchesAllNodes(MemberRunner::isReady)) {
-            faults.setFault(FaultKind.RECOVERING, false, System.currentTimeMillis());
+            faults.setFault(FaultKind.RECOVERING, self, false);
         }
     }
 
-    private void checkInternalFailures() throws InterruptedException {
+    private boolean hasExitedNode() throws IOException {
+        for (NodeId node : injector.getNodes(self)) {
+            if (cluster.findPid(node).isEmpty()) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Records the defects that the end of the nodes' processes would hide. */
+    private void checkNodes() throws IOException, InterruptedException {
+        pollProcesses();
         if (isRunning()
                 && !mayLie
-                && !matchesAllNodes(
-                        metrics -> metrics.getOrDefault("replica_failures_total{cause=\"internal\"}", 0.0) == 0)) {
+                && !matchesAllNodes(metrics ->
+                        metrics.getOrDefault("auditlog_replica_failures_total{cause=\"internal\"}", 0.0) == 0)) {
             faults.recordDefect("a replica failed with an internal error");
         }
     }
@@ -296,11 +267,12 @@ public final class MemberRunner {
         while (System.currentTimeMillis() < startMillis + WAIT_TIMEOUT_MILLIS) {
             List<Event> events = HistoryFile.readDirectory(host.getHistoryDirectory());
             if (events.stream()
-                            .anyMatch(event -> event instanceof Event.Saved saved && saved.timeMillis() > startMillis)
+                            .anyMatch(event ->
+                                    event instanceof Event.Saved saved && saved.completedUs() > 1000 * startMillis)
                     && events.stream()
                             .anyMatch(event -> event instanceof Event.Read read
                                     && read.isConfirmed()
-                                    && read.endMillis() > startMillis)) {
+                                    && read.completedUs() > 1000 * startMillis)) {
                 return;
             }
             pollProcesses();
@@ -314,9 +286,10 @@ public final class MemberRunner {
         long deadlineMillis = System.currentTimeMillis() + WAIT_TIMEOUT_MILLIS;
         Thread.sleep(Duration.ofSeconds(2));
         while (!matchesAllNodes(metrics -> isReady(metrics)
-                && metrics.getOrDefault("missing_blocks", 1.0) == 0
-                && metrics.getOrDefault("checkpoint_age_seconds", 1.0) < 1
-                && metrics.getOrDefault("certified_height", 0.0) <= metrics.getOrDefault("height", 0.0))) {
+                && metrics.getOrDefault("auditlog_missing_blocks", 1.0) == 0
+                && metrics.getOrDefault("auditlog_checkpoint_age_seconds", 1.0) < 1
+                && metrics.getOrDefault("auditlog_certified_height", 0.0)
+                        <= metrics.getOrDefault("auditlog_height", 0.0))) {
             if (System.currentTimeMillis() > deadlineMillis) {
                 faults.recordDefect("a node has not caught up " + WAIT_TIMEOUT_MILLIS + " ms after the load ended");
                 return;
@@ -327,28 +300,56 @@ public final class MemberRunner {
     }
 
     private static boolean isReady(Map<String, Double> metrics) {
-        return metrics.getOrDefault("ready", 0.0) == 1;
+        return metrics.getOrDefault("auditlog_ready", 0.0) == 1;
     }
 
     private static boolean hasBannedMember(Map<String, Double> metrics) {
         return metrics.entrySet().stream()
-                .anyMatch(metric -> metric.getKey().startsWith("member_banned{") && metric.getValue() == 1);
+                .anyMatch(metric -> metric.getKey().startsWith("auditlog_member_banned{") && metric.getValue() == 1);
     }
 
     private boolean isRunning() {
-        return !faults.isActive(FaultKind.DOWN) && !faults.isActive(FaultKind.PAUSED);
+        return !faults.getRunning().isEmpty();
     }
 
-    private boolean isLeader() throws InterruptedException {
-        return isRunning() && nodes.getFirst().fetchMetrics().getOrDefault("is_leader", 0.0) == 1;
+    private boolean isLeader() {
+        return isRunning() && fetchMetrics(new NodeId(host.member(), 0)).getOrDefault("auditlog_is_leader", 0.0) == 1;
     }
 
-    private boolean matchesAllNodes(Predicate<Map<String, Double>> condition) throws InterruptedException {
-        for (Node node : nodes) {
-            if (!condition.test(node.fetchMetrics())) {
-                return false;
-            }
+    private boolean matchesAllNodes(Predicate<Map<String, Double>> condition) {
+        return injector.getNodes(self).stream().map(this::fetchMetrics).allMatch(condition);
+    }
+
+    /** Returns no values if {@code node} does not answer. */
+    private Map<String, Double> fetchMetrics(NodeId node) {
+        try {
+            return cluster.getProbe(node).readMetricValues();
+        } catch (IOException e) {
+            return Map.of();
         }
-        return true;
+    }
+
+    /** An honest member runs {@code auditlog node} as an operator would. */
+    private final class Hooks implements LaunchHooks {
+        @Override
+        public List<String> getCommandPrefix(NodeId node) {
+            return host.getCommandPrefix();
+        }
+
+        @Override
+        public Optional<Path> findLaunchScript(NodeId node) {
+            Path root = isUpgraded ? Programs.getRoot() : Path.of(Objects.requireNonNull(settings.oldRoot()));
+            return mayLie ? Optional.empty() : Optional.of(root.resolve("bin/auditlog"));
+        }
+
+        @Override
+        public List<String> getJvmOptions(NodeId node) {
+            return List.of("-D" + LiarMain.HISTORY_DIRECTORY_PROPERTY + "=" + host.getHistoryDirectory());
+        }
+
+        @Override
+        public String getMainClass(NodeId node) {
+            return LiarMain.class.getName();
+        }
     }
 }

@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import org.balvane.auditlog.testkit.faults.system.Programs;
 
 /** Archives and prunes one member's nodes in the background, so that a slow command delays no fault of the plan. */
 final class Pruner {
@@ -44,7 +45,8 @@ final class Pruner {
     private void runCommand(int shard, Object... words) throws IOException, InterruptedException {
         Process command = Programs.startProgram(
                 host.outputDirectory().resolve("commands.log"),
-                Programs.extendCommand(List.of(Programs.AUDITLOG.toString()), words),
+                Programs.getAuditlog(),
+                List.of(words),
                 "--genesis",
                 host.run().getGenesisFile(),
                 "--archive",

@@ -2,16 +2,12 @@ package org.balvane.auditlog.testkit.faults.plan;
 
 import java.io.IOException;
 import java.nio.file.Path;
-import java.security.MessageDigest;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicReferenceArray;
-import org.balvane.auditlog.checker.history.Event;
-import org.balvane.auditlog.checker.history.HistoryFile;
-import org.balvane.auditlog.checker.proof.Hashes;
 import org.balvane.auditlog.client.AuditLogClient;
 import org.balvane.auditlog.client.ClientConfig;
 import org.balvane.auditlog.client.ClientOptions;
@@ -21,8 +17,12 @@ import org.balvane.auditlog.client.LogReader;
 import org.balvane.auditlog.client.ReadOptions;
 import org.balvane.auditlog.client.SavedEntry;
 import org.balvane.auditlog.format.CertifiedCheckpoint;
+import org.balvane.auditlog.format.Entry;
 import org.balvane.auditlog.format.VerificationException;
 import org.balvane.auditlog.format.receipt.SignedNote;
+import org.balvane.auditlog.history.Event;
+import org.balvane.auditlog.history.HistoryFile;
+import org.balvane.auditlog.testkit.faults.probe.ReadProbe;
 import org.jspecify.annotations.Nullable;
 
 /** The reads of one member's workload. */
@@ -33,12 +33,14 @@ final class Readers {
     private static final int TAIL_ENTRY_COUNT = 20;
     private static final int FOLLOW_INTERVAL_MILLIS = 250;
 
+    private final int member;
     private final Path clientFile;
     private final ClientRuntime runtime;
     private final HistoryFile history;
     private final AtomicReferenceArray<@Nullable CertifiedCheckpoint> newestReceipts;
 
-    Readers(Path clientFile, ClientRuntime runtime, int shardCount, HistoryFile history) {
+    Readers(int member, Path clientFile, ClientRuntime runtime, int shardCount, HistoryFile history) {
+        this.member = member;
         this.clientFile = clientFile;
         this.runtime = runtime;
         this.history = history;
@@ -71,18 +73,19 @@ final class Readers {
             if (receipt != null && random.nextInt(4) == 0) {
                 options = options.withCheckpoint(receipt);
             }
-            long startMillis = System.currentTimeMillis();
+            long sentUs = HistoryFile.readWallClockMicros();
             try (AuditLogClient client = AuditLogClient.open(config, OPTIONS, runtime);
                     LogReader reader = client.read(shard, options)) {
                 List<LogEntry> entries = new ArrayList<>(reader.readNext());
-                long endMillis = System.currentTimeMillis();
+                long completedUs = HistoryFile.readWallClockMicros();
                 String note = formatNote(client, reader);
                 while (readsTail && entries.addAll(reader.readNext())) {}
                 history.writeEvent(new Event.Read(
+                        member,
                         shard,
                         node,
-                        startMillis,
-                        endMillis,
+                        sentUs,
+                        completedUs,
                         options.checkpoint() == null,
                         getTreeSize(options.checkpoint()),
                         note,
@@ -91,11 +94,11 @@ final class Readers {
                         computeDigest(entries),
                         readsTail));
             } catch (IOException e) {
-                history.writeEvent(
-                        new Event.RefusedRead(shard, node, startMillis, System.currentTimeMillis(), e.toString()));
+                history.writeEvent(new Event.FailedRead(
+                        member, shard, node, sentUs, HistoryFile.readWallClockMicros(), e.toString()));
             } catch (VerificationException e) {
                 history.writeEvent(
-                        new Event.Defect(startMillis, "the read from node " + node + " failed verification: " + e));
+                        new Event.Defect(sentUs / 1000, "the read from node " + node + " failed verification: " + e));
             }
         }
     }
@@ -110,14 +113,15 @@ final class Readers {
                 LogReader reader =
                         client.read(shard, ReadOptions.from(nextIndex).withFollow())) {
             while (true) {
-                long startMillis = System.currentTimeMillis();
+                long sentUs = HistoryFile.readWallClockMicros();
                 try {
                     List<LogEntry> entries = reader.readNext();
                     history.writeEvent(new Event.Read(
+                            member,
                             shard,
                             ANY_NODE,
-                            startMillis,
-                            System.currentTimeMillis(),
+                            sentUs,
+                            HistoryFile.readWallClockMicros(),
                             false,
                             0,
                             formatNote(client, reader),
@@ -127,8 +131,8 @@ final class Readers {
                             false));
                     nextIndex += entries.size();
                 } catch (IOException e) {
-                    history.writeEvent(new Event.RefusedRead(
-                            shard, ANY_NODE, startMillis, System.currentTimeMillis(), e.toString()));
+                    history.writeEvent(new Event.FailedRead(
+                            member, shard, ANY_NODE, sentUs, HistoryFile.readWallClockMicros(), e.toString()));
                 }
                 Thread.sleep(FOLLOW_INTERVAL_MILLIS);
             }
@@ -144,11 +148,8 @@ final class Readers {
     }
 
     private static String computeDigest(List<LogEntry> entries) {
-        MessageDigest digest = Hashes.createDigest();
-        for (LogEntry entry : entries) {
-            digest.update(Hashes.computeHash(entry.getData().toByteArray()));
-            digest.update(entry.getLeaf().key().toByteArray());
-        }
-        return Hashes.formatHex(digest.digest());
+        return ReadProbe.computeDigest(entries.stream()
+                .map(entry -> new Entry(entry.getLeaf().key(), entry.getData()))
+                .toList());
     }
 }

@@ -6,6 +6,9 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import org.balvane.auditlog.checker.proof.Epoch;
+import org.balvane.auditlog.format.MemberSet;
+import org.balvane.auditlog.launcher.ClusterDirectory;
+import org.balvane.auditlog.testkit.faults.system.Programs;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -27,8 +30,7 @@ public record RunDirectory(Path path) {
             @Nullable String oldRoot) {}
 
     /** Generates the cluster, and the signed configuration that the plan's key rotation submits. */
-    public void prepareRun(Settings settings, List<Step> plan, List<String> nodeSettings)
-            throws IOException, InterruptedException {
+    public void prepareRun(Settings settings, List<Step> plan, List<String> nodeSettings) throws IOException {
         Path hostsFile = Files.write(Files.createTempFile("hosts", ".txt"), settings.hosts());
         List<Object> arguments = new ArrayList<>(List.of(
                 "cluster",
@@ -71,7 +73,7 @@ public record RunDirectory(Path path) {
     }
 
     public Path getGenesisFile() {
-        return path.resolve("genesis.json");
+        return new ClusterDirectory(path).getGenesisFile();
     }
 
     Path getRotationDirectory() {
@@ -79,14 +81,10 @@ public record RunDirectory(Path path) {
     }
 
     Path getMemberDirectory(int member) {
-        return path.resolve("members/" + member);
+        return new ClusterDirectory(path).getMember(member).path();
     }
 
-    Path getNodeDirectory(int member, int shard) {
-        return getMemberDirectory(member).resolve("shards/" + shard);
-    }
-
-    private void signRotation(List<Integer> members, int memberCount) throws IOException, InterruptedException {
+    private void signRotation(MemberSet members, int memberCount) throws IOException {
         Path proposalFile = path.resolve("proposal.json");
         List<Object> arguments = new ArrayList<>(
                 List.of("configuration", "propose", "--genesis", getGenesisFile(), "--output", proposalFile));

@@ -3,10 +3,14 @@ package org.balvane.auditlog.testkit.faults.plan;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
+import org.balvane.auditlog.format.Limits;
+import org.balvane.auditlog.format.MemberSet;
+import org.balvane.auditlog.testkit.faults.Lies;
+import org.balvane.auditlog.testkit.liar.Lie;
 
 /**
  * One line of a plan: {@code SECONDS ACTION MEMBERS [ARGUMENT]}. Each member's runner performs the steps that name it, by
@@ -70,8 +74,12 @@ public record Step(double seconds, Action action, String members, String argumen
         return steps;
     }
 
-    static List<Integer> parseMembers(String text) {
-        return Arrays.stream(text.split(",", -1)).map(Integer::valueOf).toList();
+    static MemberSet parseMembers(String text) {
+        return MemberSet.parse(text, Limits.MAX_MEMBER_COUNT);
+    }
+
+    Set<Lie> parseLies() {
+        return Lies.parse(argument.isEmpty() ? List.of() : List.of(argument.split(",", -1)));
     }
 
     public String formatLine() {

@@ -12,9 +12,6 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.stream.IntStream;
-import org.balvane.auditlog.checker.history.Event;
-import org.balvane.auditlog.checker.history.FaultKind;
-import org.balvane.auditlog.checker.history.HistoryFile;
 import org.balvane.auditlog.checker.proof.Hashes;
 import org.balvane.auditlog.client.AppendException;
 import org.balvane.auditlog.client.AuditLogClient;
@@ -29,6 +26,9 @@ import org.balvane.auditlog.format.Entry;
 import org.balvane.auditlog.format.ProducerState;
 import org.balvane.auditlog.format.VerificationException;
 import org.balvane.auditlog.format.receipt.ReceiptJson;
+import org.balvane.auditlog.history.Event;
+import org.balvane.auditlog.history.FaultKind;
+import org.balvane.auditlog.history.HistoryFile;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -59,8 +59,8 @@ public final class Workload {
         ClientConfig config = ClientConfig.read(clientFile);
         client = AuditLogClient.open(config, ClientOptions.DEFAULT.withTimeout(APPEND_TIMEOUT), runtime);
         member = config.getHomeMember();
-        history = new HistoryFile(historyDirectory);
-        readers = new Readers(clientFile, runtime, client.getShardCount(), history);
+        history = HistoryFile.createUnbuffered(historyDirectory);
+        readers = new Readers(member, clientFile, runtime, client.getShardCount(), history);
     }
 
     /** The arguments are the run directory, the history directory, the plan's start in milliseconds, and the member. */
@@ -155,9 +155,9 @@ public final class Workload {
             long sequence = producer.getNextSequence();
             Thread.sleep(Math.max(0, planStartMillis + sequence * SPOOL_INTERVAL_MILLIS - System.currentTimeMillis()));
             Entry entry = createEntry(new SplittableRandom((long) member << 48 | (long) shard << 32 | sequence), key);
-            String entryHash = recordSend(entry, "spool", true);
+            Event.Sent sent = recordSend(entry, "spool", true);
             try {
-                recordOutcome(entryHash, producer.append(sequence, entry));
+                recordOutcome(sent, producer.append(sequence, entry));
             } catch (AppendException e) {
                 history.writeEvent(new Event.Defect(System.currentTimeMillis(), "the spool failed: " + e));
                 return;
@@ -172,29 +172,37 @@ public final class Workload {
         return new Entry(key, Bytes.wrap(data));
     }
 
-    private String recordSend(Entry entry, String stream, boolean isRetried) {
+    private Event.Sent recordSend(Entry entry, String stream, boolean isRetried) {
         String entryHash = Hashes.formatHex(Hashes.computeHash(entry.data().toByteArray()));
-        history.writeEvent(new Event.Sent(
-                entryHash,
-                stream,
-                isRetried,
+        Event.Sent sent = new Event.Sent(
+                member,
                 client.computeShard(entry.key()),
+                HistoryFile.readWallClockMicros(),
+                entryHash,
                 entry.key().toUtf8(),
-                System.currentTimeMillis()));
-        return entryHash;
+                stream,
+                isRetried);
+        history.writeEvent(sent);
+        return sent;
     }
 
-    private void recordOutcome(String entryHash, CompletableFuture<SavedEntry> outcome) {
+    private void recordOutcome(Event.Sent sent, CompletableFuture<SavedEntry> outcome) {
         var _ = outcome.whenComplete((saved, error) -> {
-            long timeMillis = System.currentTimeMillis();
+            long completedUs = HistoryFile.readWallClockMicros();
+            long timeMillis = completedUs / 1000;
             recorder.execute(() -> {
                 if (error == null) {
                     readers.offerReceipt(saved);
-                    history.writeEvent(new Event.Saved(entryHash, timeMillis, formatReceipt(saved)));
+                    history.writeEvent(sent.toSaved(completedUs, formatReceipt(saved)));
                 } else if ((error instanceof CompletionException ? error.getCause() : error)
                         instanceof AppendException failure) {
-                    history.writeEvent(new Event.Failed(
-                            entryHash, timeMillis, failure.getReason().name(), failure.mayBeSaved()));
+                    history.writeEvent(new Event.Unconfirmed(
+                            member,
+                            sent.shard(),
+                            sent.sentUs(),
+                            sent.entryHash(),
+                            failure.mayBeSaved(),
+                            failure.getReason().name()));
                     if (failure.getReason() == AppendException.Reason.REJECTED
                             || failure.getReason() == AppendException.Reason.CONFLICT) {
                         history.writeEvent(

@@ -4,19 +4,22 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
 import java.io.PrintStream;
-import java.util.List;
+import java.nio.file.Path;
 import java.util.Objects;
-import org.balvane.auditlog.checker.history.FaultKind;
+import org.balvane.auditlog.format.MemberSet;
+import org.balvane.auditlog.history.FaultKind;
+import org.balvane.auditlog.testkit.faults.FaultState;
+import org.balvane.auditlog.testkit.faults.system.Programs;
 import org.jspecify.annotations.Nullable;
 
 /** The process that runs one member's {@link Workload}. The workload records the end of CLIENT_DOWN, once it sends. */
 final class WorkloadProcess {
     private final MemberHost host;
     private final long planStartMillis;
-    private final FaultRecorder faults;
+    private final FaultState faults;
     private @Nullable Process process;
 
-    WorkloadProcess(MemberHost host, long planStartMillis, FaultRecorder faults) {
+    WorkloadProcess(MemberHost host, long planStartMillis, FaultState faults) {
         this.host = host;
         this.planStartMillis = planStartMillis;
         this.faults = faults;
@@ -51,17 +54,19 @@ final class WorkloadProcess {
     }
 
     private void recordDown() {
-        faults.writeFault(FaultKind.CLIENT_DOWN, true, List.of(), System.currentTimeMillis());
+        faults.writeFault(host.member(), FaultKind.CLIENT_DOWN, true, MemberSet.EMPTY, System.currentTimeMillis());
     }
 
     private void launchProcess() throws IOException {
         process = Programs.startProgram(
                 host.outputDirectory().resolve("workload.log"),
-                Programs.getJavaCommand(host.getCommandPrefix(), Programs.ROOT),
+                host.getCommandPrefix(),
+                Path.of(System.getProperty("java.home"), "bin/java"),
+                "@" + Programs.getRoot().resolve("conf/common.jvm.options"),
                 "-XX:TieredStopAtLevel=1",
                 "-XX:+UseSerialGC",
                 "-Xmx512m",
-                "-Dauditlog.root=" + Programs.ROOT,
+                "-Dauditlog.root=" + Programs.getRoot(),
                 "-cp",
                 System.getProperty("java.class.path"),
                 Workload.class.getName(),

@@ -66,6 +66,10 @@ public final class Observer implements AutoCloseable {
         eventLoops.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
     }
 
+    ConfigurationChain getChain() {
+        return chain;
+    }
+
     NodeClient createClient(NodeId node) {
         return new NodeClient(endpoint, node);
     }

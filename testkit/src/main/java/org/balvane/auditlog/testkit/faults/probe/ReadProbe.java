@@ -1,5 +1,6 @@
 package org.balvane.auditlog.testkit.faults.probe;
 
+import java.security.MessageDigest;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -10,10 +11,12 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
-import org.balvane.auditlog.format.Hash;
+import org.balvane.auditlog.checker.proof.Hashes;
+import org.balvane.auditlog.format.Entry;
+import org.balvane.auditlog.format.receipt.SignedNote;
+import org.balvane.auditlog.history.Event;
 import org.balvane.auditlog.launcher.NodeId;
-import org.balvane.auditlog.loadgen.history.Event;
-import org.balvane.auditlog.loadgen.history.HistoryWriter;
+import org.balvane.auditlog.loadgen.HistoryWriter;
 import org.balvane.auditlog.transport.api.Freshness;
 import org.balvane.auditlog.transport.api.Request;
 import org.balvane.auditlog.transport.api.Response;
@@ -72,11 +75,12 @@ public final class ReadProbe implements AutoCloseable {
                     switch (response) {
                         case Response.Head head -> recordAnswer(node, sentUs, freshness, head, firstIndex, List.of());
                         case Response.Page page ->
-                            recordAnswer(node, sentUs, freshness, page.head(), firstIndex, hashEntries(page));
+                            recordAnswer(node, sentUs, freshness, page.head(), firstIndex, listEntries(page));
                         case null, default ->
                             history.write(new Event.FailedRead(
                                     node.member(),
                                     node.shard(),
+                                    node.member(),
                                     sentUs,
                                     history.readClockMicros(),
                                     String.valueOf(error == null ? response : error)));
@@ -85,31 +89,38 @@ public final class ReadProbe implements AutoCloseable {
     }
 
     private void recordAnswer(
-            NodeId node,
-            long sentUs,
-            Freshness freshness,
-            Response.Head head,
-            long firstIndex,
-            List<String> entryHashes) {
+            NodeId node, long sentUs, Freshness freshness, Response.Head head, long firstIndex, List<Entry> entries) {
         largestTreeSizes.merge(node.shard(), head.getTreeSize(), Math::max);
         history.write(new Event.Read(
                 node.member(),
                 node.shard(),
+                node.member(),
                 sentUs,
                 history.readClockMicros(),
-                freshness.knownTreeSize(),
                 freshness.confirm(),
-                history.writeCheckpoint(head.certified()),
+                freshness.knownTreeSize(),
+                SignedNote.format(head.certified(), observer.getChain()),
                 firstIndex,
-                entryHashes));
+                entries.size(),
+                computeDigest(entries),
+                false));
     }
 
-    private static List<String> hashEntries(Response.Page page) {
+    /** Returns the {@code digest} of an {@link Event.Read}. */
+    public static String computeDigest(List<Entry> entries) {
+        MessageDigest digest = Hashes.createDigest();
+        for (Entry entry : entries) {
+            digest.update(Hashes.computeHash(entry.data().toByteArray()));
+            digest.update(entry.key().toByteArray());
+        }
+        return Hashes.formatHex(digest.digest());
+    }
+
+    private static List<Entry> listEntries(Response.Page page) {
         return page.excerpt() == null
                 ? List.of()
                 : page.excerpt().runs().stream()
                         .flatMap(run -> run.entries().stream())
-                        .map(entry -> Hash.compute(entry.data()).toString())
                         .toList();
     }
 }

@@ -11,6 +11,7 @@ import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import org.balvane.auditlog.format.MemberSet;
 
 /** Changes the wall clock and the sync latency of running processes, through shim.c and one mapped file per member. */
 public final class Shim {
@@ -37,26 +38,28 @@ public final class Shim {
         return List.of("env", "LD_PRELOAD=" + getLibrary(), "AUDITLOG_SHIM_FILE=" + getSettingsFile(member));
     }
 
-    public void setClockOffset(int member, Duration offset) throws IOException {
-        writeSetting(member, CLOCK_OFFSET_POSITION, offset.toSeconds());
+    public void setClockOffset(MemberSet members, Duration offset) throws IOException {
+        writeSetting(members, CLOCK_OFFSET_POSITION, offset.toSeconds());
     }
 
-    public void setSyncDelay(int member, Duration delay) throws IOException {
-        writeSetting(member, SYNC_DELAY_POSITION, delay.toNanos() / 1000);
+    public void setSyncDelay(MemberSet members, Duration delay) throws IOException {
+        writeSetting(members, SYNC_DELAY_POSITION, delay.toNanos() / 1000);
     }
 
     /** Makes every sync a no-op, until the next {@link #setSyncDelay}. */
-    public void skipSyncs(int member) throws IOException {
-        writeSetting(member, SYNC_DELAY_POSITION, -1);
+    public void skipSyncs(MemberSet members) throws IOException {
+        writeSetting(members, SYNC_DELAY_POSITION, -1);
     }
 
-    private void writeSetting(int member, int position, long value) throws IOException {
-        try (FileChannel file = FileChannel.open(getSettingsFile(member), StandardOpenOption.WRITE)) {
-            file.write(
-                    ByteBuffer.allocate(Long.BYTES)
-                            .order(ByteOrder.nativeOrder())
-                            .putLong(0, value),
-                    position);
+    private void writeSetting(MemberSet members, int position, long value) throws IOException {
+        for (int member : members) {
+            try (FileChannel file = FileChannel.open(getSettingsFile(member), StandardOpenOption.WRITE)) {
+                file.write(
+                        ByteBuffer.allocate(Long.BYTES)
+                                .order(ByteOrder.nativeOrder())
+                                .putLong(0, value),
+                        position);
+            }
         }
     }
 

@@ -13,13 +13,13 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Collectors;
-import org.balvane.auditlog.checker.history.Event;
-import org.balvane.auditlog.checker.history.HistoryFile;
 import org.balvane.auditlog.checker.proof.Epoch;
 import org.balvane.auditlog.checker.verdict.MemberCheck;
 import org.balvane.auditlog.checker.verdict.MemberReport;
 import org.balvane.auditlog.checker.verdict.Promise;
 import org.balvane.auditlog.format.ExternalPrograms;
+import org.balvane.auditlog.history.Event;
+import org.balvane.auditlog.history.HistoryFile;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -77,7 +77,15 @@ final class PromiseCheckIT {
                     String note = saved.receipt().required("checkpoint").asString();
                     ObjectNode receipt = saved.receipt().deepCopy().asObject();
                     receipt.put("checkpoint", note.lines().limit(5 + 2).collect(Collectors.joining("\n", "", "\n")));
-                    return List.of(new Event.Saved(saved.entryHash(), saved.timeMillis(), receipt));
+                    return List.of(new Event.Saved(
+                            MEMBER,
+                            0,
+                            saved.sentUs(),
+                            saved.completedUs(),
+                            saved.entryHash(),
+                            saved.index(),
+                            null,
+                            receipt));
                 }))
                 .containsExactly(Promise.P1);
     }
@@ -88,7 +96,7 @@ final class PromiseCheckIT {
                         Event.Saved.class,
                         saved -> List.of(
                                 createUnloggedSend("other", false),
-                                new Event.Saved("00", saved.timeMillis(), saved.receipt()))))
+                                createUnloggedSend("other", false).toSaved(saved.completedUs(), saved.receipt()))))
                 .containsExactly(Promise.P2);
     }
 
@@ -119,7 +127,9 @@ final class PromiseCheckIT {
     @Test
     void catchesALoggedEntryThatWasCalledUnsaved() throws IOException {
         assertThat(checkWithChange(
-                        Event.Saved.class, saved -> List.of(new Event.Failed(saved.entryHash(), 0, "TIMEOUT", false))))
+                        Event.Saved.class,
+                        saved -> List.of(
+                                new Event.Unconfirmed(MEMBER, 0, saved.sentUs(), saved.entryHash(), false, "TIMEOUT"))))
                 .containsExactly(Promise.EXACTLY_ONCE);
     }
 
@@ -136,25 +146,27 @@ final class PromiseCheckIT {
 
     private static Event.Sent createUnloggedSend(String stream, boolean isRetried) {
         return new Event.Sent(
-                "00",
-                stream,
-                isRetried,
+                MEMBER,
                 0,
-                "key",
                 recordedHistory.stream()
                         .filter(Event.Sent.class::isInstance)
                         .map(Event.Sent.class::cast)
                         .findFirst()
                         .orElseThrow()
-                        .timeMillis());
+                        .sentUs(),
+                "00",
+                "key",
+                stream,
+                isRetried);
     }
 
     private static Event.Read copyRead(Event.Read read, long presentedSize, String digest) {
         return new Event.Read(
+                read.member(),
                 read.shard(),
                 read.node(),
-                read.startMillis(),
-                read.endMillis(),
+                read.sentUs(),
+                read.completedUs(),
                 read.isConfirmed(),
                 presentedSize,
                 read.checkpoint(),

@@ -1,4 +1,4 @@
-package org.balvane.auditlog.checker.history;
+package org.balvane.auditlog.history;
 
 public enum FaultKind {
     /** The member has no node process. */
@@ -13,5 +13,11 @@ public enum FaultKind {
     EQUIVOCATED,
     /** Packets to and from the fault's peers are dropped. A later fault of this kind replaces the peers. */
     BLOCKED,
+    /** Its link is slow, or drops packets in one direction. */
+    BAD_LINK,
+    FULL_DISK,
+    SLOW_DISK,
+    /** A second machine has its disk, keys and address. */
+    CLONED,
     CLIENT_DOWN
 }

@@ -1,31 +1,31 @@
-package org.balvane.auditlog.loadgen.history;
+package org.balvane.auditlog.loadgen;
 
 import java.io.BufferedOutputStream;
 import java.io.IOException;
-import java.io.OutputStream;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Instant;
-import java.time.temporal.ChronoUnit;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.balvane.auditlog.format.CertifiedCheckpoint;
-import org.balvane.auditlog.format.Domain;
 import org.balvane.auditlog.format.Hash;
-import org.balvane.auditlog.format.json.Json;
+import org.balvane.auditlog.history.Event;
+import org.balvane.auditlog.history.HistoryFile;
 import org.jspecify.annotations.Nullable;
 
-/** Records events as JSON Lines. Thread-safe. A write error is thrown by {@link #close}. */
+/** Buffers the events of a load generator. Thread-safe. A write error is thrown by {@link #close}. */
 public final class HistoryWriter implements AutoCloseable {
-    private final long originNanos = System.nanoTime();
-    private final long originMicros = ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now());
+    private final long originNanos;
+    private final long originMicros;
     private final Set<String> checkpointIds = ConcurrentHashMap.newKeySet();
-    private final OutputStream output;
-    private @Nullable IOException failure;
+    private final HistoryFile output;
+    private volatile @Nullable IOException failure;
 
     public HistoryWriter(Path file, Hash genesisHash) throws IOException {
-        output = new BufferedOutputStream(Files.newOutputStream(file), 1 << 16);
-        write(new Event.Start(Domain.FORMAT_VERSION, genesisHash.toString()));
+        output = new HistoryFile(new BufferedOutputStream(Files.newOutputStream(file), 1 << 16));
+        originMicros = HistoryFile.readWallClockMicros();
+        originNanos = System.nanoTime();
+        write(new Event.Start(Event.Start.VERSION, genesisHash.toString()));
     }
 
     /** Converts a value of {@link System#nanoTime} to the history's clock, which never steps during a recording. */
@@ -48,19 +48,15 @@ public final class HistoryWriter implements AutoCloseable {
     }
 
     public void write(Event event) {
-        byte[] line = Json.formatLine(event);
-        synchronized (this) {
-            try {
-                output.write(line);
-                output.write('\n');
-            } catch (IOException e) {
-                failure = e;
-            }
+        try {
+            output.writeEvent(event);
+        } catch (UncheckedIOException e) {
+            failure = e.getCause();
         }
     }
 
     @Override
-    public synchronized void close() throws IOException {
+    public void close() throws IOException {
         output.close();
         if (failure != null) {
             throw failure;

@@ -1,0 +1,41 @@
+package org.balvane.auditlog.checker.verdict;
+
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+
+/** Measures how long clients waited until a newly sent append was saved. All lists are in order of start time. */
+final class Pauses {
+    private Pauses() {}
+
+    static Map<Integer, List<Operation>> groupAppendsByMember(List<Operation> operations) {
+        return operations.stream().filter(Operation::isAppend).collect(Collectors.groupingBy(Operation::member));
+    }
+
+    /**
+     * Returns the longest time, counted up to {@code cutoffMillis}, from a send between {@code startMillis} and {@code
+     * endMillis} until that append or a later one was saved.
+     *
+     * @param isLoadSteady whether a pause begins at any instant instead, so that a client that stops sending is noticed
+     */
+    static long measureLongest(
+            List<Operation> appends, long startMillis, long endMillis, long cutoffMillis, boolean isLoadSteady) {
+        long nextReceiptMillis = cutoffMillis;
+        long longestPause = 0;
+        for (Operation append : appends.reversed()) {
+            if (append.getStartMillis() < startMillis) {
+                break;
+            }
+            long laterReceiptMillis = nextReceiptMillis;
+            if (append.kind() == Operation.Kind.APPEND) {
+                nextReceiptMillis = Math.min(nextReceiptMillis, append.getEndMillis());
+            }
+            if (append.getStartMillis() < endMillis) {
+                longestPause = Math.max(
+                        longestPause,
+                        (isLoadSteady ? laterReceiptMillis : nextReceiptMillis) - append.getStartMillis());
+            }
+        }
+        return isLoadSteady ? Math.max(longestPause, nextReceiptMillis - startMillis) : longestPause;
+    }
+}
