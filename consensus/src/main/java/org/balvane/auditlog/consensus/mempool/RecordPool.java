@@ -26,7 +26,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The verified control records that wait for the log, other than elections and client certificates. Every node keeps them. */
 public final class RecordPool {
-    private static final int MAX_RECORDS_PER_BLOCK = Limits.MAX_BLOCK_RECORD_COUNT / 2;
 
     /**
      * The pool holds one record per slot, and owes the log nothing once it takes any record of that slot. Slots order the
@@ -107,7 +106,6 @@ public final class RecordPool {
         Stream<Anchor> anchors = anchorsByShard.values().stream().map(queue -> queue.release(context.getTimeMillis()));
         return Stream.concat(records.values().stream(), anchors)
                 .filter(parent::isAdmissible)
-                .limit(MAX_RECORDS_PER_BLOCK)
                 .toList();
     }
 

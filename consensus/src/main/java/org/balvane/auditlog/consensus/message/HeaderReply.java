@@ -7,7 +7,7 @@ import org.balvane.auditlog.format.SignedHeader;
 
 /** Signed headers, each followed by its parent. */
 public record HeaderReply(List<SignedHeader> headers) implements Message {
-    /** About the length of a signed header. */
+    /** About the length of a signed header, and more than that of any unsigned one. */
     public static final int HEADER_BYTES = 400;
 
     public static final int MAX_HEADER_COUNT = 64;

@@ -1,5 +1,6 @@
 package org.balvane.auditlog.consensus.message;
 
+import org.balvane.auditlog.format.CertifiedRange;
 import org.balvane.auditlog.format.Encodable;
 import org.balvane.auditlog.format.Limits;
 import org.balvane.auditlog.format.TaggedCodec;
@@ -59,7 +60,7 @@ public sealed interface Message extends Encodable
             .register(18, HeaderReply.class, HeaderReply::readFrom)
             .register(40, HeaderOffer.class, HeaderOffer::readFrom)
             .register(19, RangeRequest.class, RangeRequest::readFrom)
-            .register(20, RangeReply.class, RangeReply::readFrom, RangeReply.MAX_HEADER_BYTES)
+            .register(20, RangeReply.class, RangeReply::readFrom, HeaderReply.HEADER_BYTES * CertifiedRange.MAX_ANCESTOR_COUNT)
             .register(41, RangeOffer.class, RangeOffer::readFrom)
             .register(21, PayloadRequest.class, PayloadRequest::readFrom)
             .register(22, PayloadReply.class, PayloadReply::readFrom, Limits.MAX_PAYLOAD_BYTES)

@@ -16,18 +16,22 @@ import org.jspecify.annotations.Nullable;
 /** The recent signed headers, one per term and height. Every new header is compared with its neighbors for equivocation. */
 public final class HeaderRegistry {
     private static final int CAPACITY = 2 * BlockTree.MAX_PROPOSAL_DEPTH;
-    private static final int RECENT_COUNT = 16;
 
     /** A verified header. */
     public static final class Registration {
         public final SignedHeader signedHeader;
         public final BlockKey key;
         public boolean relayed;
-        private boolean isEvicted;
 
         private Registration(SignedHeader signedHeader, BlockKey key) {
             this.signedHeader = signedHeader;
             this.key = key;
+        }
+    }
+
+    private record Slot(int epoch, long term, long height) {
+        static Slot of(BlockId id) {
+            return new Slot(id.epoch(), id.term(), id.height());
         }
     }
 
@@ -40,8 +44,8 @@ public final class HeaderRegistry {
 
     private final Map<BlockKey, Registration> byKey = new HashMap<>();
 
-    /** The newest additions to {@link #bySlot}, by height modulo the length. Every chunk and prepare vote looks one up. */
-    private final @Nullable Registration[] recent = new Registration[RECENT_COUNT];
+    /** The contents of {@link #bySlot} without the search, because every chunk and prepare vote looks one up. */
+    private final Map<Slot, Registration> slotIndex = new HashMap<>();
 
     public HeaderRegistry(Context context, Convictions convictions, EquivocationDetector detector) {
         this.context = context;
@@ -82,11 +86,11 @@ public final class HeaderRegistry {
                     new Registration(signedHeader, new BlockKey(header.height(), header.computeHash()));
             bySlot.put(getSlot(header), registration);
             byKey.put(registration.key, registration);
-            recent[Math.floorMod(header.height(), RECENT_COUNT)] = registration;
+            slotIndex.put(Slot.of(getSlot(header)), registration);
             detector.addProposedHeader(sender, signedHeader, registration.key);
             if (bySlot.size() > CAPACITY) {
                 Registration oldest = bySlot.pollFirstEntry().getValue();
-                oldest.isEvicted = true;
+                slotIndex.remove(Slot.of(getSlot(oldest.signedHeader.header())));
                 byKey.remove(oldest.key);
             }
         }
@@ -102,14 +106,7 @@ public final class HeaderRegistry {
     }
 
     private @Nullable Registration findBySlot(BlockId slot) {
-        Registration registration = recent[Math.floorMod(slot.height(), RECENT_COUNT)];
-        if (registration != null && !registration.isEvicted) {
-            BlockHeader header = registration.signedHeader.header();
-            if (header.height() == slot.height() && header.term() == slot.term() && header.epoch() == slot.epoch()) {
-                return registration;
-            }
-        }
-        return bySlot.get(slot);
+        return slotIndex.get(Slot.of(slot));
     }
 
     private void compareWithNeighbors(int sender, SignedHeader signedHeader) {
