@@ -131,7 +131,7 @@ public final class Recovery {
     public void onRequest(int sender, RecoveryRequest request) {
         Peers.Peer peer = peers.get(sender);
         peer.recordBootId(request.bootId());
-        if (peers.tryServe(sender, StatusExchange.REPLY_BYTES)) {
+        if (peers.tryServe(sender, status.estimateReplyBytes())) {
             context.send(
                     sender,
                     new RecoveryReply(

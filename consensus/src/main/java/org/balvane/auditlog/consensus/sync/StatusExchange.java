@@ -1,5 +1,8 @@
 package org.balvane.auditlog.consensus.sync;
 
+import org.balvane.auditlog.consensus.message.HeaderReply;
+import org.balvane.auditlog.format.Hash;
+import org.balvane.auditlog.format.Signature;
 import java.util.List;
 import org.balvane.auditlog.consensus.message.RangeOffer;
 import org.balvane.auditlog.consensus.message.Status;
@@ -17,10 +20,7 @@ import org.balvane.auditlog.format.CertifiedRange;
 /** Tells peers how far this node has come, and sends those that are behind the proofs that they lack. */
 public final class StatusExchange {
 
-    private static final int PROBED_PEER_COUNT = 6;
 
-    /** About the size of a term's proof and a checkpoint. */
-    public static final int REPLY_BYTES = 16 * 1024;
 
     private final Context context;
     private final Timeouts timeouts;
@@ -57,6 +57,11 @@ public final class StatusExchange {
                 tree.getRootHeight());
     }
 
+    /** Returns about the length of a term's proof, a lock and a checkpoint. For each member of a quorum they hold three signatures and a block's hash. */
+    public long estimateReplyBytes() {
+        return context.getQuorum() * (3L * Signature.LENGTH + Hash.LENGTH) + HeaderReply.HEADER_BYTES;
+    }
+
     /** Sends this node's status to a peer that seems to be ahead, at most once per interval. */
     public void probe(int member) {
         Peers.Peer peer = peers.get(member);
@@ -72,7 +77,7 @@ public final class StatusExchange {
 
     public void onStatus(int sender, Status status) {
         recordStatus(sender, status);
-        if (!peers.tryServe(sender, REPLY_BYTES)) {
+        if (!peers.tryServe(sender, estimateReplyBytes())) {
             return;
         }
         CertifiedHeader newest = head.get();
@@ -80,7 +85,7 @@ public final class StatusExchange {
             CertifiedRange recent = status.certifiedHeight() < tree.getRootHeight()
                     ? server.findRecentRange(status.committedHeight() + 1)
                     : null;
-            context.send(sender, new RangeOffer(recent != null ? recent : new CertifiedRange(List.of(), newest)));
+            context.send(sender, new RangeOffer(recent != null && peers.tryServe(sender, (long) recent.ancestors().size() * HeaderReply.HEADER_BYTES) ? recent : new CertifiedRange(List.of(), newest)));
         }
         TermProof proof = votes.get().proof();
         if (proof != null
@@ -98,10 +103,11 @@ public final class StatusExchange {
         }
     }
 
-    /** Sends this node's status to a few random peers. Each one that is ahead answers with the same proofs. */
+    /** Sends this node's status to about log2(n) random peers, as in gossip. Each one that is ahead answers with the same proofs. */
     public void probeSome() {
         int[] reachable = peers.getUsable().toArray();
-        for (int count = 0; count < Math.min(PROBED_PEER_COUNT, reachable.length); count++) {
+        int fanOut = Integer.SIZE - Integer.numberOfLeadingZeros(reachable.length);
+        for (int count = 0; count < fanOut; count++) {
             int index = context.random.nextInt(count, reachable.length);
             context.send(reachable[index], createStatus());
             reachable[index] = reachable[count];
