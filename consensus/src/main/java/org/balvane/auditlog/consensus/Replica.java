@@ -115,8 +115,6 @@ import org.jspecify.annotations.Nullable;
  * wires the parts together and routes events to them; docs/protocol.md gives the rules. Not thread-safe.
  */
 public final class Replica {
-    /** Advancing visits every pending block, so with this many it runs once for all the messages that have arrived. */
-    private static final int MIN_DEFERRING_BLOCK_COUNT = 40;
 
     private final Context context;
     private final ReplicaHost host;
@@ -346,7 +344,8 @@ public final class Replica {
             routeMessage(sender, message);
         }
 
-        if (tree.getBlocks().size() < MIN_DEFERRING_BLOCK_COUNT) {
+        // Advancing visits every pending block. A node with more than a leader sends is behind, and advances once for all queued messages.
+        if (tree.getBlocks().size() <= BlockSchedule.MAX_WINDOW_BLOCK_COUNT) {
             context.finishEvent();
         } else {
             context.finishEventLater();

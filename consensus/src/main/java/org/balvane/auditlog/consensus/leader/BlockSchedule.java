@@ -20,7 +20,7 @@ import org.balvane.auditlog.ledger.LedgerState;
 
 /** Decides when the leader cuts a block, and how large it may be. */
 public final class BlockSchedule {
-    private static final int MAX_WINDOW_BLOCK_COUNT = 32;
+    public static final int MAX_WINDOW_BLOCK_COUNT = 32;
 
     /** The window holds at least this many blocks, so that all stages of the pipeline work at once. */
     private static final int MIN_WINDOW_BLOCK_COUNT = 4;

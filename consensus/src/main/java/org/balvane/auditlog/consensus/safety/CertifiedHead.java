@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The newest certified checkpoint that this node knows of. It is ahead of the root while the node lacks blocks. */
 public final class CertifiedHead {
-    /** Votes and proposals further above every proven block than this are dropped. */
+    /** Votes and proposals further above every proven block than this are dropped. Peers match no vote further below the head, so none is cast. */
     public static final int VOTE_WINDOW_BLOCKS = BlockTree.MAX_PROPOSAL_DEPTH / 2;
 
     private final Context context;

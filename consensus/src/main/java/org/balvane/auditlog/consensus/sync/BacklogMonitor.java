@@ -1,5 +1,6 @@
 package org.balvane.auditlog.consensus.sync;
 
+import org.balvane.auditlog.consensus.progress.ProgressTracker;
 import org.balvane.auditlog.consensus.pacemaker.Timeouts;
 import org.balvane.auditlog.consensus.runtime.Context;
 import org.balvane.auditlog.consensus.safety.BlockTree;
@@ -11,8 +12,6 @@ import org.balvane.auditlog.consensus.safety.CertifiedHead;
  */
 final class BacklogMonitor {
 
-    /** A stop is noticed within two periods. The fetch may take two more, and the rest is left for an election. */
-    private static final long PERIOD_MILLIS = Timeouts.RESUME_LIMIT_MILLIS / 8;
 
     private final Context context;
     private final PeerView peers;
@@ -30,8 +29,9 @@ final class BacklogMonitor {
         this.head = head;
     }
 
+    /** A period is the time without a checkpoint that makes a stall. A stall is noticed within two, and the fetch may take two more. */
     void advance() {
-        if (context.getTimeMillis() - measuredMillis < PERIOD_MILLIS) {
+        if (context.getTimeMillis() - measuredMillis < ProgressTracker.SILENCE_MILLIS) {
             return;
         }
         long newShardHeight = peers.findHonestHeight(

@@ -1,5 +1,6 @@
 package org.balvane.auditlog.consensus.sync;
 
+import org.balvane.auditlog.consensus.congestion.DeliveryWindow;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -97,7 +98,7 @@ public final class BlockServer {
                 || range.isEmpty()
                 || range.getFirst().height() != firstHeight
                 || range.getFirst().epoch() != last.header().epoch()
-                || MemoryBudget.sumPayloadBytes(range) > MemoryBudget.MAX_BYTES) {
+                || MemoryBudget.sumPayloadBytes(range) > DeliveryWindow.MAX_BYTES) {
             return null;
         }
         return new CertifiedRange(range.subList(0, range.size() - 1), last);

@@ -8,9 +8,8 @@ import org.balvane.auditlog.consensus.safety.PendingBlock;
 import org.balvane.auditlog.format.BlockHeader;
 import org.balvane.auditlog.format.Bundle;
 
-/** Bounds the blocks that a node fetches above its root, which it holds in memory until they are checkpointed. */
+/** Bounds the blocks that a node fetches above its root, which it holds in memory until they are checkpointed. They get as much as blocks in flight. */
 final class MemoryBudget {
-    static final long MAX_BYTES = 32 * 1024 * 1024;
 
     /** No honest node leaves more payload than this between two stored checkpoints. */
     static final long MAX_RANGE_BYTES = 4 * DeliveryWindow.MAX_BYTES;
@@ -36,8 +35,8 @@ final class MemoryBudget {
     static boolean covers(Context context, BlockTree tree, PendingBlock block, long payloadBytes) {
         // The header may be unvalidated, with any tree size.
         long entryCount = Math.clamp(
-                block.getHeader().treeSize() - tree.getRoot().getHeader().treeSize(), 0, MAX_BYTES);
-        return payloadBytes + entryCount * Bundle.ENTRY_HEAP_BYTES <= MAX_BYTES
+                block.getHeader().treeSize() - tree.getRoot().getHeader().treeSize(), 0, DeliveryWindow.MAX_BYTES);
+        return payloadBytes + entryCount * Bundle.ENTRY_HEAP_BYTES <= DeliveryWindow.MAX_BYTES
                 && block.getHeight() - tree.getRootHeight() < getMaxBlockCount(context);
     }
 

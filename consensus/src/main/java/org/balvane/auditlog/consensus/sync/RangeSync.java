@@ -1,5 +1,6 @@
 package org.balvane.auditlog.consensus.sync;
 
+import org.balvane.auditlog.consensus.congestion.DeliveryWindow;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -121,7 +122,7 @@ final class RangeSync {
         BlockHeader last = headers.getLast();
         long payloadBytes = MemoryBudget.sumPayloadBytes(headers);
         boolean isShort = headers.size() < MemoryBudget.RANGE_BLOCKS_PER_PEER
-                && payloadBytes < MemoryBudget.MAX_BYTES / MemoryBudget.RANGE_BLOCKS_PER_PEER
+                && payloadBytes < DeliveryWindow.MAX_BYTES / MemoryBudget.RANGE_BLOCKS_PER_PEER
                 && peers.includesHonestMember(
                         peers.selectAhead(last.height() + MemoryBudget.getRangeBlockCount(context)));
         if (isShort || last.epoch() != context.getEpoch() || payloadBytes > MemoryBudget.MAX_RANGE_BYTES) {

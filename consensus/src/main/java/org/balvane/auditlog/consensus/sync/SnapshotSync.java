@@ -1,5 +1,6 @@
 package org.balvane.auditlog.consensus.sync;
 
+import org.balvane.auditlog.consensus.message.HeaderReply;
 import java.util.List;
 import org.balvane.auditlog.consensus.message.SnapshotRequest;
 import org.balvane.auditlog.consensus.runtime.Context;
@@ -62,7 +63,7 @@ final class SnapshotSync {
         }
         return new RequestScheduler.Demand<>(
                 ItemKey.SNAPSHOT,
-                ReplySizes.MAX_HEADER_LIST_BYTES,
+                ReplySizes.countHeaderBytes(HeaderReply.MAX_HEADER_COUNT),
                 false,
                 this::selectHolders,
                 peer -> context.send(peer, new SnapshotRequest(tree.getRootHeight())));

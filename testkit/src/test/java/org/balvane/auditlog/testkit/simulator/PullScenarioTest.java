@@ -327,7 +327,7 @@ class PullScenarioTest {
 
         scenario.runFor(400);
 
-        assertThat(maxHeldBytes).hasValueBetween(16L << 20, 32L << 20);
+        assertThat(maxHeldBytes).hasValueBetween(16L << 20, 24L << 20);
     }
 
     @Test
