@@ -36,7 +36,6 @@ public final class BundlePool {
     /** What one signature check costs, in entry bytes, when shares are compared. */
     static final int RUN_COST_BYTES = 4096;
 
-    private static final long GUARANTEED_ACCOUNT_BYTES = 3L * Limits.MAX_SUBMITTED_BUNDLE_BYTES;
     private static final long SHARED_BYTES = 64 * 1024 * 1024;
     static final int MAX_RUNS_PER_MEMBER = 16;
 
@@ -302,11 +301,11 @@ public final class BundlePool {
                 .orElse(null);
     }
 
-    /** A bundle that the next block can take has room of its own, so that bundles behind gaps cannot crowd it out. */
+    /** Each account is guaranteed a member's equal share. A bundle that the next block can take has room of its own, so that bundles behind gaps cannot crowd it out. */
     private boolean hasRoom(int sender, Bundle bundle, LedgerState tip) {
         long accountWeight = weightByAccount[getAccount(sender, bundle.getProducer())];
         return accountWeight < DeliveryWindow.MAX_BYTES
-                && (accountWeight < GUARANTEED_ACCOUNT_BYTES
+                && (accountWeight < SHARED_BYTES / context.getCommittee().getMemberCount()
                         || totalWeight < SHARED_BYTES
                         || (totalWeight < 2 * SHARED_BYTES && isContinuation(sender, bundle, tip)));
     }

@@ -1,5 +1,6 @@
 package org.balvane.auditlog.consensus.mempool;
 
+import org.balvane.auditlog.format.Limits;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
@@ -35,8 +36,6 @@ public final class Forwarder {
     /** What a node holds for one other member: its clients' bundles as their home node, or its node's escalations. */
     static final long OTHER_MEMBER_BYTES = 4 * 1024 * 1024;
 
-    /** Shared by all home nodes, which send their whole windows at once when a term starts. */
-    private static final long INITIAL_WINDOWS_BYTES = 6 * 1024 * 1024;
 
     private static final long EXPIRY_MILLIS = 30_000;
     private static final long BATCH_MILLIS = Context.TICK_MILLIS / 2;
@@ -322,13 +321,13 @@ public final class Forwarder {
                         (double) uplink.getRateTo(votes.getLeader()) / 4 / weightByMember.length);
     }
 
-    /** All home nodes together may begin with what the quorum can move in one period of the block window. */
+    /** All home nodes together may begin with what the quorum can move in one period of the block window, up to one full block. */
     private long getInitialWindowBytes() {
         long periodMillis = blockWindow.getPeriodMillis();
         return 1
-                + INITIAL_WINDOWS_BYTES
+                + Limits.MAX_PAYLOAD_BYTES
                         * periodMillis
-                        / Math.max(periodMillis, timeouts.getTransferMillis(INITIAL_WINDOWS_BYTES) / 2)
+                        / Math.max(periodMillis, timeouts.getTransferMillis(Limits.MAX_PAYLOAD_BYTES) / 2)
                         / weightByMember.length;
     }
 

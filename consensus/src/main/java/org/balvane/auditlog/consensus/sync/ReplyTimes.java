@@ -10,9 +10,6 @@ final class ReplyTimes {
     private static final int SAMPLE_COUNT = 9;
     private static final int TIMEOUT_FACTOR = 2;
 
-    /** After this long without a reply the samples are outdated. It is the shortest half-life of a peer's delay. */
-    static final long EXPIRY_MILLIS =
-            SourceSelector.HALF_LIFE_TIMEOUT_COUNT * TIMEOUT_FACTOR * RequestWindow.JITTER_MILLIS;
 
     /** A reply of {@code byteCount} that took {@code serviceMillis} beyond its peer's round trip. */
     private record Sample(long byteCount, long serviceMillis) {

@@ -1,5 +1,6 @@
 package org.balvane.auditlog.consensus.sync;
 
+import org.balvane.auditlog.consensus.progress.ProgressTracker;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -101,7 +102,7 @@ final class RequestScheduler<K> {
      */
     long sendRequests(List<Demand<K>> demands) {
         long now = network.getTimeMillis();
-        if (openBytes < RequestWindow.MIN_BYTES && repliedMillis < now - ReplyTimes.EXPIRY_MILLIS) {
+        if (openBytes < RequestWindow.MIN_BYTES && repliedMillis < now - ProgressTracker.MAX_LAG_MILLIS) {
             replyTimes.clear();
         }
         nextDueMillis = Long.MAX_VALUE;

@@ -1,5 +1,6 @@
 package org.balvane.auditlog.consensus.sync;
 
+import org.balvane.auditlog.consensus.progress.ProgressTracker;
 import org.balvane.auditlog.consensus.message.HeaderReply;
 import java.util.List;
 import org.balvane.auditlog.consensus.message.SnapshotRequest;
@@ -161,7 +162,7 @@ final class SnapshotSync {
         }
         // A single peer of a later epoch cannot prove that it is ahead, so a long stall also counts as being behind.
         boolean isBehind = head.getHeight() > tree.getRootHeight()
-                || context.getTimeMillis() - committer.getCommittedMillis() >= ReplyTimes.EXPIRY_MILLIS;
+                || context.getTimeMillis() - committer.getCommittedMillis() >= ProgressTracker.MAX_LAG_MILLIS;
         MemberSet ahead = peers.selectAhead(tree.getRootHeight()).intersect(peers.getUsablePeers());
         return peers.includesHonestMember(refusing)
                 || (isBehind && ahead.subtract(refusing).isEmpty());

@@ -7,7 +7,7 @@ import org.balvane.auditlog.format.MemberSet;
 /** Chooses the peer that should answer a request soonest, by its round trip, its past replies and its open requests. */
 final class SourceSelector {
     /** A peer's measured delay halves after this many timeouts, so that a slow or silent peer is tried again. */
-    static final int HALF_LIFE_TIMEOUT_COUNT = 64;
+    private static final int HALF_LIFE_TIMEOUT_COUNT = 64;
 
     private final RandomGenerator random;
     private final IntToLongFunction roundTripMillis;
