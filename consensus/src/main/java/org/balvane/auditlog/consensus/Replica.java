@@ -344,7 +344,8 @@ public final class Replica {
             routeMessage(sender, message);
         }
 
-        // Advancing visits every pending block. A node with more than a leader sends is behind, and advances once for all queued messages.
+        // Advancing visits every pending block. A node with more than a leader sends is behind, and advances once for
+        // all queued messages.
         if (tree.getBlocks().size() <= BlockSchedule.MAX_WINDOW_BLOCK_COUNT) {
             context.finishEvent();
         } else {

@@ -1,6 +1,5 @@
 package org.balvane.auditlog.consensus.mempool;
 
-import org.balvane.auditlog.format.Limits;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
@@ -26,6 +25,7 @@ import org.balvane.auditlog.consensus.safety.VoteJournal;
 import org.balvane.auditlog.format.Bundle;
 import org.balvane.auditlog.format.ClientCertificate;
 import org.balvane.auditlog.format.Election;
+import org.balvane.auditlog.format.Limits;
 import org.balvane.auditlog.format.ProducerId;
 import org.balvane.auditlog.format.ProducerState;
 import org.balvane.auditlog.ledger.LedgerState;
@@ -35,7 +35,6 @@ import org.jspecify.annotations.Nullable;
 public final class Forwarder {
     /** What a node holds for one other member: its clients' bundles as their home node, or its node's escalations. */
     static final long OTHER_MEMBER_BYTES = 4 * 1024 * 1024;
-
 
     private static final long EXPIRY_MILLIS = 30_000;
     private static final long BATCH_MILLIS = Context.TICK_MILLIS / 2;

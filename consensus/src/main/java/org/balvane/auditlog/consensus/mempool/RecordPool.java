@@ -18,7 +18,6 @@ import org.balvane.auditlog.format.ControlRecord;
 import org.balvane.auditlog.format.Election;
 import org.balvane.auditlog.format.Evidence;
 import org.balvane.auditlog.format.LedgerUpgrade;
-import org.balvane.auditlog.format.Limits;
 import org.balvane.auditlog.format.Report;
 import org.balvane.auditlog.format.SignedConfiguration;
 import org.balvane.auditlog.ledger.LedgerState;

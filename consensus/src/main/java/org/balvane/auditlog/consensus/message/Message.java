@@ -60,7 +60,11 @@ public sealed interface Message extends Encodable
             .register(18, HeaderReply.class, HeaderReply::readFrom)
             .register(40, HeaderOffer.class, HeaderOffer::readFrom)
             .register(19, RangeRequest.class, RangeRequest::readFrom)
-            .register(20, RangeReply.class, RangeReply::readFrom, HeaderReply.HEADER_BYTES * CertifiedRange.MAX_ANCESTOR_COUNT)
+            .register(
+                    20,
+                    RangeReply.class,
+                    RangeReply::readFrom,
+                    HeaderReply.HEADER_BYTES * CertifiedRange.MAX_ANCESTOR_COUNT)
             .register(41, RangeOffer.class, RangeOffer::readFrom)
             .register(21, PayloadRequest.class, PayloadRequest::readFrom)
             .register(22, PayloadReply.class, PayloadReply::readFrom, Limits.MAX_PAYLOAD_BYTES)

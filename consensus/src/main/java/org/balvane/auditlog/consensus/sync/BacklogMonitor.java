@@ -1,7 +1,6 @@
 package org.balvane.auditlog.consensus.sync;
 
 import org.balvane.auditlog.consensus.progress.ProgressTracker;
-import org.balvane.auditlog.consensus.pacemaker.Timeouts;
 import org.balvane.auditlog.consensus.runtime.Context;
 import org.balvane.auditlog.consensus.safety.BlockTree;
 import org.balvane.auditlog.consensus.safety.CertifiedHead;
@@ -11,7 +10,6 @@ import org.balvane.auditlog.consensus.safety.CertifiedHead;
  * than the load falls behind without bound, and the quorum needs it as soon as f other members fall silent.
  */
 final class BacklogMonitor {
-
 
     private final Context context;
     private final PeerView peers;

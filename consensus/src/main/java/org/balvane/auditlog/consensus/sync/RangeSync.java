@@ -1,9 +1,9 @@
 package org.balvane.auditlog.consensus.sync;
 
-import org.balvane.auditlog.consensus.congestion.DeliveryWindow;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import org.balvane.auditlog.consensus.congestion.DeliveryWindow;
 import org.balvane.auditlog.consensus.message.RangeRequest;
 import org.balvane.auditlog.consensus.runtime.Context;
 import org.balvane.auditlog.consensus.safety.BlockKey;

@@ -5,7 +5,6 @@ import org.balvane.auditlog.consensus.message.HeaderReply;
 /** The bytes for which each kind of reply counts in the {@link RequestWindow}. */
 final class ReplySizes {
 
-
     private ReplySizes() {}
 
     static long countHeaderBytes(long headerCount) {

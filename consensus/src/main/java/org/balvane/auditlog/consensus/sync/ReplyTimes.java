@@ -10,7 +10,6 @@ final class ReplyTimes {
     private static final int SAMPLE_COUNT = 9;
     private static final int TIMEOUT_FACTOR = 2;
 
-
     /** A reply of {@code byteCount} that took {@code serviceMillis} beyond its peer's round trip. */
     private record Sample(long byteCount, long serviceMillis) {
         static final Sample NONE = new Sample(0, 0);

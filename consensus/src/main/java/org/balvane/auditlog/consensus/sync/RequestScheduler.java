@@ -1,6 +1,5 @@
 package org.balvane.auditlog.consensus.sync;
 
-import org.balvane.auditlog.consensus.progress.ProgressTracker;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -10,6 +9,7 @@ import java.util.function.IntConsumer;
 import java.util.function.IntFunction;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
+import org.balvane.auditlog.consensus.progress.ProgressTracker;
 import org.balvane.auditlog.format.Limits;
 import org.balvane.auditlog.format.MemberSet;
 

@@ -1,9 +1,9 @@
 package org.balvane.auditlog.consensus.sync;
 
-import org.balvane.auditlog.consensus.progress.ProgressTracker;
-import org.balvane.auditlog.consensus.message.HeaderReply;
 import java.util.List;
+import org.balvane.auditlog.consensus.message.HeaderReply;
 import org.balvane.auditlog.consensus.message.SnapshotRequest;
+import org.balvane.auditlog.consensus.progress.ProgressTracker;
 import org.balvane.auditlog.consensus.runtime.Context;
 import org.balvane.auditlog.consensus.safety.BlockKey;
 import org.balvane.auditlog.consensus.safety.BlockTree;

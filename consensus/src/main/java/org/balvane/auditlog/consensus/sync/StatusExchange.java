@@ -1,9 +1,7 @@
 package org.balvane.auditlog.consensus.sync;
 
-import org.balvane.auditlog.consensus.message.HeaderReply;
-import org.balvane.auditlog.format.Hash;
-import org.balvane.auditlog.format.Signature;
 import java.util.List;
+import org.balvane.auditlog.consensus.message.HeaderReply;
 import org.balvane.auditlog.consensus.message.RangeOffer;
 import org.balvane.auditlog.consensus.message.Status;
 import org.balvane.auditlog.consensus.message.TermAnnouncement;
@@ -16,11 +14,11 @@ import org.balvane.auditlog.consensus.safety.CertifiedHead;
 import org.balvane.auditlog.consensus.safety.VoteJournal;
 import org.balvane.auditlog.format.CertifiedHeader;
 import org.balvane.auditlog.format.CertifiedRange;
+import org.balvane.auditlog.format.Hash;
+import org.balvane.auditlog.format.Signature;
 
 /** Tells peers how far this node has come, and sends those that are behind the proofs that they lack. */
 public final class StatusExchange {
-
-
 
     private final Context context;
     private final Timeouts timeouts;
@@ -85,7 +83,15 @@ public final class StatusExchange {
             CertifiedRange recent = status.certifiedHeight() < tree.getRootHeight()
                     ? server.findRecentRange(status.committedHeight() + 1)
                     : null;
-            context.send(sender, new RangeOffer(recent != null && peers.tryServe(sender, (long) recent.ancestors().size() * HeaderReply.HEADER_BYTES) ? recent : new CertifiedRange(List.of(), newest)));
+            context.send(
+                    sender,
+                    new RangeOffer(
+                            recent != null
+                                            && peers.tryServe(
+                                                    sender,
+                                                    (long) recent.ancestors().size() * HeaderReply.HEADER_BYTES)
+                                    ? recent
+                                    : new CertifiedRange(List.of(), newest)));
         }
         TermProof proof = votes.get().proof();
         if (proof != null
