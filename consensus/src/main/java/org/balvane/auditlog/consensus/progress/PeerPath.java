@@ -57,7 +57,9 @@ final class PeerPath {
                     ? 0
                     : (double) (echo.sentMillis() - newestEcho.sentMillis()) / CLOCK_DRIFT_DIVISOR;
             leastDelayMillis = Math.min(leastDelayMillis + driftMillis, (double) getDelayMillis(echo));
-            leastRoundTripMillis = Math.min(leastRoundTripMillis + driftMillis, (double) sampleMillis);
+            // A round trip is free of drift, and rises to follow a new route. A gap without samples shows none.
+            double riseMillis = Math.min(driftMillis, (double) Context.TICK_MILLIS / CLOCK_DRIFT_DIVISOR);
+            leastRoundTripMillis = Math.min(leastRoundTripMillis + riseMillis, (double) sampleMillis);
             previousEcho = newestEcho;
             newestEcho = echo;
             newestCounts = counts;
