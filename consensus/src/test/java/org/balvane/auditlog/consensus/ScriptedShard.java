@@ -83,7 +83,7 @@ public final class ScriptedShard {
     }
 
     static StoredState createEmptyState() {
-        return new StoredState(true, Bytes.EMPTY, null, List.of(), null, new RetainedHeaders(List.of(), List.of()));
+        return new StoredState(true, Bytes.EMPTY, null, List.of(), null, RetainedHeaders.EMPTY);
     }
 
     public int getCandidate() {

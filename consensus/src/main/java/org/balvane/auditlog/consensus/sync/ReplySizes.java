@@ -8,7 +8,7 @@ final class ReplySizes {
     private ReplySizes() {}
 
     static long countHeaderBytes(long headerCount) {
-        return Math.clamp(headerCount, 1, HeaderReply.MAX_HEADER_COUNT) * HeaderReply.HEADER_BYTES;
+        return (long) Math.clamp(headerCount, 1, HeaderReply.MAX_HEADER_COUNT) * HeaderReply.HEADER_BYTES;
     }
 
     static long countPayloadBytes(int payloadLength) {
