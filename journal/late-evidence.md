@@ -77,6 +77,9 @@ An independent check found that offers went first to the headers with the fewest
 of other signers' and senders' headers, and with it the node's own second comparison after it had fetched a missing block. One lost offer then meant no ban, far below the capacity.
 Offers now go to each group in turn, and within a group by due time. `lostOfferIsRepeatedWhileTheSignerKeepsSendingOtherHeaders` fails without this.
 
+That test later failed with another leader ring. A node that returned by snapshot held about 200 committed headers whose blocks it lacked, in five groups, so the signer's group had a turn every 4 s.
+Preferring a chain's tip within each group was a wrong guess, since the chain spans the groups. Always preferring tips would let fillers starve the other headers, so the two kinds alternate above the groups.
+
 `LateEvidenceFuzzTest` sends one of five kinds of conflicting header amid random restarts, snapshots, handovers and key rotations. 120 seeds passed before this change.
 
 Discarding the headers of terms that another member led would not close the remaining limit: a signer can use any skipped term, or any height above the end of its own term.

@@ -51,15 +51,19 @@ final class ComparisonQueue {
         }
     }
 
-    record Entry(HeldHeader held, int sender, Cause cause) {}
+    record Entry(HeldHeader held, int sender, Cause cause) {
+        GroupKey getGroupKey() {
+            return new GroupKey(sender, cause);
+        }
+    }
 
-    private record GroupKey(int sender, Cause cause) {}
+    record GroupKey(int sender, Cause cause) {}
 
     private final int capacity;
     private final HeaderIndex index = new HeaderIndex();
     private final NavigableMap<BlockHeader, Entry> entriesBySlot = new TreeMap<>(HeaderIndex.SLOT_ORDER);
 
-    /** No group is empty. They are in the order of their turns to read or to offer. */
+    /** No group is empty. They are in the order of their turns to read. */
     private final SequencedMap<GroupKey, NavigableSet<HeldHeader>> groups = new LinkedHashMap<>();
 
     ComparisonQueue(int capacity) {
@@ -101,7 +105,7 @@ final class ComparisonQueue {
         }
         entriesBySlot.remove(header);
         index.remove(entry.held.signed);
-        groups.computeIfPresent(new GroupKey(entry.sender, entry.cause), (_, group) -> {
+        groups.computeIfPresent(entry.getGroupKey(), (_, group) -> {
             group.remove(entry.held);
             return group.isEmpty() ? null : group;
         });
@@ -114,25 +118,6 @@ final class ComparisonQueue {
             if (group.getKey().cause == Cause.READ) {
                 groups.putLast(group.getKey(), group.getValue());
                 return entriesBySlot.get(group.getValue().first().getHeader());
-            }
-        }
-        return null;
-    }
-
-    /** Returns the header that has been due the longest, of each group that offers in turn. It stays queued. */
-    @Nullable
-    HeldHeader selectNextOffer(Predicate<HeldHeader> isDue) {
-        for (Map.Entry<GroupKey, NavigableSet<HeldHeader>> group : groups.entrySet()) {
-            Cause cause = group.getKey().cause;
-            HeldHeader next = cause == Cause.MISSING_BLOCK || cause == Cause.OTHER_HEADER
-                    ? group.getValue().stream()
-                            .filter(isDue)
-                            .min(HeldHeader.OFFER_ORDER)
-                            .orElse(null)
-                    : null;
-            if (next != null) {
-                groups.putLast(group.getKey(), group.getValue());
-                return next;
             }
         }
         return null;

@@ -1,5 +1,8 @@
 package org.balvane.auditlog.consensus.safety;
 
+import org.balvane.auditlog.consensus.safety.OfferScheduler.Candidate;
+import java.util.stream.Collectors;
+import java.util.Set;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -37,14 +40,13 @@ public final class EquivocationDetector {
     private final BlockTree tree;
     private final Convictions convictions;
     private final ProposedHeaders proposed = new ProposedHeaders();
+    private final OfferScheduler offers = new OfferScheduler();
     private final ComparisonQueue queue;
     private final UnverifiedHeaders unverified;
     private final TermIndex terms;
     private final HeaderWriter writer;
     private long nextSequence;
     private long nextOfferMillis = Context.NEVER;
-
-    private boolean wasLastOfferProposed;
 
     /** Whether a read, or the pause after it, is in progress. */
     private boolean isReading;
@@ -274,17 +276,20 @@ public final class EquivocationDetector {
         }
     }
 
-    /** Proposed and queued headers alternate, so neither kind delays the other by more than one offer. */
+    /**
+     * Headers with and without a held child alternate, because a node that returns by snapshot can hold a chain of hundreds
+     * of committed ones. Within each kind, proposed and queued headers alternate, and the queue's groups take turns.
+     */
     private @Nullable HeldHeader selectNextOffer(Predicate<HeldHeader> isDue) {
-        HeldHeader nextProposed = proposed.streamHeaders()
-                .filter(isDue)
-                .min(HeldHeader.OFFER_ORDER)
-                .orElse(null);
-        HeldHeader nextQueued = nextProposed == null || wasLastOfferProposed
-                ? queue.selectNextOffer(isDue.and(held -> !proposed.isSlotOccupied(held.getHeader())))
-                : null;
-        wasLastOfferProposed = nextQueued == null && nextProposed != null;
-        return nextQueued == null ? nextProposed : nextQueued;
+        Set<Hash> parentHashes = streamHeaders().map(held -> held.getHeader().parentHash()).collect(Collectors.toSet());
+        Stream<Candidate> proposedCandidates = proposed.streamHeaders()
+                .map(held -> new Candidate(held, List.of(parentHashes.contains(held.key.hash()), "proposed")));
+        Stream<Candidate> queuedCandidates = streamOnlyQueued()
+                .filter(entry -> entry.cause() == Cause.MISSING_BLOCK || entry.cause() == Cause.OTHER_HEADER)
+                .map(entry -> new Candidate(entry.held(),
+                        List.of(parentHashes.contains(entry.held().key.hash()), "queued", entry.getGroupKey())));
+        List<Candidate> due = Stream.concat(proposedCandidates, queuedCandidates).filter(candidate -> isDue.test(candidate.held())).toList();
+        return due.isEmpty() ? null : offers.selectNext(due);
     }
 
     /** Earlier reads may have decided a waiting header, which then needs none. */
