@@ -126,3 +126,12 @@ repeated one, with a gap entry. Six scripted ones lost records that no gap entry
 | A preallocated file is overwritten beyond its first 4 KiB | Its size and all three samples stay the same, so the records waited until the file grew or shrank | A file that ends in a zero byte has the bytes after its cursor hashed at each poll |
 
 `UnscannedFilesIT` has one test for each.
+
+## Short-lived directories, and moved files after a restart
+
+Both were documented as silent losses, although the gateway can observe them.
+
+| Case | Rejected | Chosen |
+|---|---|---|
+| A directory comes and goes between two polls | The parent's modification time, which every other file in `/var/log` changes too | An inotify watch on each ancestor, for the next name in the path |
+| A file that was moved out and closed is written after a restart | A gap entry at each restart while such a file exists, which would alert at every site that archives by moving | The cursor stores the path from `/proc/self/fd` at the close. A start watches that path again, and compares the modification time |

@@ -1,5 +1,8 @@
 package org.balvane.auditlog.gateway.source;
 
+import java.util.Objects;
+import java.util.HashSet;
+import java.util.Set;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.HashMap;
@@ -13,16 +16,20 @@ import org.jspecify.annotations.Nullable;
  * {@link InodeWatcher}, because the kernel merges only consecutive equal events, and each write causes one for both. Thread-safe.
  */
 final class DirectoryWatcher {
-    private static final int EVENT_MASK = Inotify.IN_CREATE
-            | Inotify.IN_DELETE
-            | Inotify.IN_MOVED_FROM
-            | Inotify.IN_MOVED_TO
-            | Inotify.IN_MODIFY
-            | Inotify.IN_ONLYDIR
-            | Inotify.IN_EXCL_UNLINK;
+    /** The events after which a name no longer refers to the directory that it did. */
+    private static final int REPLACEMENT_MASK = Inotify.IN_DELETE | Inotify.IN_MOVED_FROM | Inotify.IN_MOVED_TO;
+
+    /** A directory can be one source's ancestor and another's own, so this mask never replaces {@link #EVENT_MASK}. */
+    private static final int ANCESTOR_MASK = REPLACEMENT_MASK | Inotify.IN_ONLYDIR | Inotify.IN_MASK_ADD;
+
+    private static final int EVENT_MASK = ANCESTOR_MASK | Inotify.IN_CREATE | Inotify.IN_MODIFY | Inotify.IN_EXCL_UNLINK;
+
+    /** One name in the path of a source's directory. */
+    private record PathComponent(int parentDescriptor, String name) {}
 
     private final Supervisor supervisor;
     private final Map<UnscannedFiles, Integer> descriptorsBySubscriber = new HashMap<>();
+    private final Map<UnscannedFiles, Set<PathComponent>> componentsBySubscriber = new HashMap<>();
     private @Nullable Inotify inotify;
 
     DirectoryWatcher(Supervisor supervisor) {
@@ -36,15 +43,35 @@ final class DirectoryWatcher {
             inotify = created;
             supervisor.start("directory-events", () -> created.deliverForever(this::deliverEvents));
         }
+        // Queued events belong to the watches that this call replaces.
+        deliverEvents();
+        Set<Integer> unusedDescriptors = listDescriptors();
+        componentsBySubscriber.put(subscriber, watchAncestors(inotify, directory.toAbsolutePath()));
         OptionalInt descriptor = inotify.addWatch(directory, EVENT_MASK);
         Integer previous = descriptor.isEmpty() ? null : descriptorsBySubscriber.put(subscriber, descriptor.getAsInt());
         if (previous != null && previous != descriptor.getAsInt()) {
             // The directory was replaced, so its earlier events are unknown.
             subscriber.recordLostEvents();
-            if (!descriptorsBySubscriber.containsValue(previous)) {
-                inotify.removeWatch(previous);
-            }
         }
+        unusedDescriptors.removeAll(listDescriptors());
+        unusedDescriptors.forEach(inotify::removeWatch);
+    }
+
+    /** Only its ancestors show a directory that comes and goes between two polls. */
+    private static Set<PathComponent> watchAncestors(Inotify inotify, Path directory) throws IOException {
+        Set<PathComponent> components = new HashSet<>();
+        Path parent = Objects.requireNonNull(directory.getRoot());
+        for (Path name : directory) {
+            inotify.addWatch(parent, ANCESTOR_MASK).ifPresent(descriptor -> components.add(new PathComponent(descriptor, name.toString())));
+            parent = parent.resolve(name);
+        }
+        return components;
+    }
+
+    private Set<Integer> listDescriptors() {
+        Set<Integer> descriptors = new HashSet<>(descriptorsBySubscriber.values());
+        componentsBySubscriber.values().forEach(components -> components.forEach(component -> descriptors.add(component.parentDescriptor)));
+        return descriptors;
     }
 
     /** Delivers every event that was queued before the call. */
@@ -53,6 +80,13 @@ final class DirectoryWatcher {
             return;
         }
         for (Inotify.Event event : inotify.readEvents()) {
+            if (event.hasAny(REPLACEMENT_MASK)) {
+                componentsBySubscriber.forEach((subscriber, components) -> {
+                    if (components.contains(new PathComponent(event.watchDescriptor(), event.name()))) {
+                        subscriber.recordLostEvents();
+                    }
+                });
+            }
             descriptorsBySubscriber.forEach((subscriber, descriptor) -> {
                 if (event.hasAny(Inotify.IN_Q_OVERFLOW)) {
                     subscriber.recordLostEvents();

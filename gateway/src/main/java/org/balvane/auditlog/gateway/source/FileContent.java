@@ -1,5 +1,10 @@
 package org.balvane.auditlog.gateway.source;
 
+import org.jspecify.annotations.Nullable;
+import java.nio.file.FileSystemException;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -46,6 +51,24 @@ final class FileContent implements AutoCloseable {
 
     FileListing.Identity getIdentity() {
         return identity;
+    }
+
+    /** Returns the file's current path, or null if it is deleted. */
+    @Nullable
+    Path findCurrentPath() throws IOException {
+        try (DirectoryStream<Path> descriptors = Files.newDirectoryStream(Path.of("/proc/self/fd"))) {
+            for (Path descriptor : descriptors) {
+                try {
+                    Path target = Files.readSymbolicLink(descriptor);
+                    if (target.isAbsolute() && FileListing.Identity.read(target).equals(identity)) {
+                        return target;
+                    }
+                } catch (FileSystemException _) {
+                    // The descriptor was closed, or its file is deleted or in an inaccessible directory.
+                }
+            }
+        }
+        return null;
     }
 
     long readSize() throws IOException {

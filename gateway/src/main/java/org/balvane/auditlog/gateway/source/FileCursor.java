@@ -28,8 +28,11 @@ final class FileCursor implements Encodable {
     /** The pattern that selected the file. The file is followed under other names only while this is the setting. */
     String pattern = "";
 
+    /** Where the file was when it was closed outside the directory. Empty if it was deleted. */
+    String movedPath = "";
+
     State state = State.PRESENT;
-    /** When the file was last read to its end or, in another state than PRESENT, entered that state. */
+    /** When the file was last read to its end or, in another state than PRESENT, entered that state or had a gap entry. */
     long timeMillis = System.currentTimeMillis();
     /** The largest size seen. */
     long size;
@@ -59,6 +62,7 @@ final class FileCursor implements Encodable {
         birthNanos = decoder.readI64();
         name = decoder.readString("name", Integer.MAX_VALUE);
         pattern = decoder.readString("pattern", Integer.MAX_VALUE);
+        movedPath = decoder.readString("moved path", Integer.MAX_VALUE);
         state = decoder.readEnum(State.class);
         timeMillis = decoder.readI64();
         size = decoder.readU64();
@@ -88,7 +92,7 @@ final class FileCursor implements Encodable {
         encoder.writeI64(inode)
                 .writeI64(birthNanos)
                 .writeString(name)
-                .writeString(pattern)
+                .writeString(pattern).writeString(movedPath)
                 .writeEnum(state)
                 .writeI64(timeMillis);
         encoder.writeI64(size).writeI64(offset).writeI64(line).write(sampleHash);

@@ -93,6 +93,9 @@ final class FileFollower {
     }
 
     void followForever() throws InterruptedException {
+        for (FollowedFile file : selectFiles(FileCursor.State.MISSING)) {
+            runStep(file.getPath(), file::watchMovedFile);
+        }
         while (true) {
             problems.clear();
             batchCount = 0;

@@ -1,5 +1,7 @@
 package org.balvane.auditlog.gateway.source;
 
+import java.nio.file.Files;
+import java.util.Objects;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -275,6 +277,7 @@ final class FollowedFile {
     void markMissing(boolean mayHaveWriter) throws IOException, InterruptedException {
         SourceBatch batch = createBatch();
         boolean wasOpen = isOpen();
+        cursor.movedPath = content == null ? "" : Objects.toString(content.findCurrentPath(), "");
         closeContent();
         if (mayHaveWriter || !isComplete() || unseenWrites.mayHaveWriter(wasOpen)) {
             addGap(batch, Cause.FILE_MISSING, describeProgress());
@@ -286,10 +289,26 @@ final class FollowedFile {
     /** Appends a gap entry if this file, which is missing and closed, was written. */
     void reportLateWrite() throws InterruptedException {
         if (unseenWrites.detectLateWrite()) {
-            SourceBatch batch = createBatch();
-            addGap(batch, Cause.FILE_MISSING, "it was written after it had left the directory and was closed");
-            batch.submit();
+            submitLateWriteGap();
         }
+    }
+
+    /** Watches this file where an earlier process closed it, and appends a gap entry if it was written since. */
+    void watchMovedFile() throws IOException, InterruptedException {
+        FileListing moved = cursor.movedPath.isEmpty() ? null : SourceDirectory.findListing(Path.of(cursor.movedPath), cursor.birthNanos != 0, Long.MIN_VALUE);
+        if (moved != null && moved.identity().inode() == cursor.inode && isSameFile(moved)) {
+            unseenWrites.startWatching(moved);
+            if (Files.getLastModifiedTime(moved.path()).toMillis() > cursor.timeMillis) {
+                submitLateWriteGap();
+            }
+        }
+    }
+
+    private void submitLateWriteGap() throws InterruptedException {
+        SourceBatch batch = createBatch();
+        addGap(batch, Cause.FILE_MISSING, "it was written after it had left the directory and was closed");
+        retireCursor(batch, FileCursor.State.MISSING);
+        batch.submit();
     }
 
     void deleteCursor() throws InterruptedException {

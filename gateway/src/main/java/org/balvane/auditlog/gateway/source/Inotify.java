@@ -34,6 +34,7 @@ final class Inotify {
     static final int IN_IGNORED = 0x8000;
     static final int IN_ONLYDIR = 0x1000000;
     static final int IN_EXCL_UNLINK = 0x4000000;
+    static final int IN_MASK_ADD = 0x20000000;
     static final int IN_ISDIR = 0x40000000;
 
     /** Bounds the processor time under a writer that writes continuously. The kernel merges its events meanwhile. */

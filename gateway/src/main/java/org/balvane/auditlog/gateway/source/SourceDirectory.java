@@ -128,7 +128,7 @@ public final class SourceDirectory {
     }
 
     /** Returns null for a directory or a name that no longer exists. */
-    private static @Nullable FileListing findListing(Path path, boolean hasBirthTimes, long selectedSinceMillis)
+    static @Nullable FileListing findListing(Path path, boolean hasBirthTimes, long selectedSinceMillis)
             throws IOException {
         Map<String, Object> attributes;
         try {

@@ -1,5 +1,6 @@
 package org.balvane.auditlog.testkit.gateway;
 
+import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.balvane.auditlog.testkit.gateway.FollowedSource.concatenateLists;
 import static org.balvane.auditlog.testkit.gateway.FollowedSource.createRecords;
@@ -391,6 +392,31 @@ class AmbiguousFilesIT {
         gateway.expectSource(deleted, saved, "file_missing", "file_missing");
         gateway.expectSource(moved, saved, "file_missing");
         gateway.expectSource(finished, saved);
+    }
+
+    @Test
+    void reportsWritesToMovedFilesDuringAndAfterARestart() throws Exception {
+        List<FollowedSource> sources = List.of(createRotatedSource(), createRotatedSource(), createRotatedSource());
+        List<Path> movedFiles = new ArrayList<>();
+        for (FollowedSource source : sources) {
+            movedFiles.add(Files.move(source.getFile("a.log"), root.resolve(source.name() + ".moved")));
+        }
+        Thread.sleep(WRITER_PAUSE);
+        for (FollowedSource source : sources) {
+            source.appendText("b.log", "next\n");
+        }
+        waitUntil("the moved files are closed", () -> !gateway.listOpenFiles().contains(".moved"));
+        Thread.sleep(WRITER_PAUSE);
+
+        gateway.kill();
+        Files.writeString(movedFiles.get(0), "late\n", StandardOpenOption.APPEND);
+        List<String> saved = List.of("old", "successor", "next");
+        gateway.start().expectSource(sources.get(0), saved, "file_missing");
+        gateway.expectSource(sources.get(1), saved);
+        Files.writeString(movedFiles.get(1), "late\n", StandardOpenOption.APPEND);
+
+        gateway.expectSource(sources.get(1), saved, "file_missing");
+        gateway.expectSource(sources.get(2), saved);
     }
 
     /** Returns a source whose file a.log was last written two hours ago, and has the successor b.log. */

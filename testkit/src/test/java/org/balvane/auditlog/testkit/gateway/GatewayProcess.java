@@ -74,6 +74,11 @@ final class GatewayProcess implements AutoCloseable {
                 .isZero();
     }
 
+    String listOpenFiles() throws IOException {
+        Process listing = new ProcessBuilder("ls", "-l", "/proc/" + process.pid() + "/fd").start();
+        return new String(listing.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
+    }
+
     Path getSettingsFile() {
         return getFile(GatewaySetup.SETTINGS_FILE_NAME);
     }

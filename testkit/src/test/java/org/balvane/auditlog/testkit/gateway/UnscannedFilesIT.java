@@ -62,6 +62,21 @@ class UnscannedFilesIT {
     }
 
     @Test
+    void reportsADirectoryThatComesAndGoes() throws Exception {
+        FollowedSource source = startSource();
+
+        changeBetweenPolls(() -> {
+            Path original = Files.move(source.directory(), root.resolve("original"));
+            Files.createDirectory(source.directory());
+            source.appendText("b.log", "lost\n");
+            Files.move(source.directory(), root.resolve("short-lived"));
+            Files.move(original, source.directory());
+        });
+
+        expectGapEntry(source, FIRST_RECORDS);
+    }
+
+    @Test
     void reportsANewFileThatIsMovedOutJustBeforeAnotherIsMovedIn() throws Exception {
         FollowedSource source = startSource();
         Path incoming = Files.writeString(root.resolve("incoming"), "second\n");
