@@ -10,7 +10,6 @@ import java.util.NavigableSet;
 import java.util.SequencedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.balvane.auditlog.format.BlockHeader;
 import org.balvane.auditlog.format.Evidence;

@@ -1,17 +1,17 @@
 package org.balvane.auditlog.consensus.safety;
 
-import org.balvane.auditlog.consensus.safety.OfferScheduler.Candidate;
-import java.util.stream.Collectors;
-import java.util.Set;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.balvane.auditlog.consensus.message.HeaderOffer;
 import org.balvane.auditlog.consensus.runtime.Context;
 import org.balvane.auditlog.consensus.safety.ComparisonQueue.Cause;
+import org.balvane.auditlog.consensus.safety.OfferScheduler.Candidate;
 import org.balvane.auditlog.consensus.safety.TermIndex.Outcome;
 import org.balvane.auditlog.consensus.safety.TermIndex.Verdict;
 import org.balvane.auditlog.format.Block;
@@ -281,14 +281,18 @@ public final class EquivocationDetector {
      * of committed ones. Within each kind, proposed and queued headers alternate, and the queue's groups take turns.
      */
     private @Nullable HeldHeader selectNextOffer(Predicate<HeldHeader> isDue) {
-        Set<Hash> parentHashes = streamHeaders().map(held -> held.getHeader().parentHash()).collect(Collectors.toSet());
+        Set<Hash> parentHashes =
+                streamHeaders().map(held -> held.getHeader().parentHash()).collect(Collectors.toSet());
         Stream<Candidate> proposedCandidates = proposed.streamHeaders()
                 .map(held -> new Candidate(held, List.of(parentHashes.contains(held.key.hash()), "proposed")));
         Stream<Candidate> queuedCandidates = streamOnlyQueued()
                 .filter(entry -> entry.cause() == Cause.MISSING_BLOCK || entry.cause() == Cause.OTHER_HEADER)
-                .map(entry -> new Candidate(entry.held(),
+                .map(entry -> new Candidate(
+                        entry.held(),
                         List.of(parentHashes.contains(entry.held().key.hash()), "queued", entry.getGroupKey())));
-        List<Candidate> due = Stream.concat(proposedCandidates, queuedCandidates).filter(candidate -> isDue.test(candidate.held())).toList();
+        List<Candidate> due = Stream.concat(proposedCandidates, queuedCandidates)
+                .filter(candidate -> isDue.test(candidate.held()))
+                .toList();
         return due.isEmpty() ? null : offers.selectNext(due);
     }
 

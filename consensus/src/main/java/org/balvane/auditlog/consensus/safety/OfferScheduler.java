@@ -24,7 +24,10 @@ final class OfferScheduler {
         for (int depth = 1; depth <= remaining.getFirst().groupPath.size(); depth++) {
             remaining = selectGroup(remaining, depth);
         }
-        return remaining.stream().map(Candidate::held).min(HeldHeader.OFFER_ORDER).orElseThrow();
+        return remaining.stream()
+                .map(Candidate::held)
+                .min(HeldHeader.OFFER_ORDER)
+                .orElseThrow();
     }
 
     private List<Candidate> selectGroup(List<Candidate> candidates, int depth) {

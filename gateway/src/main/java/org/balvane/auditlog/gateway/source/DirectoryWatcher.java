@@ -1,13 +1,13 @@
 package org.balvane.auditlog.gateway.source;
 
-import java.util.Objects;
-import java.util.HashSet;
-import java.util.Set;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Objects;
 import java.util.OptionalInt;
+import java.util.Set;
 import org.balvane.auditlog.gateway.Supervisor;
 import org.jspecify.annotations.Nullable;
 
@@ -22,7 +22,8 @@ final class DirectoryWatcher {
     /** A directory can be one source's ancestor and another's own, so this mask never replaces {@link #EVENT_MASK}. */
     private static final int ANCESTOR_MASK = REPLACEMENT_MASK | Inotify.IN_ONLYDIR | Inotify.IN_MASK_ADD;
 
-    private static final int EVENT_MASK = ANCESTOR_MASK | Inotify.IN_CREATE | Inotify.IN_MODIFY | Inotify.IN_EXCL_UNLINK;
+    private static final int EVENT_MASK =
+            ANCESTOR_MASK | Inotify.IN_CREATE | Inotify.IN_MODIFY | Inotify.IN_EXCL_UNLINK;
 
     /** One name in the path of a source's directory. */
     private record PathComponent(int parentDescriptor, String name) {}
@@ -62,7 +63,8 @@ final class DirectoryWatcher {
         Set<PathComponent> components = new HashSet<>();
         Path parent = Objects.requireNonNull(directory.getRoot());
         for (Path name : directory) {
-            inotify.addWatch(parent, ANCESTOR_MASK).ifPresent(descriptor -> components.add(new PathComponent(descriptor, name.toString())));
+            inotify.addWatch(parent, ANCESTOR_MASK)
+                    .ifPresent(descriptor -> components.add(new PathComponent(descriptor, name.toString())));
             parent = parent.resolve(name);
         }
         return components;
@@ -70,7 +72,9 @@ final class DirectoryWatcher {
 
     private Set<Integer> listDescriptors() {
         Set<Integer> descriptors = new HashSet<>(descriptorsBySubscriber.values());
-        componentsBySubscriber.values().forEach(components -> components.forEach(component -> descriptors.add(component.parentDescriptor)));
+        componentsBySubscriber
+                .values()
+                .forEach(components -> components.forEach(component -> descriptors.add(component.parentDescriptor)));
         return descriptors;
     }
 

@@ -1,16 +1,15 @@
 package org.balvane.auditlog.gateway.source;
 
-import org.jspecify.annotations.Nullable;
-import java.nio.file.FileSystemException;
-import java.nio.file.DirectoryStream;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.file.DirectoryStream;
+import java.nio.file.FileSystemException;
+import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
 import java.security.DigestOutputStream;
 import java.security.MessageDigest;
 import java.util.regex.Pattern;
@@ -21,6 +20,7 @@ import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.Encoder;
 import org.balvane.auditlog.format.Hash;
 import org.balvane.auditlog.gateway.GatewaySettings.LogFormat;
+import org.jspecify.annotations.Nullable;
 
 /** The bytes of one open log file. They stay readable after the file is renamed or deleted. */
 final class FileContent implements AutoCloseable {

@@ -92,7 +92,8 @@ final class FileCursor implements Encodable {
         encoder.writeI64(inode)
                 .writeI64(birthNanos)
                 .writeString(name)
-                .writeString(pattern).writeString(movedPath)
+                .writeString(pattern)
+                .writeString(movedPath)
                 .writeEnum(state)
                 .writeI64(timeMillis);
         encoder.writeI64(size).writeI64(offset).writeI64(line).write(sampleHash);

@@ -1,12 +1,12 @@
 package org.balvane.auditlog.gateway.source;
 
-import java.nio.file.Files;
-import java.util.Objects;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.time.Duration;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.Hash;
@@ -295,7 +295,9 @@ final class FollowedFile {
 
     /** Watches this file where an earlier process closed it, and appends a gap entry if it was written since. */
     void watchMovedFile() throws IOException, InterruptedException {
-        FileListing moved = cursor.movedPath.isEmpty() ? null : SourceDirectory.findListing(Path.of(cursor.movedPath), cursor.birthNanos != 0, Long.MIN_VALUE);
+        FileListing moved = cursor.movedPath.isEmpty()
+                ? null
+                : SourceDirectory.findListing(Path.of(cursor.movedPath), cursor.birthNanos != 0, Long.MIN_VALUE);
         if (moved != null && moved.identity().inode() == cursor.inode && isSameFile(moved)) {
             unseenWrites.startWatching(moved);
             if (Files.getLastModifiedTime(moved.path()).toMillis() > cursor.timeMillis) {
