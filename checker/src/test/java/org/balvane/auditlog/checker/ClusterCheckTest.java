@@ -59,6 +59,13 @@ final class ClusterCheckTest {
     }
 
     @Test
+    void catchesAnEmptyLog() {
+        lastMembersTreeSize = 0;
+        lastMembersHeaders.clear();
+        assertThat(findViolations()).containsExactly(Promise.P2);
+    }
+
+    @Test
     void catchesAFork() {
         lastMembersHeaders.put(1L, "b");
         assertThat(findViolations()).containsExactly(Promise.P3);

@@ -25,7 +25,7 @@ import org.balvane.auditlog.history.Event;
 import org.balvane.auditlog.history.FaultKind;
 import tools.jackson.databind.JsonNode;
 
-/** Checks one history's appends and reads in one shard against a verified log. With an empty log, it checks them alone. */
+/** Checks one history's appends and reads in one shard against a verified log. Only external clients' calls can be checked without one. */
 final class ShardCheck {
     /** Nodes stop at different heights, so a report lists this many of the newest headers, and sparse older ones. */
     private static final int HEADER_SAMPLE_LENGTH = 1024;
@@ -55,8 +55,8 @@ final class ShardCheck {
         this.member = member;
         this.shard = shard;
         this.log = log;
-        hasLog = !log.getHeaders().isEmpty();
         isExternal = member == MemberReport.EXTERNAL;
+        hasLog = !isExternal || !log.getHeaders().isEmpty();
         this.findings = findings;
     }
 
