@@ -68,7 +68,12 @@ public final class ClusterCheck {
                 .sorted(Comparator.comparingLong(Operation::startUs))
                 .toList();
         Findings shardFindings = Findings.createEmpty();
-        checkLogs(logs.stream().filter(log -> !isExternal || !log.headerHashes().isEmpty()).toList(), operations, shardFindings);
+        checkLogs(
+                logs.stream()
+                        .filter(log -> !isExternal || !log.headerHashes().isEmpty())
+                        .toList(),
+                operations,
+                shardFindings);
         checkFreshness(operations, clockErrorMillis, shardFindings);
         // The operations of one member's report share a clock; those of external clients need not.
         if (clockErrorMillis > 0 && !isExternal) {
