@@ -125,9 +125,7 @@ public final class MemberCommand {
                     Path output)
             throws IOException {
         ConfigurationChain chain = genesis.readChain();
-        ClientId client = new ClientId(
-                member.findNumber(chain.getNewest()),
-                FormatException.checkRange("--number", number, 0, Integer.MAX_VALUE));
+        ClientId client = member.findClient(chain.getNewest(), number);
         if (chain.getNewest().revokedClients().contains(client)) {
             throw new FormatException(
                     "client " + number + " of member " + client.member() + " is revoked; choose another number");

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Set;
 import java.util.stream.IntStream;
+import org.balvane.auditlog.format.ClientId;
 import org.balvane.auditlog.format.Configuration;
 import org.balvane.auditlog.format.FormatException;
 import org.balvane.auditlog.format.Member;
@@ -33,5 +34,11 @@ public final class MemberOption {
                 .findFirst()
                 .orElseThrow(() -> new FormatException(
                         directory + " holds the admin key of no member in epoch " + configuration.epoch()));
+    }
+
+    /** {@code number} is the value of {@code --number}. */
+    ClientId findClient(Configuration configuration, int number) throws IOException {
+        return new ClientId(
+                findNumber(configuration), FormatException.checkRange("--number", number, 0, Integer.MAX_VALUE));
     }
 }

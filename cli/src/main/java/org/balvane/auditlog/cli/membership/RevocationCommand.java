@@ -18,7 +18,6 @@ import org.balvane.auditlog.format.ClientId;
 import org.balvane.auditlog.format.ClientRevocation;
 import org.balvane.auditlog.format.ConfigurationChain;
 import org.balvane.auditlog.format.Domain;
-import org.balvane.auditlog.format.FormatException;
 import org.balvane.auditlog.format.PublicKey;
 import org.balvane.auditlog.format.Signature;
 import org.balvane.auditlog.format.VerificationException;
@@ -52,9 +51,7 @@ public final class RevocationCommand {
                     Path output)
             throws IOException {
         ConfigurationChain chain = genesis.readChain();
-        ClientId client = new ClientId(
-                member.findNumber(chain.getNewest()),
-                FormatException.checkRange("--number", number, 0, Integer.MAX_VALUE));
+        ClientId client = member.findClient(chain.getNewest(), number);
         if (Files.exists(output)) {
             throw new FileAlreadyExistsException(output.toString());
         }
