@@ -72,3 +72,66 @@ be checked on real processes, on a kernel without netem, by code that does not s
 
 The P8 clock of a `start` step begins when its last node listens, and restarting 90 JVMs takes 60 to 95 s, shard after shard. Counted from a shard's 31st node instead, in two runs with the client of `b120d4e`,
 members waited at most 3.5 and 5.8 s in the first shard, but **9.9 and 14.9 s in the second**. That shard served again after 5 to 6 s, and each member then had 30 s of backlog to send while the other JVMs started ([journal](outage-recovery.md)).
+
+## Results with 45 members, on release 0.2.0
+
+These ran with 45 members, fsync, TLS and signatures, at 1,000 entries a second, on an AMD EPYC machine with 32 virtual cores. The newly started JVMs
+saturate it by themselves, and other jobs ran during some: the load average was up to 150, and the switch up to 7 ms late at p99. So the times are pessimistic.
+
+```sh
+bin/testkit faults testkit/schedules/NAME.txt --directory D [--wan]
+```
+
+The table was **measured only on builds of release 0.2.0**, one run each unless noted. A wait is that of the slowest honest member.
+
+| Schedules | Result |
+|---|---|
+| `partitions`, `next-candidates`, with `--wan` | Passed. Sides without a quorum refused, and the waits were at most 3.9 s |
+| `slow-leader-disk`, `slow-leader-link`, `narrow-leader-link`, with `--wan` | Passed. The leader was replaced in 5.4 to 6.8 s |
+| `half-cut-leader --wan` | Passed twice, with waits of 9.5 and 3.4 s |
+| `slow-bare-quorum --wan` | **Failed one of three**: a new append took 7.0 s, 7.6 s and over 10 s. P8 does not apply, as the quorum needs a slow node |
+| `crashes`, `full-crash`, `power-loss`, `lost-disks`, `damaged-disks` | Passed. Nothing was lost, and a killed leader cost at most 2.0 s |
+| `rolling-restart` | Passed. A member waited at most 0.42 s |
+| `equivocation --shards 2` | Passed. The leader was banned in both shards in 1.3 s |
+| `restores-and-clones`, `slanderers`, `lagging-node`, `pauses-and-clocks`, `stalled-readers` | Passed |
+
+The P8 clock of a `start` step begins when its last node listens, and restarting 90 JVMs takes 60 to 95 s. Counted from a shard's 31st node instead, members of the second shard
+waited **9.9 and 14.9 s** in two runs ([journal](outage-recovery.md)).
+
+### A throttling leader
+
+In `throttling-leader --wan`, with 7 members at 3,000 entries/s, the lying leader was replaced after 2.6 s and the slowest honest member waited 2.0 s (one run).
+
+### Fourteen stalling liars in a row
+
+In the `stalling-*` schedules, the next 14 candidates each stall their term. **Release 0.2.0 missed P8 in two of the five**, with `--wan` and one run each: members waited 13.0 s in `after-second-block`
+and 15.6 s in `after-escalated-bundles`, and 7.1 to 9.6 s in the others ([journal](stalling-liars.md#the-result-in-release-020)). Every append was saved.
+Today's [timeouts](../docs/protocol.md#timers) have been measured against these liars only [in the simulator](../docs/simulator.md#scenarios).
+
+## Merging the two runners
+
+**Problem.** Schedules and the promise check's plans each had an event type, checkers for P1 to P8, a fault recorder, and code to signal
+nodes, change disks and write lies. The copies had drifted: each verdict had checks that the other lacked, and the plans' lying node did not
+pass on messages from sibling shards, so a lie that needs them did nothing there.
+
+| Decision | Rejected |
+|---|---|
+| `checker` keeps only its verification code, and `testkit` depends on it. Maven now enforces its independence too | Moving the schedules into `checker`, which would keep the whole product on its class path |
+| The format is that of `bench --history`, whose lines are unchanged, plus the checker's `sent` and `Fault` lines. `Fault` keeps its camel case, because operators' files have it | The checker's format: two lines and a whole receipt per append, against 220 bytes |
+| Two sources of faults share one `FaultInjector`, one `FaultState` and the launcher | One syntax. A schedule waits for conditions and sees all nodes; a plan's hosts exchange nothing and act by their clocks |
+| Two kinds of clients stay, and the verdict knows which it judges. A schedule's clients reach every node, so P7 uses a receipt's signers, and P8 covers members outside the quorum | Only the plans' clients: a JVM per member, and none that holds the majority's receipts and asks the minority |
+
+Schedules gained the independent replay and signature library, `ORDER`, and a defect for a node that ignores SIGTERM. They keep the product's audit of each log. Plans gained
+microseconds in P5, the check that no ban is lifted, and P8's stricter rule: the second failure of a member that joined the quorum late does not restart the 10 s.
+
+**What it cost.** The pause during `back-up` or `clone` is now a recorded fault, so it restarts P8's time. Without logs, `testkit check` no longer compares
+the entries of reads with those of appends, and knows only the keys of genesis. With logs, it needs sealed segments. It takes `Fault` lines instead of `conditions`
+lines. Checking 202,146 appends and four logs took 8.9 s instead of 6.8 s (one run each).
+
+**What it saved.** 432 lines of main code, because most of testkit's checks were not duplicates, and moved into the checker.
+
+**Wrong on the way.** The checker compares the operations of one report with no clock error, which is wrong for the merged histories of several machines.
+And a node seals no segment without entries, so an unused shard at first violated P4.
+
+The two P8 misses in [testing.md](../docs/testing.md#results) (e00024ee) do not come from the stricter rule. In `slow-bare-quorum` the wait was 12.1 s from the end
+of all faults, where the old rule began. With 45 members, the step `await-append 30s` failed by itself.
