@@ -168,3 +168,63 @@ directories, the cluster and the gateway logged all 971 lines once and in order.
 6 to 10 s to start. Then the shard had no quorum for the last 26 s, because of a mistake of the check: a runner waited for `archive` and `prune`, and performed its
 later steps up to 18 s late. That also kept planned faults from overlapping. Pruning now runs in the background, and the deadline is unchanged. The seed then passed, but with three
 runs at once, so that does not separate the two causes.
+
+## After congestion control, measured timeouts and hedging
+
+A model that wrote none of these mechanisms compared the promises of the requirements, the README and the manual with `docs/promises.md`. Seven had no row: behavior under
+saturation, short pauses and resets, false measurements, central leaders, unusable certificates, catch-up, and hedging.
+
+### Runs on one machine
+
+The 32 cores were shared, at load averages of 20 to 113. Every promise that a run exercised held; the random plans exercised all of them.
+
+| Commit | Plan | Members, shards | Entries | Longest pause |
+|---|---|---|---|---|
+| `51ec104c` | Seeds 9101, 9102, 9103 | 7, 1; 4, 1; 4, 2 | 56,270; 113,506; 36,393 | 2.9, 4.0, 6.2 s |
+| `c42cad53` | Seeds 9104, 9105 | 7, 1; 4, 1 | 49,326; 249,114 | 4.8, 4.4 s |
+| `c42cad53` | `lying-followers.txt` | 7, 1 | 81,642 | 3.7 s |
+| `98618f23` | `narrow-links.txt` | 7, 1 | 160,423 | 3.5 s |
+| `98618f23` | Seeds 9106 to 9109 | 7, 1; 4, 2; 5, 1; 4, 1 | 42,995; 57,277; 70,605; 77,217 | 2.4, 2.2, 3.0, 3.0 s |
+
+### New lies
+
+Each lie came from reading a mechanism for state that a faulty member can set. Figures are simulated, on the wide-area profile, one seed each unless noted.
+With the lies added to the draw, 35,645 new seeds (2,000 from 913000000, the rest from 914000000) violated nothing.
+
+| Target | Lie or fault | Result |
+|---|---|---|
+| Repair of lost forwards | `FORWARD_GAPS` with `PRETEND_FAST`, 7 members | **A bug.** The leader timed gap requests per producer, so a forged bundle from a lower member number took them: the home node got 1 instead of 29, and its p99 rose from 171 to 810 ms. Timed per sender, it is 168 ms |
+| Measured timeouts | 14 stalling candidates, with every sync drawn from 0 to 30 ms instead of 0 to 3 | **P8 is violated** by `STALL_AFTER_SECOND_BLOCK`, and by `STALL_AFTER_TERM_START` with `PRETEND_SLOW`. With one honest disk 30 ms slower, the latter takes 12.4 s instead of 7.1. A hop includes the slowest honest node's work, and each of 14 terms gets at least five. Campaigns draw such disks, but practically never 14 liars in a row |
+| Central leaders | `PRETEND_CENTRAL`, 45 members, 8 seeds | **Captured.** After 16 s a liar led in 8 runs with 14 liars, in 3 with 7, and in 1 when the 14 told no lie. No rule can tell forged timestamps from rented central hosts |
+| | The same, and liars that hand over at once; 16 members, 4 seeds | No flapping: five `REMOTE` handovers in 20 minutes, near 9, 76, 210, 478 and 1,015 s |
+| Early handover | `DELAY_TO_LEADER`, 16 members | The leader stays; p99 152 ms against 129 |
+| | `PRETEND_SLOW`, while the leader's disk or link is slow | **No handover within 30 s**, against 0.9 and 2.7 s. With the leader, `f + 1` peers are slow, so each follower reports a slow hop. Appends took at most 580 ms |
+| | Five liars in a row hand over as `DEGRADED` | **The same for a slow link**, since their flags double the backoff. A slow disk is exempt from it |
+| Code rate | `WITHHOLD_PERIODICALLY`; with `FALSE_RELAY_REPORTS` and four other lies | No election; p99 310 and 478 ms against 129 |
+| Failure detection | `f` members reset their connections for 5 ms to 1.2 s, repeatedly | No election |
+| Catch-up | Sources that appear near, with `WITHHOLD_SYNC_REPLIES` or `DELAY_SYNC_REPLIES`; 2 seeds | 2.0 to 2.7 s against 1.9 to 2.1. The guess that they would drag the median reply time up was wrong |
+| Hedged appends | Overlapping ranges sent to random nodes, with `REPLAY_BUNDLES` and random faults; 500 seeds | Each entry once, in order |
+| | `narrow-links.txt` on real processes: 44 s of limited links, with waits of up to 10 s | Five hedges in the run: one at the start, one about when the last limit ended, three later |
+
+### Forty-five members on busy processors
+
+`next-candidates.txt --wan` with 45 members, at a load average of 80, violated P8 in 13 of 225 periods, with pauses of up to 31 s and one term. The shard saved 240 to 770 of
+1,000 entries a second, also before the partition. Each member got an equal share, so the busiest ones queued.
+
+The simulator shows a cliff there. At a processor speed of 0.07 the bare quorum carries all 1,000 a second; at 0.05 it carries 150, after 15 terms. The loop delay is measured only up to 50 ms,
+so a longer wait for the processor counts as a queue in the network. Nodes then pace at about 3 Mbit/s, and blocks shrink to 37 KB per 250 ms.
+Ignoring the queueing delay while processors are saturated gave 1,000 a second and no election at 0.05, in three seeds. But at 0.04 it gave none instead of 140, presumably because pacing also sheds processor load.
+
+### Review of changed tests
+
+| Change | As strict as before, and as the promise? |
+|---|---|
+| The sweep's `recovery` waits for the entries that queued behind the backlog (`90e358f4`) | Weaker than before, and as strict as the target: those entries are a backlog too, and get only their count over the fixed capacity, rounded down |
+| Two sweep cases check a median (`ee8eb1df`) | **No.** Both check the p99 again. Of seeds 1 to 8, one of the first case and three of the second miss it, with 2.0 to 3.2 s, and one of those also misses the throughput |
+| `deposedLiarLeaves…` starts its clock after the first liar's term, and allows 10 s instead of 15 (`f562e0b5`) | Stricter for the other 13, but **nothing bounded the whole outage**. Now every append must take under 10 s |
+| `TimeoutFunctionTest` expects a cap of 2,590 ms instead of 2,970 (`2bc6d724`) | Yes: an exact value, and the documented one. An earlier change had dropped the case of exactly `f` failures, which is back |
+| `AppendTest` waits until all nodes are probed (`1516ea26`) | Yes. It waited for the nodes to refuse, not for the client to learn of it. The assertions are the same |
+| Scenarios with false round trips first wait for a settled leader | **No**, because of the capture above. The test of an unsettled leader now has their cut link and third lie |
+| The sweep and `AnchorScenarioTest` allow a `REMOTE` handover; `PullScenarioTest`'s lower bound counts all short ranges | Acceptable: no election is allowed, every other criterion holds through the handover, and that bound only shows that the case occurred |
+| The checkers ignore the 8 bytes of a session nonce; two `ClientCommandsIT` cases expect success | Yes. The independent checker does so only from ledger version 3, and an exact log is a stronger expectation than a refusal |
+| One verdict for plans and schedules | Stricter in P5, P6 and P8. But **a member's empty final log skipped P2 and P3**; restored, with `ClusterCheckTest.catchesAnEmptyLog` |
