@@ -214,6 +214,7 @@ With the lies added to the draw, 35,645 new seeds (2,000 from 913000000, the res
 The simulator shows a cliff there. At a processor speed of 0.07 the bare quorum carries all 1,000 a second; at 0.05 it carries 150, after 15 terms. The loop delay is measured only up to 50 ms,
 so a longer wait for the processor counts as a queue in the network. Nodes then pace at about 3 Mbit/s, and blocks shrink to 37 KB per 250 ms.
 Ignoring the queueing delay while processors are saturated gave 1,000 a second and no election at 0.05, in three seeds. But at 0.04 it gave none instead of 140, presumably because pacing also sheds processor load.
+On real processes, one run each, the longest pause was 8.7 s with that change and 12.9 s without. It was not adopted: the runs are noisy, and links and processors that saturate together were not tried.
 
 ### Review of changed tests
 
