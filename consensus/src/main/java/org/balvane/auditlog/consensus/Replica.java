@@ -18,6 +18,7 @@ import org.balvane.auditlog.consensus.leader.BlockSchedule;
 import org.balvane.auditlog.consensus.leader.Proposer;
 import org.balvane.auditlog.consensus.mempool.BundlePool;
 import org.balvane.auditlog.consensus.mempool.CensorshipDetector;
+import org.balvane.auditlog.consensus.mempool.EscalationBroadcast;
 import org.balvane.auditlog.consensus.mempool.Escalator;
 import org.balvane.auditlog.consensus.mempool.Forwarder;
 import org.balvane.auditlog.consensus.mempool.InclusionTimers;
@@ -29,6 +30,7 @@ import org.balvane.auditlog.consensus.message.Commit;
 import org.balvane.auditlog.consensus.message.DisseminationMessage;
 import org.balvane.auditlog.consensus.message.EarlyPrepare;
 import org.balvane.auditlog.consensus.message.Escalation;
+import org.balvane.auditlog.consensus.message.EscalationChunks;
 import org.balvane.auditlog.consensus.message.Forward;
 import org.balvane.auditlog.consensus.message.ForwardRequest;
 import org.balvane.auditlog.consensus.message.HeaderOffer;
@@ -161,6 +163,7 @@ public final class Replica {
     private final Proposer proposer;
     private final ServiceMeter service;
     private final CensorshipDetector censorship;
+    private final EscalationBroadcast broadcast;
     private final Escalator escalator;
     private final Reporter reporter;
     private final HandoverPolicy handoverPolicy;
@@ -259,10 +262,11 @@ public final class Replica {
                 pool,
                 records,
                 new BlockSchedule(context, progress, estimator, tree, uplink, window, dissemination));
-        service = new ServiceMeter(context, estimator, timeouts);
+        service = new ServiceMeter(context, estimator, health, timeouts);
         censorship = new CensorshipDetector(context, peers, tree, service, forwarder, inclusion);
-        escalator =
-                new Escalator(context, uplink, tree, head, health, timeouts, progress, service, forwarder, censorship);
+        broadcast = new EscalationBroadcast(context, uplink, progress, votes, service, censorship);
+        escalator = new Escalator(
+                context, uplink, tree, head, health, timeouts, progress, service, forwarder, censorship, broadcast);
         reporter = new Reporter(
                 context, progress, estimator, tree, votes, head, health, timeouts, records, escalator, recovery);
         pacemaker = new Pacemaker(
@@ -373,6 +377,7 @@ public final class Replica {
             case RangeRequest request -> server.onRangeRequest(sender, request);
             case PayloadRequest request -> server.onPayloadRequest(sender, request);
             case SnapshotRequest request -> server.onSnapshotRequest(sender, request);
+            case EscalationChunks chunks -> broadcast.onChunks(sender, chunks);
             case Forward forward -> pool.add(sender, forward);
             default -> {
                 onStateMessage(sender, message);
@@ -565,7 +570,7 @@ public final class Replica {
         equivocations.tick();
         estimator.recordTick(context.getTimeMillis());
         boolean isQuorumCatchingUp = stragglers.isQuorumCatchingUp();
-        health.tick(isQuorumCatchingUp);
+        health.tick(isQuorumCatchingUp, stragglers.areVotesLate());
         if (isQuorumCatchingUp) {
             progress.recordStall();
             reporter.resetTurnaround();
@@ -582,6 +587,7 @@ public final class Replica {
         proposer.tick();
         service.tick();
         escalator.tick();
+        broadcast.tick();
         inclusion.tick();
         if (inclusion.isDraining()) {
             reporter.resetTurnaround();
@@ -609,9 +615,7 @@ public final class Replica {
         pacemaker.onTermChange(change);
         proposer.onTermChange(change.handover());
         stateSync.onTermChange();
-        service.onTermChange();
         censorship.onTermChange();
-        escalator.onTermChange();
         inclusion.onTermChange();
         reporter.resetTurnaround();
     }

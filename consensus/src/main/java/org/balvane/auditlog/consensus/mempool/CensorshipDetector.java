@@ -93,18 +93,36 @@ public final class CensorshipDetector {
         }
 
         @Override
+        public boolean isDelivered(LedgerState state) {
+            long nextSequence = state.getProducerState(producer).nextSequence();
+            return run.stream()
+                    .allMatch(queued -> queued.isDelivered || queued.bundle.getEndSequence() <= nextSequence);
+        }
+
+        @Override
         public int getSender() {
             return sender;
         }
 
         @Override
         public long getPrecedingBytes() {
-            return forwarder.computePrecedingBytes(run.getLast().bundle);
+            // In a saturated shard, the earlier bundles get only a fair share too.
+            return forwarder.computePrecedingBytes(
+                    service.isSaturated()
+                            ? run.stream()
+                                    .mapToLong(queued -> queued.bundle.getEncodedLength())
+                                    .sum()
+                            : run.getLast().bundle.getEncodedLength());
         }
 
         @Override
-        public boolean isExcused() {
-            return service.isBacklogExcused(producer.member());
+        public boolean isExcused(long ageMillis) {
+            return service.isBacklogExcused(producer.member(), ageMillis);
+        }
+
+        @Override
+        public boolean isWindowLimited() {
+            return service.isWindowLimited() && service.hasFairShare(producer.member());
         }
 
         /** Also releases the bundles that the log has passed. */
@@ -149,7 +167,37 @@ public final class CensorshipDetector {
         return senders.get(sender).weight;
     }
 
-    public void onEscalation(int senderIndex, Escalation escalation) {
+    public void onEscalation(int sender, Escalation escalation) {
+        if (sender == context.self || peers.tryServe(sender, 0)) {
+            addEscalation(sender, escalation);
+        }
+    }
+
+    /** Followers time it without an offer, so the leader queues it even if {@code origin} has used up its room here. */
+    void onDecoded(int origin, Escalation escalation) {
+        addEscalation(origin, escalation);
+        if (findQueued(origin, escalation) == null) {
+            forwarder.queueIfLeading(origin, escalation);
+        }
+    }
+
+    void onDelivered(int origin, Escalation escalation) {
+        QueuedBundle queued = findQueued(origin, escalation);
+        if (queued != null) {
+            queued.isDelivered = true;
+        }
+    }
+
+    private @Nullable QueuedBundle findQueued(int sender, Escalation escalation) {
+        Bundle bundle = escalation.bundle();
+        Chain chain = senders.get(sender).chains.get(bundle.getProducer());
+        QueuedBundle queued = chain == null || !chain.getCertificate().equals(escalation.certificate())
+                ? null
+                : chain.queue.findByEnd(bundle.getEndSequence());
+        return queued != null && queued.bundle.equals(bundle) ? queued : null;
+    }
+
+    private void addEscalation(int senderIndex, Escalation escalation) {
         Bundle bundle = escalation.bundle();
         ProducerId producer = bundle.getProducer();
         Sender sender = senders.get(senderIndex);
@@ -162,7 +210,6 @@ public final class CensorshipDetector {
                 || (chain != null
                         && (chain.queue.findByEnd(bundle.getEndSequence()) != null
                                 || !chain.getCertificate().equals(escalation.certificate())))
-                || (senderIndex != context.self && !peers.tryServe(senderIndex, 0))
                 || !forwarder.isAppendable(producer, escalation.certificate())) {
             return;
         }

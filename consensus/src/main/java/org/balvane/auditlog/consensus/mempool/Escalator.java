@@ -1,5 +1,6 @@
 package org.balvane.auditlog.consensus.mempool;
 
+import java.util.ArrayList;
 import java.util.List;
 import org.balvane.auditlog.consensus.congestion.Uplink;
 import org.balvane.auditlog.consensus.message.Escalation;
@@ -34,22 +35,20 @@ public final class Escalator {
     private final ServiceMeter service;
     private final Forwarder forwarder;
     private final CensorshipDetector detector;
+    private final EscalationBroadcast broadcast;
 
     // On the health clock.
     private long tickMillis;
-    private long establishedMillis;
     private long disturbedMillis;
     private long overdueSinceMillis;
-    private long starvedMillis = Context.NEVER;
     private long streamEndMillis = Context.NEVER;
     private long saturatedMillis = Context.NEVER;
     private long blockedSinceMillis;
 
-    /** When a stream last began or was extended because of the current leader. */
-    private long blamedMillis = Context.NEVER;
+    /** Since when the log has taken only escalated bundles of this node, without an excuse, and when the last was streamed. */
+    private long ignoredSinceMillis;
 
-    /** How long checkpoints have advanced since the first escalation of this episode of starvation. */
-    private long episodeMillis;
+    private long streamedMillis = Context.NEVER;
 
     /** The overdue bundle that the log has waited for since {@link #blockedSinceMillis}. */
     private @Nullable ProducerState blockedEnd;
@@ -72,7 +71,8 @@ public final class Escalator {
             ProgressTracker progress,
             ServiceMeter service,
             Forwarder forwarder,
-            CensorshipDetector detector) {
+            CensorshipDetector detector,
+            EscalationBroadcast broadcast) {
         this.context = context;
         this.uplink = uplink;
         this.tree = tree;
@@ -83,6 +83,7 @@ public final class Escalator {
         this.service = service;
         this.forwarder = forwarder;
         this.detector = detector;
+        this.broadcast = broadcast;
     }
 
     /** Returns whether a bundle of this node is overdue without an excuse. */
@@ -90,35 +91,47 @@ public final class Escalator {
         return isStarved;
     }
 
-    /** Returns whether this leader has recently starved this node although it had escalated before. */
+    /** Returns whether this leader has taken only escalated bundles of this node for a scoring window. */
     public boolean isStarvationPersistent() {
-        return health.getMillis() - blamedMillis < Timeouts.STABLE_MILLIS;
+        return streamedMillis - ignoredSinceMillis >= LedgerState.WINDOW_MILLIS;
     }
 
     /** Returns whether this node's link or the quorum's resources are saturated, which delays any leader. */
     public boolean isOverloaded() {
-        return wasLinkSaturated() || service.isSaturated();
-    }
-
-    public void onTermChange() {
-        blamedMillis = Context.NEVER;
+        return wasLinkSaturated() || service.isSaturated() || health.wasQuorumSlow();
     }
 
     public void tick() {
+        long now = health.getMillis();
         List<Forwarder.Backlog> backlogs = forwarder.getBacklogs();
         Forwarder.Backlog due = updateDueBacklog(backlogs);
         if (due != null) {
-            recordStarvation(due);
             resetIfBlocked(due.bundle());
         }
-        if (!context.canVote() || uplink.getBacklogMillis(Priority.REPAIR) >= Context.TICK_MILLIS) {
+        boolean isStreamNeeded = due != null
+                || (now < streamEndMillis
+                        && !backlogs.isEmpty()
+                        && backlogs.getFirst().queuedAgeMillis() >= 2 * timeouts.getRetransmissionMillis());
+        if (isStreamNeeded) {
+            // It outlasts the term, because the next leader may be faulty too.
+            streamEndMillis = now + Timeouts.RESUME_LIMIT_MILLIS;
+        }
+        if (now >= streamEndMillis
+                || isOverloaded()
+                || !head.isTermEstablished()
+                || context.getTimeMillis() - forwarder.getServedMillis() <= 2 * Context.TICK_MILLIS) {
+            ignoredSinceMillis = now;
+        }
+        if (!context.canVote()) {
             return;
         }
-        if (health.getMillis() < streamEndMillis && !service.isSaturated()) {
+        if (due != null
+                && !forwarder.hasOpenEscalation()
+                && uplink.getBacklogMillis(Priority.REPAIR) < Context.TICK_MILLIS) {
+            escalateDirectly(due.bundle());
+        }
+        if (now < streamEndMillis && !backlogs.isEmpty() && canStream(backlogs.getFirst())) {
             streamBacklogs(backlogs);
-        } else if (due != null && !forwarder.hasOpenEscalation()) {
-            // Every peer gets a copy, so the first escalation takes only one bundle.
-            escalate(due.bundle(), episodeMillis == 0 ? 1 : Math.min(service.getEqualShareBytes() / 4, getTickBytes()));
         }
     }
 
@@ -126,13 +139,9 @@ public final class Escalator {
     private Forwarder.@Nullable Backlog updateDueBacklog(List<Forwarder.Backlog> backlogs) {
         long now = health.getMillis();
         long elapsedMillis = now - tickMillis;
-        if (!head.isTermEstablished()) {
-            establishedMillis = now;
-        }
         boolean isPaused = !head.isTermEstablished()
                 || now - head.getAdvancedHealthMillis()
                         > timeouts.getIdleIntervalMillis() + timeouts.getRetransmissionMillis();
-        episodeMillis += isPaused ? 0 : elapsedMillis;
         if (isPaused || isOverloaded()) {
             disturbedMillis = now;
         }
@@ -164,36 +173,33 @@ public final class Escalator {
                 : null;
     }
 
+    /** A stream would deepen a congestion. A leader may be able to cause one, so it postpones only a young backlog. */
+    private boolean canStream(Forwarder.Backlog oldest) {
+        return service.hasSpareCapacity()
+                && !health.isQuorumSettling()
+                && !uplink.isSaturated()
+                && (oldest.queuedAgeMillis() >= Timeouts.STABLE_MILLIS
+                        || !(wasLinkSaturated() || health.wasQuorumSlow()));
+    }
+
     private boolean isLate(Forwarder.Backlog backlog) {
         // The wait for this node's own link is not the leader's.
         long waitedMillis = wasLinkSaturated() ? backlog.sentAgeMillis() : backlog.queuedAgeMillis();
         return waitedMillis >= timeouts.getTurnaroundMillis(0)
-                && waitedMillis >= timeouts.getTurnaroundMillis(forwarder.computePrecedingBytes(backlog.bundle()));
+                && waitedMillis
+                        >= timeouts.getTurnaroundMillis(
+                                forwarder.computePrecedingBytes(backlog.bundle().getEncodedLength()));
     }
 
     private boolean isExcused(Forwarder.Backlog backlog) {
         int member = backlog.bundle().getProducer().member();
-        return service.isBacklogExcused(member) || (wasLinkSaturated() && service.hasFairShare(member));
+        return service.isBacklogExcused(member, backlog.queuedAgeMillis())
+                || (wasLinkSaturated() && service.hasFairShare(member));
     }
 
     /** A saturated link seems free whenever its pacing rate probes upwards. */
     private boolean wasLinkSaturated() {
         return health.getMillis() - saturatedMillis < Timeouts.STABLE_MILLIS;
-    }
-
-    private void recordStarvation(Forwarder.Backlog due) {
-        long now = health.getMillis();
-        if (now - Math.max(starvedMillis, streamEndMillis) >= Timeouts.STABLE_MILLIS) {
-            episodeMillis = 0;
-        }
-        starvedMillis = now;
-        if (episodeMillis >= timeouts.getTurnaroundMillis(0) && !isOverloaded()) {
-            // It outlasts the term, because the next leader may be faulty too.
-            streamEndMillis = now + Timeouts.RESUME_LIMIT_MILLIS;
-            if (due.queuedAgeMillis() <= now - establishedMillis && !service.isNearPeak()) {
-                blamedMillis = now;
-            }
-        }
     }
 
     /** A peer may have lost an escalation, which blocks all later ones. */
@@ -202,48 +208,55 @@ public final class Escalator {
         if (!due.getEnd().equals(blockedEnd)) {
             blockedEnd = due.getEnd();
             blockedSinceMillis = now;
-        } else if (now - blockedSinceMillis >= 2 * timeouts.getTurnaroundMillis(forwarder.computePrecedingBytes(due))) {
+        } else if (now - blockedSinceMillis
+                >= 2 * timeouts.getTurnaroundMillis(forwarder.computePrecedingBytes(due.getEncodedLength()))) {
             blockedSinceMillis = now;
             forwarder.resetEscalations();
         }
     }
 
-    /** The link may be too narrow for a copy to every peer, so the rate at most doubles the member's throughput. */
+    /** Leaves out what a block carries in time, so a stream costs nothing while the leader takes forwarded bundles. */
     private void streamBacklogs(List<Forwarder.Backlog> backlogs) {
-        if (backlogs.isEmpty()) {
+        creditBytes = Math.min(creditBytes, 0)
+                + Math.min(broadcast.getBatchLimitBytes(), service.getStreamTickBytes(context.self));
+        LedgerState prepared = tree.getPreparedState(head.getHeader().term());
+        long queuedBeforeMillis = context.getTimeMillis() - timeouts.getRetransmissionMillis();
+        // A peer may be a checkpoint behind, and still hold escalations that this node has released.
+        if (detector.getWeight(context.self) >= Forwarder.OTHER_MEMBER_BYTES * 3 / 4
+                || forwarder.sumEscalatedWeight()
+                        >= Math.min(Forwarder.OTHER_MEMBER_BYTES * 3 / 4, service.getStreamWindowBytes())) {
             return;
         }
-        long servedBytes = service.getMemberBytes(
-                backlogs.getFirst().bundle().getProducer().member());
-        creditBytes = Math.min(creditBytes, 0)
-                + Math.min(
-                        getTickBytes(),
-                        2
-                                * (BundlePool.QUEUE_COST_BYTES
-                                        + servedBytes * Context.TICK_MILLIS / LedgerState.WINDOW_MILLIS));
+        List<Escalation> batch = new ArrayList<>();
         for (Forwarder.Backlog backlog : backlogs) {
-            // A peer may be a checkpoint behind, and still hold escalations that this node has released.
-            if (creditBytes <= 0 || detector.getWeight(context.self) >= Forwarder.OTHER_MEMBER_BYTES * 3 / 4) {
-                return;
+            if (creditBytes <= 0) {
+                break;
             }
-            creditBytes -= escalate(backlog.bundle(), creditBytes);
+            Escalation escalation = forwarder.createEscalation(
+                    backlog.bundle().getProducer(), prepared, queuedBeforeMillis, creditBytes);
+            if (escalation != null) {
+                batch.add(escalation);
+                creditBytes -= Math.max(BundlePool.QUEUE_COST_BYTES, escalation.getDataLength());
+            }
+        }
+        if (!batch.isEmpty()) {
+            streamedMillis = health.getMillis();
+            broadcast.submitBatch(batch);
         }
     }
 
-    /** Returns what this node can send to every peer in a tick. */
-    private long getTickBytes() {
-        return Math.clamp(
-                uplink.getRate() * Context.TICK_MILLIS / context.others.size(), 1, Limits.MAX_SUBMITTED_BUNDLE_BYTES);
-    }
-
-    /** Returns the bytes sent to each peer. */
-    private long escalate(Bundle first, long byteLimit) {
-        Escalation escalation = forwarder.createEscalation(first.getProducer(), byteLimit);
-        if (escalation == null) {
-            return 0;
+    /** It needs no relays and no spare bandwidth. Every peer gets a copy, so it is one bundle unless no stream follows. */
+    private void escalateDirectly(Bundle first) {
+        long tickBytes = Math.min(
+                Limits.MAX_SUBMITTED_BUNDLE_BYTES, uplink.getRate() * Context.TICK_MILLIS / context.others.size());
+        Escalation escalation = forwarder.createEscalation(
+                first.getProducer(),
+                tree.getRoot(),
+                Long.MAX_VALUE,
+                isOverloaded() ? Math.min(service.getEqualShareBytes() / 4, tickBytes) : 1);
+        if (escalation != null) {
+            context.broadcast(escalation);
+            detector.onEscalation(context.self, escalation);
         }
-        context.broadcast(escalation);
-        detector.onEscalation(context.self, escalation);
-        return escalation.getDataLength();
     }
 }

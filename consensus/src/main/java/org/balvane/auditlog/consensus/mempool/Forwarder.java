@@ -65,6 +65,7 @@ public final class Forwarder {
 
     private final long[] weightByMember;
     private long totalWeight;
+    private long servedMillis;
     private @Nullable Election election;
 
     public Forwarder(
@@ -190,10 +191,9 @@ public final class Forwarder {
         advance();
     }
 
-    /** Returns what an honest leader may log before {@code bundle}: the blocks in flight, and as much for every member. */
-    long computePrecedingBytes(Bundle bundle) {
-        return tree.sumPayloadBytes(PendingBlock::isProposed)
-                + (long) weightByMember.length * bundle.getEncodedLength();
+    /** Returns what an honest leader may log before {@code byteCount} bytes of one member: the blocks in flight, and as much for every member. */
+    long computePrecedingBytes(long byteCount) {
+        return tree.sumPayloadBytes(PendingBlock::isProposed) + weightByMember.length * byteCount;
     }
 
     /** Drops the bundles of a producer that has left. It submits them elsewhere, and two copies would be forwarded. */
@@ -224,7 +224,13 @@ public final class Forwarder {
             ClientCertificate certificate = Objects.requireNonNull(queue.certificate);
             Window window = getWindow(producer);
             long bytesBefore = window.outstandingBytes;
-            queue.removeThrough(tree.getRoot().getProducerState(producer).nextSequence());
+            long nextSequence = tree.getRoot().getProducerState(producer).nextSequence();
+            queue.removeThrough(nextSequence);
+            if (producer.member() == context.self
+                    && window.outstandingBytes < bytesBefore
+                    && nextSequence > queue.escalatedEnd.nextSequence()) {
+                servedMillis = context.getTimeMillis();
+            }
             window.limit.recordDelivery(
                     context.getTimeMillis(), bytesBefore - window.outstandingBytes, getPeriodMillis());
             if (isNewEpoch
@@ -253,16 +259,29 @@ public final class Forwarder {
         return backlogs;
     }
 
-    /** Returns about {@code byteLimit} bytes that continue the earlier escalations of {@code producer}, or else the log. */
+    /**
+     * Returns about {@code byteLimit} bytes that arrived by {@code queuedBeforeMillis}. They continue the earlier
+     * escalations of {@code producer}, or {@code state} if that is further.
+     */
     @Nullable
-    Escalation createEscalation(ProducerId producer, long byteLimit) {
+    Escalation createEscalation(ProducerId producer, LedgerState state, long queuedBeforeMillis, long byteLimit) {
         ProducerQueue queue = Objects.requireNonNull(queues.get(producer));
-        List<Bundle> run = isEscalated(producer, queue)
-                ? queue.findRunAfter(queue.escalatedEnd, byteLimit)
-                : queue.findRun(tree.getRoot(), producer, byteLimit);
+        ProducerState start = state.getProducerState(producer);
+        // The block after which the escalations began may have been abandoned.
+        boolean isContinued = queue.escalatedFirstSequence <= start.nextSequence()
+                && start.nextSequence() < queue.escalatedEnd.nextSequence();
+        List<Bundle> run = (isContinued
+                        ? queue.findRunAfter(queue.escalatedEnd, byteLimit)
+                        : queue.findRun(state, producer, byteLimit))
+                .stream()
+                        .takeWhile(
+                                bundle -> Objects.requireNonNull(queue.findByEnd(bundle.getEndSequence())).queuedMillis
+                                        <= queuedBeforeMillis)
+                        .toList();
         if (run.isEmpty()) {
             return null;
         }
+        queue.escalatedFirstSequence = isContinued ? queue.escalatedFirstSequence : start.nextSequence();
         queue.escalatedEnd = run.getLast().getEnd();
         return new Escalation(Objects.requireNonNull(queue.certificate), Bundle.concatenate(run));
     }
@@ -270,6 +289,15 @@ public final class Forwarder {
     /** Returns whether the log lacks a bundle that this node has escalated. */
     boolean hasOpenEscalation() {
         return queues.entrySet().stream().anyMatch(entry -> isEscalated(entry.getKey(), entry.getValue()));
+    }
+
+    /** Returns the weight of the escalated bundles that the log lacks. */
+    long sumEscalatedWeight() {
+        return queues.values().stream()
+                .flatMap(queue -> queue.getAfter(queue.escalatedFirstSequence).stream()
+                        .takeWhile(queued -> queued.bundle.getEndSequence() <= queue.escalatedEnd.nextSequence()))
+                .mapToLong(QueuedBundle::getWeight)
+                .sum();
     }
 
     /** Makes the next escalations begin at the log again. */
@@ -294,6 +322,18 @@ public final class Forwarder {
         } else if (votes.getLeader() >= 0) {
             context.send(votes.getLeader(), forward);
         }
+    }
+
+    /** Treats {@code escalation} like a bundle that {@code origin} has forwarded. */
+    void queueIfLeading(int origin, Escalation escalation) {
+        pool.add(
+                origin,
+                new Forward(context.getEpoch(), votes.getTerm(), escalation.certificate(), escalation.bundle()));
+    }
+
+    /** Returns when the log last took a bundle of this node's member that had not been escalated. */
+    long getServedMillis() {
+        return servedMillis;
     }
 
     boolean isAppendable(ProducerId producer, ClientCertificate certificate) {
@@ -333,7 +373,7 @@ public final class Forwarder {
     private long getResendMillis(ProducerQueue queue, long nextSequence) {
         long precedingBytes = queue.getAfter(nextSequence).stream()
                 .findFirst()
-                .map(queued -> computePrecedingBytes(queued.bundle))
+                .map(queued -> computePrecedingBytes(queued.bundle.getEncodedLength()))
                 .orElse(0L);
         return 2 * timeouts.getRetransmissionMillis()
                 + blockWindow.getBlockMillis()

@@ -1,6 +1,7 @@
 package org.balvane.auditlog.consensus.mempool;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import org.balvane.auditlog.consensus.congestion.DeliveryWindow;
@@ -33,6 +34,11 @@ public final class InclusionTimers {
          */
         long offerToLeader(LedgerState tip, long sentBeforeMillis, long byteLimit);
 
+        /** Returns whether any honest leader has all that {@code state} lacks of it, without an offer. */
+        default boolean isDelivered(LedgerState state) {
+            return false;
+        }
+
         /** Returns the node that escalated it, or -1 for a record. */
         default int getSender() {
             return -1;
@@ -43,8 +49,13 @@ public final class InclusionTimers {
             return 0;
         }
 
+        /** Returns whether the leader works off a backlog, which earns it the slack that failed terms have used up. */
+        default boolean isWindowLimited() {
+            return false;
+        }
+
         /** Returns whether overload explains the delay. */
-        default boolean isExcused() {
+        default boolean isExcused(long ageMillis) {
             return false;
         }
     }
@@ -61,6 +72,9 @@ public final class InclusionTimers {
 
         /** The time without an excuse since the first such offer, less the time with one. */
         long waitedMillis;
+
+        /** The most since it started. Blocks that have just been committed must not expire the wait that they caused. */
+        long inFlightBytes;
 
         Timer(Claim claim, long startedMillis, double offerRank) {
             this.claim = claim;
@@ -79,6 +93,9 @@ public final class InclusionTimers {
 
     /** By {@link Claim#getSender} + 1: when an item was last offered. */
     private final long[] offeredMillisBySender;
+
+    /** Likewise: when the oldest item that the current leader inherited was escalated. */
+    private final long[] inheritedMillisBySender;
 
     private long spreadStartMillis;
     private long tickMillis;
@@ -106,12 +123,13 @@ public final class InclusionTimers {
         this.health = health;
         this.timeouts = timeouts;
         this.offeredMillisBySender = new long[context.getCommittee().getMemberCount() + 1];
+        this.inheritedMillisBySender = new long[offeredMillisBySender.length];
     }
 
     void start(Claim claim) {
         timers.add(new Timer(claim, health.getMillis(), context.random.nextDouble()));
         if (claim.getSender() >= 0) {
-            escalatedMillis = claim.isExcused() ? escalatedMillis : health.getMillis();
+            escalatedMillis = claim.isExcused(0) ? escalatedMillis : health.getMillis();
             if (votes.getLeader() == context.self) {
                 offer(timers.getLast(), tree.getTipState(votes.getTerm()), Long.MAX_VALUE);
             }
@@ -127,7 +145,9 @@ public final class InclusionTimers {
         overdueMillis = 0;
         lateMillis = 0;
         spreadStartMillis = health.getMillis();
-        timers.forEach(timer -> {
+        Arrays.fill(inheritedMillisBySender, spreadStartMillis);
+        timers.reversed().forEach(timer -> {
+            inheritedMillisBySender[timer.claim.getSender() + 1] = timer.startedMillis;
             timer.offeredMillis = Context.NEVER;
             timer.waitedMillis = 0;
         });
@@ -152,9 +172,10 @@ public final class InclusionTimers {
      */
     public long getOverdueMillis() {
         long turnaroundMillis = timeouts.getTurnaroundMillis(0);
-        return health.getMillis() - escalatedMillis < 2 * turnaroundMillis
-                ? Math.max(overdueMillis, Math.min(health.getMillis() - spreadStartMillis, turnaroundMillis))
-                : overdueMillis;
+        long escalatingMillis = health.getMillis() - escalatedMillis < 2 * turnaroundMillis
+                ? Math.min(health.getMillis() - spreadStartMillis, turnaroundMillis)
+                : 0;
+        return Math.max(overdueMillis + lateMillis, escalatingMillis);
     }
 
     public void tick() {
@@ -176,14 +197,16 @@ public final class InclusionTimers {
         long inFlightBytes = tree.sumPayloadBytes(PendingBlock::isProposed);
         List<Timer> dueTimers = new ArrayList<>();
         for (Timer timer : timers) {
-            long precedingBytes = Math.max(inFlightBytes, timer.claim.getPrecedingBytes());
+            timer.inFlightBytes = Math.max(timer.inFlightBytes, inFlightBytes);
+            long precedingBytes = Math.max(timer.inFlightBytes, timer.claim.getPrecedingBytes());
             long turnaroundMillis = timeouts.getTurnaroundMillis(precedingBytes);
             // A leader may batch records, such as anchors.
             boolean isRecord = timer.claim.getSender() < 0;
             long startMillis = timer.startedMillis + (isRecord ? turnaroundMillis / 2 : 0);
-            boolean isExcused =
-                    timer.claim.isExcused() || (isDraining && now - timer.startedMillis < Timeouts.STABLE_MILLIS);
-            if (timer.offeredMillis != Context.NEVER) {
+            boolean isExcused = timer.claim.isExcused(now - timer.startedMillis)
+                    || (isDraining && now - timer.startedMillis < Timeouts.STABLE_MILLIS);
+            boolean isDelivered = timer.claim.isDelivered(prepared);
+            if (now >= getClockStartMillis(timer) && (isDelivered || timer.offeredMillis != Context.NEVER)) {
                 timer.waitedMillis = Math.max(0, timer.waitedMillis + (isExcused ? -elapsedMillis : elapsedMillis));
             }
             if ((votes.getLeader() == context.self
@@ -196,9 +219,12 @@ public final class InclusionTimers {
                 continue;
             }
             // One turnaround in which the peers offer the item to the leader, and one for the last offer.
-            if (now - timer.startedMillis >= 2 * turnaroundMillis) {
+            if (now - timer.startedMillis >= (isDelivered ? 1 : 2) * turnaroundMillis) {
                 overdueMillis = Math.max(overdueMillis, timer.waitedMillis);
-                expired |= timer.waitedMillis >= timeouts.getMillis(Deadline.INCLUSION, precedingBytes);
+                expired |= timer.waitedMillis
+                        >= (timer.claim.isWindowLimited()
+                                ? turnaroundMillis
+                                : timeouts.getMillis(Deadline.INCLUSION, precedingBytes));
             }
             if (!isRecord && timer.waitedMillis >= timeouts.getSustainedTurnaroundMillis(precedingBytes)) {
                 lateMillis = previousLateMillis + elapsedMillis;
@@ -221,7 +247,7 @@ public final class InclusionTimers {
 
     /**
      * Returns whether the quorum's saturated links hold up the blocks in flight, as they do for seconds after they have
-     * narrowed. The transfer time does not show that until the pacing rates have followed.
+     * narrowed or the quorum has moved to slower nodes. The transfer time does not show that until the pacing rates have followed.
      */
     public boolean isDraining() {
         return isDraining;
@@ -233,10 +259,23 @@ public final class InclusionTimers {
                 > context.getCommittee().getFaultLimit()) {
             saturatedMillis = now;
         }
-        long lateBeforeMillis = now - timeouts.getSustainedTurnaroundMillis(0);
-        isDraining = now - saturatedMillis < Timeouts.STABLE_MILLIS
-                && tree.getBlocks().stream()
-                        .anyMatch(block -> block.isProposed() && block.getFirstSeenMillis() < lateBeforeMillis);
+        long blockAgeMillis = now
+                - tree.getBlocks().stream()
+                        .filter(PendingBlock::isProposed)
+                        .mapToLong(PendingBlock::getFirstSeenMillis)
+                        .min()
+                        .orElse(now);
+        isDraining = health.isQuorumSettling()
+                || (now - saturatedMillis < Timeouts.STABLE_MILLIS
+                        && blockAgeMillis > timeouts.getSustainedTurnaroundMillis(0));
+    }
+
+    /** A leader must work off an inherited backlog twice as fast as it was escalated, which lets its windows open. */
+    private long getClockStartMillis(Timer timer) {
+        long precedingMillis = timer.startedMillis - inheritedMillisBySender[timer.claim.getSender() + 1];
+        return timer.claim.getSender() < 0
+                ? spreadStartMillis
+                : spreadStartMillis + Math.min(precedingMillis / 2, timeouts.getTurnaroundMillis(0));
     }
 
     private void offer(Timer timer, LedgerState tip, long byteLimit) {

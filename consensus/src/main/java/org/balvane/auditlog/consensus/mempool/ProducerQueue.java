@@ -39,6 +39,9 @@ final class ProducerQueue {
     /** At the leader: when it last asked this queue's sender to fill a gap. Another sender's gap may be forged. */
     long gapRequestedMillis = Context.NEVER;
 
+    /** At a home node: where the consecutive escalations up to {@link #escalatedEnd} begin. */
+    long escalatedFirstSequence;
+
     private final NavigableMap<Long, QueuedBundle> bundlesByEnd = new TreeMap<>();
     private final Consumer<QueuedBundle> onRemove;
 

@@ -4,7 +4,9 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.balvane.auditlog.consensus.congestion.DeliveryWindow;
 import org.balvane.auditlog.consensus.pacemaker.Timeouts;
+import org.balvane.auditlog.consensus.progress.HealthClock;
 import org.balvane.auditlog.consensus.progress.NetworkEstimator;
 import org.balvane.auditlog.consensus.runtime.Context;
 import org.balvane.auditlog.consensus.runtime.SlidingSum;
@@ -15,11 +17,12 @@ import org.balvane.auditlog.ledger.LedgerState;
 
 /**
  * Measures what the log takes from each member, and decides whether overload explains a member's backlog. A leader earns
- * that excuse only by logging more: the throughput is compared with the followers' capacity, and with its own peak.
+ * that excuse only by logging more: the throughput is compared with the followers' capacity.
  */
 public final class ServiceMeter {
     private final Context context;
     private final NetworkEstimator estimator;
+    private final HealthClock health;
     private final Timeouts timeouts;
 
     /** Over a scoring window, in the cost by which {@link BundlePool} compares members. */
@@ -31,30 +34,25 @@ public final class ServiceMeter {
     /** By member: when a block last had as many of its producers as {@link BundlePool} selects. */
     private final long[] runLimitMillis;
 
-    private final SlidingSum stableWeight = new SlidingSum();
     private final SlidingSum windowWeight = new SlidingSum();
     private final SlidingSum recentWeight = new SlidingSum();
 
-    /** Pacing rates probe far above the capacity, so it is their minimum over one to two of {@link Timeouts#STABLE_MILLIS}. */
-    private long minLinkRate = Long.MAX_VALUE;
+    /** Pacing rates probe far above the capacity, so it is their minimum. */
+    private final RecentMinimum peerLinkRate = new RecentMinimum();
 
-    private long previousMinLinkRate = Long.MAX_VALUE;
-    private long rotatedMillis;
+    private final RecentMinimum ownLinkRate = new RecentMinimum();
     private long busyMillis = Context.NEVER;
     private long totalCost;
-    private long maxMemberCost;
-
-    /** The highest mean over {@link Timeouts#STABLE_MILLIS}, in weight per millisecond. */
-    private double peakRate;
-
-    private boolean isNearPeak;
     private long recentMillis;
     private boolean isSaturated;
+    private boolean isOwnLinkLoaded;
     private boolean isAccelerating;
+    private boolean isWindowLimited;
 
-    public ServiceMeter(Context context, NetworkEstimator estimator, Timeouts timeouts) {
+    public ServiceMeter(Context context, NetworkEstimator estimator, HealthClock health, Timeouts timeouts) {
         this.context = context;
         this.estimator = estimator;
+        this.health = health;
         this.timeouts = timeouts;
         this.costByMember = Stream.generate(SlidingSum::new)
                 .limit(context.getCommittee().getMemberCount())
@@ -75,7 +73,6 @@ public final class ServiceMeter {
                 recentCostByMember.get(bundle.getProducer().member()).add(now, cost);
                 weight += QueuedBundle.computeWeight(bundle);
             }
-            stableWeight.add(now, weight);
             windowWeight.add(now, weight);
             recentWeight.add(now, weight);
             recordRunLimits(block.payload().bundles());
@@ -86,39 +83,23 @@ public final class ServiceMeter {
         long now = context.getTimeMillis();
         totalCost = costByMember.stream().mapToLong(this::getWindowSum).sum();
         recentMillis = Math.min(timeouts.getTurnaroundMillis(0), LedgerState.WINDOW_MILLIS) / 2;
-        maxMemberCost = recentCostByMember.stream()
-                .mapToLong(this::getTurnaroundSum)
-                .max()
-                .orElseThrow();
-        if (now - rotatedMillis >= Timeouts.STABLE_MILLIS) {
-            rotatedMillis = now;
-            previousMinLinkRate = minLinkRate;
-            minLinkRate = Long.MAX_VALUE;
-        }
-        minLinkRate = Math.min(minLinkRate, estimator.getPeerRate());
+        recentCostByMember.forEach(this::getTurnaroundSum);
         if (estimator.areProcessorsSaturated()) {
             busyMillis = now;
         }
         long weight = recentWeight.getSince(now - recentMillis);
+        long peerRate = peerLinkRate.addValue(now, estimator.getPeerRate());
+        long ownRate = ownLinkRate.addValue(now, estimator.getQuorumRate());
+        // A saturated shard commits in bursts, which the mean of a scoring window bridges.
+        long loadWeight = Math.max(weight, getWindowSum(windowWeight) * recentMillis / LedgerState.WINDOW_MILLIS);
+        isOwnLinkLoaded = 2 * timeouts.getTransferMillis(loadWeight, ownRate) >= recentMillis;
         // Beyond a full block in this time, the limit on the bytes in flight may be the bottleneck.
         isSaturated = weight >= Limits.MAX_PAYLOAD_BYTES
-                || 2 * timeouts.getTransferMillis(weight, Math.min(minLinkRate, previousMinLinkRate)) >= recentMillis
+                || 2 * timeouts.getTransferMillis(loadWeight, peerRate) >= recentMillis
                 || now - busyMillis < LedgerState.WINDOW_MILLIS;
+        isWindowLimited = weight >= DeliveryWindow.MIN_BYTES
+                && (3 * weight > getWindowSum(windowWeight) || !timeouts.hasRepeatedFailures());
         isAccelerating = 2 * weight > getWindowSum(windowWeight);
-
-        double meanRate = (double) stableWeight.getSince(now - Timeouts.STABLE_MILLIS) / Timeouts.STABLE_MILLIS;
-        peakRate = Math.max(peakRate, meanRate);
-        isNearPeak = (double) getWindowSum(windowWeight) / LedgerState.WINDOW_MILLIS > peakRate * 4 / 5;
-    }
-
-    /** If the capacity has fallen unmeasured, no leader reaches the peak. f faulty leaders lower it by under a third. */
-    public void onTermChange() {
-        peakRate -= peakRate / costByMember.size();
-    }
-
-    /** Returns whether the throughput is close to the highest that the shard has shown, which may be its capacity. */
-    boolean isNearPeak() {
-        return isNearPeak;
     }
 
     /** Returns whether the log has recently taken about as much as the quorum's links, processors or disks allow. */
@@ -126,14 +107,35 @@ public final class ServiceMeter {
         return isSaturated;
     }
 
-    /** Returns whether {@code member} got half of an equal share in the length of a scoring window. */
-    boolean hasFairShare(int member) {
-        return getMemberBytes(member) > getEqualShareBytes() / 2;
+    /** Returns whether the block window may limit the throughput. After several failed terms, the throughput must also be rising. */
+    boolean isWindowLimited() {
+        return isWindowLimited;
     }
 
-    /** Returns what {@code member} got in the length of a scoring window. */
-    long getMemberBytes(int member) {
-        return getWindowSum(costByMember.get(member));
+    /** Returns whether the log leaves the quorum and this node the resources for a stream of escalations. */
+    boolean hasSpareCapacity() {
+        return !isSaturated && !isOwnLinkLoaded;
+    }
+
+    /** Returns whether {@code member} got half of an equal share in the length of a scoring window. */
+    boolean hasFairShare(int member) {
+        return getWindowSum(costByMember.get(member)) > getEqualShareBytes() / 2;
+    }
+
+    /** Returns what the node of {@code member} may stream in a tick: enough to double the member's throughput. */
+    long getStreamTickBytes(int member) {
+        long servedBytes = Math.max(
+                getWindowSum(costByMember.get(member)) * Context.TICK_MILLIS / LedgerState.WINDOW_MILLIS,
+                getTurnaroundSum(recentCostByMember.get(member)) * Context.TICK_MILLIS / (2 * recentMillis));
+        return 2 * (BundlePool.QUEUE_COST_BYTES + servedBytes);
+    }
+
+    /** Returns what this node's stream may have outside the log. A stalled shard gains nothing from a long one. */
+    long getStreamWindowBytes() {
+        long servedBytes = Math.max(
+                getWindowSum(costByMember.get(context.self)),
+                2 * getTurnaroundSum(recentCostByMember.get(context.self)));
+        return 2 * BundlePool.QUEUE_COST_BYTES + Math.max(servedBytes, getEqualShareBytes());
     }
 
     long getEqualShareBytes() {
@@ -142,14 +144,16 @@ public final class ServiceMeter {
 
     /**
      * Returns whether an honest leader could have a backlog of {@code member}. It gets a fair share while the shard is
-     * saturated, its windows are still opening, or the member has more producers than a block takes. Or it gets half as
-     * much as any other member while the shard is near its peak.
+     * saturated or its windows are still opening. For a backlog of limited age, it also suffices that the quorum has been
+     * slow, or that the member has more producers than a block takes.
      */
-    boolean isBacklogExcused(int member) {
-        boolean isLimited =
-                isSaturated || isAccelerating || context.getTimeMillis() - runLimitMillis[member] < recentMillis;
-        return (isLimited && hasFairShare(member))
-                || (isNearPeak && 2 * getTurnaroundSum(recentCostByMember.get(member)) > maxMemberCost);
+    boolean isBacklogExcused(int member, long ageMillis) {
+        boolean hasManyProducers = context.getTimeMillis() - runLimitMillis[member] < recentMillis;
+        boolean isLimited = isSaturated
+                || isAccelerating
+                || (health.wasQuorumSlow() && ageMillis < Timeouts.STABLE_MILLIS)
+                || (hasManyProducers && ageMillis < Timeouts.RESUME_LIMIT_MILLIS);
+        return isLimited && hasFairShare(member);
     }
 
     private long getTurnaroundSum(SlidingSum sum) {

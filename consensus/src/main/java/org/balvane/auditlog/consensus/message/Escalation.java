@@ -8,7 +8,7 @@ import org.balvane.auditlog.format.Encoder;
 /** A bundle that the leader has kept waiting. Receivers offer it to the leader and time its inclusion. */
 public record Escalation(ClientCertificate certificate, Bundle bundle) implements Message {
 
-    static Escalation readFrom(Decoder decoder) {
+    public static Escalation readFrom(Decoder decoder) {
         return new Escalation(ClientCertificate.readFrom(decoder), Bundle.readFrom(decoder));
     }
 

@@ -17,6 +17,7 @@ public sealed interface Message extends Encodable
                 Forward,
                 ForwardRequest,
                 Escalation,
+                EscalationChunks,
                 RecordOffer,
                 Status,
                 Suspicion,
@@ -47,6 +48,7 @@ public sealed interface Message extends Encodable
             .register(5, Forward.class, Forward::readFrom, 2 * Limits.MAX_SUBMITTED_BUNDLE_BYTES)
             .register(6, ForwardRequest.class, ForwardRequest::readFrom)
             .register(7, Escalation.class, Escalation::readFrom, 2 * Limits.MAX_SUBMITTED_BUNDLE_BYTES)
+            .register(60, EscalationChunks.class, EscalationChunks::readFrom, 2 * EscalationChunks.MAX_BATCH_BYTES)
             .register(8, RecordOffer.class, RecordOffer::readFrom, Limits.MAX_CONFIGURATION_BYTES)
             .register(9, Status.class, Status::readFrom)
             .register(10, Suspicion.class, Suspicion::readFrom)

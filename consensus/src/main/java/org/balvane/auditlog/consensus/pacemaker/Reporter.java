@@ -133,8 +133,10 @@ public final class Reporter {
         return isStillSlow || escalator.isStarvationPersistent();
     }
 
+    /** Faulty members and a few overloaded ones could form a verdict or a quorum, so those judge only by escalations. */
     private boolean isLeaderSlow() {
         return head.isTermEstablished()
+                && !escalator.isOverloaded()
                 && (slowTurnaround || escalator.isMemberStarved() || escalator.isStarvationPersistent());
     }
 
@@ -172,8 +174,7 @@ public final class Reporter {
                 selectMajority(freshCounts),
                 selectMajority(laggingCounts),
                 votes.getTerm(),
-                // A verdict needs only a majority, which faulty members and a few saturated ones could form.
-                wasLeaderSlow && !escalator.isOverloaded(),
+                wasLeaderSlow,
                 recovery.isRolledBack(),
                 tree.getRoot().needsRoundTrips() ? encodeRoundTrips() : Bytes.EMPTY);
         Report report = Report.sign(context.getOrigin(), context.self, observation, context.getSigner());

@@ -7,6 +7,7 @@ import org.balvane.auditlog.consensus.runtime.Context;
 import org.balvane.auditlog.consensus.safety.BlockTree;
 import org.balvane.auditlog.consensus.safety.CertifiedHead;
 import org.balvane.auditlog.consensus.safety.Committer;
+import org.balvane.auditlog.consensus.safety.PendingBlock;
 import org.balvane.auditlog.format.BlockHeader;
 import org.balvane.auditlog.format.MemberSet;
 
@@ -30,6 +31,11 @@ public final class StragglerDetector {
     private long certifiedHeight;
     private long certifiedMillis;
 
+    /** A block that this node has stored and that is not certified, and since when. */
+    private long storedHeight;
+
+    private long storedMillis;
+
     public StragglerDetector(
             Context context,
             Peers peers,
@@ -45,6 +51,25 @@ public final class StragglerDetector {
         this.head = head;
         this.committer = committer;
         this.timeouts = timeouts;
+    }
+
+    /**
+     * Returns whether a block has lacked votes for a sustained turnaround since this node stored it. Peers can fetch it
+     * from this node, so the leader cannot cause that. Call it once per tick.
+     */
+    public boolean areVotesLate() {
+        BlockHeader certified = head.getHeader();
+        if (!head.isTermEstablished() || storedHeight <= certified.height()) {
+            storedMillis = context.getTimeMillis();
+            storedHeight = tree.getBlocks().stream()
+                    .filter(block -> head.isTermEstablished()
+                            && block.isDurable()
+                            && block.isInTerm(certified.epoch(), certified.term()))
+                    .mapToLong(PendingBlock::getHeight)
+                    .max()
+                    .orElse(0);
+        }
+        return context.getTimeMillis() - storedMillis >= timeouts.getSustainedTurnaroundMillis(0);
     }
 
     /** Call it once per tick. */

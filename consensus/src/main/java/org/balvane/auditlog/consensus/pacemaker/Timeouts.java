@@ -88,6 +88,11 @@ public final class Timeouts {
                 + payloadBytes * estimator.getWorkMillis() / DeliveryWindow.MIN_BYTES;
     }
 
+    /** Returns whether failed terms have wasted the whole allowance that they share. */
+    public boolean hasRepeatedFailures() {
+        return run.stalledMillis() >= 3 * TimeoutFunction.FULL_SLACK_MILLIS;
+    }
+
     FailedRun getRun() {
         return run;
     }

@@ -15,6 +15,11 @@ public final class HealthClock {
     private long healthyMillis;
     private long unpausedMillis;
     private long rejoinedMillis;
+
+    /** How long the quorum has waited for slow nodes, less the time since. */
+    private long waitedMillis;
+
+    private long slowQuorumMillis = Context.NEVER;
     private boolean running;
 
     public HealthClock(Context context, ProgressTracker progress) {
@@ -40,12 +45,32 @@ public final class HealthClock {
         return rejoinedMillis;
     }
 
+    /**
+     * Returns whether the quorum waits for slow nodes, or has not yet run for as long as it waited. The blocks in
+     * flight and the measured rates still fit the faster nodes then.
+     */
+    public boolean isQuorumSettling() {
+        return waitedMillis > 0;
+    }
+
+    /** Returns whether the quorum has recently waited for slow nodes, which shows a saturation before any rate does. */
+    public boolean wasQuorumSlow() {
+        return healthyMillis - slowQuorumMillis < ProgressTracker.MAX_LAG_MILLIS * 2;
+    }
+
     /** {@code isQuorumCatchingUp} tells that the next block waits for nodes that are behind. */
-    public void tick(boolean isQuorumCatchingUp) {
+    public void tick(boolean isQuorumCatchingUp, boolean areVotesLate) {
         long now = context.getTimeMillis();
         long elapsedMillis = Math.min(now - previousTickMillis, 2 * Context.TICK_MILLIS);
         previousTickMillis = now;
         unpausedMillis += elapsedMillis;
+        waitedMillis = Math.clamp(
+                waitedMillis + (isQuorumCatchingUp || areVotesLate ? elapsedMillis : -elapsedMillis),
+                0,
+                ProgressTracker.MAX_LAG_MILLIS);
+        if (isQuorumCatchingUp || areVotesLate) {
+            slowQuorumMillis = healthyMillis;
+        }
         boolean hearsQuorum = progress.getReachable().size() + 1 >= context.getQuorum();
         if (!hearsQuorum) {
             rejoinedMillis = healthyMillis;

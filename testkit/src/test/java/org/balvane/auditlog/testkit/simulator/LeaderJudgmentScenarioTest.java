@@ -9,6 +9,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.balvane.auditlog.consensus.message.Chunk;
 import org.balvane.auditlog.consensus.message.ChunkReply;
 import org.balvane.auditlog.consensus.message.Escalation;
+import org.balvane.auditlog.consensus.message.EscalationChunks;
 import org.balvane.auditlog.consensus.message.Forward;
 import org.balvane.auditlog.consensus.message.ForwardRequest;
 import org.balvane.auditlog.consensus.message.HeaderReply;
@@ -109,7 +110,7 @@ class LeaderJudgmentScenarioTest {
         EventLoop loop = scenario.simulation.getLoop();
 
         scenario.network.setFilter((sender, recipient, message) -> {
-            if (recipient == liar && message instanceof Escalation) {
+            if (recipient == liar && (message instanceof Escalation || message instanceof EscalationChunks)) {
                 loop.schedule(2000, () -> scenario.shard.getNode(liar).receive(sender, message));
                 return false;
             }

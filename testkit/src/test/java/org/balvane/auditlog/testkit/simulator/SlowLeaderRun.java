@@ -3,9 +3,11 @@ package org.balvane.auditlog.testkit.simulator;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.balvane.auditlog.consensus.message.Chunk;
 import org.balvane.auditlog.consensus.message.ChunkReply;
 import org.balvane.auditlog.consensus.message.Escalation;
+import org.balvane.auditlog.consensus.message.EscalationChunks;
 import org.balvane.auditlog.consensus.message.Forward;
 import org.balvane.auditlog.consensus.message.HeaderReply;
 import org.balvane.auditlog.consensus.message.Message;
@@ -46,7 +48,7 @@ final class SlowLeaderRun {
     /**
      * Times count from the first lie.
      *
-     * @param firstReplacementMillis when the first liar had a successor, or {@link #NEVER}
+     * @param firstReplacementMillis when the first liar's term ended, or {@link #NEVER}
      * @param honestLeaderMillis when an honest member led, or {@link #NEVER}
      * @param lastLateMillis when an honest member last waited for a bundle that was over a second old
      * @param finalLatencyMillis the longest wait in the last quarter of the run
@@ -100,7 +102,7 @@ final class SlowLeaderRun {
     Result runFor(long durationMillis) {
         long startMillis = scenario.getTimeMillis();
         long startTerm = scenario.getTerm();
-        int firstLeader = scenario.shard.getLeader();
+        int follower = scenario.getFollower();
         List<SimulatedProducer.Acknowledgement> receipts = new ArrayList<>();
         honestProducers.forEach(producer -> producer.addListener(receipts::add));
         // Any lie also keeps a leader from resigning for its slowness.
@@ -118,7 +120,7 @@ final class SlowLeaderRun {
                     scenario.shard.getNode(liar).getReplica().requestHandover(Handover.OPERATOR);
                 }
             }
-            if (firstReplacementMillis == NEVER && scenario.shard.getLeader() != firstLeader) {
+            if (firstReplacementMillis == NEVER && scenario.getStatus(follower).term() > startTerm) {
                 firstReplacementMillis = elapsedMillis;
             }
             if (honestLeaderMillis == NEVER && !liars.contains(scenario.shard.getLeader())) {
@@ -160,12 +162,33 @@ final class SlowLeaderRun {
                         : strategy.escalationDelayMillis();
             case Escalation escalation
             when isTargeted(recipient, escalation.bundle()) -> strategy.escalationDelayMillis();
+            case EscalationChunks _ when liars.contains(sender) -> NEVER;
+            case EscalationChunks chunks
+            when liars.contains(recipient) -> {
+                // Only the victims' chunks are late.
+                chunks.pieces().stream()
+                        .collect(Collectors.partitioningBy(
+                                piece -> victims.contains(piece.batch().origin())))
+                        .forEach((isVictim, pieces) -> deliverLater(
+                                sender,
+                                recipient,
+                                new EscalationChunks(pieces),
+                                isVictim ? strategy.escalationDelayMillis() : 0));
+                yield NEVER;
+            }
             case Proposal proposal when proposal.header().header().leader() == sender -> getBlockDelayMillis(sender);
             case Chunk chunk when chunk.header().header().leader() == sender -> getBlockDelayMillis(sender);
             case Suspicion _, HeaderReply _, PayloadReply _, ChunkReply _ -> liars.contains(sender) ? NEVER : 0;
             default -> 0;
         };
         if (delayMillis > 0) {
+            deliverLater(sender, recipient, message, delayMillis);
+        }
+        return delayMillis == 0;
+    }
+
+    private void deliverLater(int sender, int recipient, Message message, long delayMillis) {
+        if (delayMillis != NEVER) {
             // The message bypasses the network, so this adds a typical one-way delay.
             scenario.simulation
                     .getLoop()
@@ -173,7 +196,6 @@ final class SlowLeaderRun {
                             delayMillis + 25,
                             () -> scenario.shard.getNode(recipient).receive(sender, message));
         }
-        return delayMillis == 0;
     }
 
     private boolean isTargeted(int recipient, Bundle bundle) {
