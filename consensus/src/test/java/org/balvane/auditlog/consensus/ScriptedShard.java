@@ -61,6 +61,7 @@ public final class ScriptedShard {
     public int peerHopMillis = 10;
 
     public int peerLoopDelayMicros;
+    public int peerPacingRate = Integer.MAX_VALUE;
     public boolean omitsRecords;
 
     private final List<ControlRecord> offeredRecords = new ArrayList<>();
@@ -95,6 +96,11 @@ public final class ScriptedShard {
     /** Returns why the replica suspects the current term, or null. */
     public @Nullable TermEndCause findSuspicionCause() {
         return suspicion != null && suspicion.complaint().term() == getTerm() ? suspicion.cause() : null;
+    }
+
+    /** Discards the last suspicion, as if the message had been lost. */
+    public void dropSuspicion() {
+        suspicion = null;
     }
 
     /** Returns how long {@code condition} took to hold. */
@@ -177,7 +183,7 @@ public final class ScriptedShard {
                 .getCandidate(chain.getState().getHeader(), term);
     }
 
-    private void proposeBlock(Block block) {
+    public void proposeBlock(Block block) {
         replica.onMessage(block.header().leader(), new Proposal(block.signedHeader(), block.encodedPayload()));
         sendCheckpointVotes(block.header());
     }
@@ -220,7 +226,7 @@ public final class ScriptedShard {
                 peerHopMillis,
                 0,
                 peerLoopDelayMicros,
-                Integer.MAX_VALUE,
+                peerPacingRate,
                 saturatedPeers.contains(peer));
     }
 

@@ -177,6 +177,13 @@ class BlockScheduleTest {
     }
 
     @Test
+    void halfOfTheWindowDelaysTheNextBlockByHalfOfABlocksTime() {
+        commitBlock(1, 100);
+
+        assertThat(getSendDelayMillis((int) node.window.getLimitBytes() / 2)).isEqualTo(50);
+    }
+
+    @Test
     void narrowLinksNeverDelayABlockBeyondTheIdleInterval() {
         narrowLinks();
 

@@ -2,11 +2,15 @@ package org.balvane.auditlog.consensus.pacemaker;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Arrays;
+import java.util.List;
 import java.util.function.IntFunction;
 import org.balvane.auditlog.consensus.ScriptedShard;
+import org.balvane.auditlog.consensus.message.RangeOffer;
 import org.balvane.auditlog.consensus.message.RecordOffer;
 import org.balvane.auditlog.consensus.progress.ProgressTracker;
 import org.balvane.auditlog.format.BlockHeader;
+import org.balvane.auditlog.format.CertifiedRange;
 import org.balvane.auditlog.format.Handover;
 import org.balvane.auditlog.format.MemberSet;
 import org.balvane.auditlog.format.Observation;
@@ -14,6 +18,7 @@ import org.balvane.auditlog.format.Report;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** When a leader flags its last block, and why. */
@@ -71,6 +76,21 @@ class HandoverPolicyTest {
         shard.roundTripMillis = 400;
 
         assertThat(waitForHandover(Handover.DEGRADED)).isBetween(4000L, 5000L);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"3, NONE", "4, DEGRADED"})
+    void leaderWhoseBlocksCommitHandsOverIfMostPeersCannotReachIt(int silentCount, Handover expectedCause) {
+        shard.silentPeers = MemberSet.of(Arrays.copyOf(shard.peers.toArray(), silentCount));
+
+        for (int count = 0; count < 60; count++) {
+            shard.host.runFor(100);
+            RangeOffer offer =
+                    new RangeOffer(new CertifiedRange(List.of(), shard.chain.certify(shard.chain.getHeight())));
+            shard.sendFromPeers(_ -> offer);
+        }
+
+        assertThat(getNewestHeader().handover()).isEqualTo(expectedCause);
     }
 
     @Test

@@ -83,6 +83,50 @@ class PacemakerTest {
         assertThat(failNextTerm() >= 700).isEqualTo(isRestored);
     }
 
+    /** With the term of the start, four failures are enough to double the full slack. */
+    @ParameterizedTest
+    @CsvSource({"50, 750", "500, 1470"})
+    void handoverCountsAsAFailureOnlyAfterAStall(long stallMillis, long expectedMillis) {
+        for (int count = 0; count < 4; count++) {
+            shard.startTerm();
+            shard.proposeBlocks(200, 50, 0);
+            shard.host.runFor(stallMillis);
+            shard.proposeBlock(shard.chain.append(List.of(), List.of(), Handover.OPERATOR));
+            shard.host.runFor(shard.roundTripMillis);
+        }
+
+        assertThat(waitForSuspicion(TermEndCause.NO_ELECTION)).isBetween(expectedMillis - 50, expectedMillis + 100);
+    }
+
+    @Test
+    void lostSuspicionIsRepeatedAfterTwoRetransmissionTimes() {
+        waitForSuspicion(TermEndCause.NO_ELECTION);
+        shard.dropSuspicion();
+
+        assertThat(waitForSuspicion(TermEndCause.NO_ELECTION)).isBetween(200L, 300L);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, 2100", "true, 1270"})
+    void narrowLinksLengthenTheTimeoutUnlessTheLeaderIsSilent(boolean isSilent, long expectedMillis) {
+        shard.peerPacingRate = 1000;
+        startRunningTerm(0);
+        shard.silentPeers = isSilent ? MemberSet.of(shard.getCandidate()) : MemberSet.EMPTY;
+
+        assertThat(waitForSuspicion(TermEndCause.NO_PROGRESS)).isBetween(expectedMillis - 50, expectedMillis + 100);
+    }
+
+    @Test
+    void starvedNodeJoinsAMajorityAgainstAnUnreachableLeader() {
+        startRunningTerm(0);
+        shard.silentPeers = MemberSet.of(shard.getCandidate());
+        shard.host.pauseProcess(1100);
+
+        sendSuspicionsOfAMajority();
+
+        assertThat(shard.replica.getStatus().term()).isEqualTo(2);
+    }
+
     @Test
     void leaderThatSendsOnlyHeartbeatsIsSuspected() {
         startRunningTerm(0);
@@ -164,9 +208,7 @@ class PacemakerTest {
     @Test
     void suspicionsOfAMajorityAreNoCause() {
         startRunningTerm(1);
-        Arrays.stream(shard.peers.without(shard.getCandidate()).toArray())
-                .limit(4)
-                .forEach(shard::sendSuspicion);
+        sendSuspicionsOfAMajority();
 
         assertTermContinues();
     }
@@ -204,6 +246,12 @@ class PacemakerTest {
         shard.startTerm();
         shard.proposeBlocks(6000, 50, blockEntryCount);
         assertThat(shard.findSuspicionCause()).isNull();
+    }
+
+    private void sendSuspicionsOfAMajority() {
+        Arrays.stream(shard.peers.without(shard.getCandidate()).toArray())
+                .limit(4)
+                .forEach(shard::sendSuspicion);
     }
 
     private long failNextTerm() {

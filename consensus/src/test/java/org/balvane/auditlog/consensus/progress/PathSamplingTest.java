@@ -3,6 +3,8 @@ package org.balvane.auditlog.consensus.progress;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Objects;
+import org.balvane.auditlog.consensus.MeasuredNode;
+import org.balvane.auditlog.consensus.MeasuredNode.Figures;
 import org.balvane.auditlog.consensus.PacketCounts;
 import org.balvane.auditlog.consensus.message.Heartbeat;
 import org.balvane.auditlog.consensus.runtime.Context;
@@ -24,6 +26,21 @@ class PathSamplingTest {
         assertThat(sample.roundTripMillis()).isEqualTo(20);
         assertThat(estimator.getHopMillis()).isEqualTo(10);
         assertThat(estimator.getQuorumRate()).isEqualTo(11_250);
+    }
+
+    @Test
+    void gapBetweenHeartbeatsDoesNotRaiseTheLeastRoundTrip() {
+        MeasuredNode node = new MeasuredNode(4);
+        node.measurePeers(MemberSet.of(1), Figures.ofRoundTrip(30));
+        node.host.runFor(5000);
+        node.measurePeers(MemberSet.of(1), Figures.ofRoundTrip(36));
+        assertThat(node.estimator.getLeastRoundTripMillis(1)).isEqualTo(30);
+
+        for (int count = 0; count < 200; count++) {
+            node.measurePeers(MemberSet.of(1), Figures.ofRoundTrip(36));
+        }
+
+        assertThat(node.estimator.getLeastRoundTripMillis(1)).isEqualTo(36);
     }
 
     @Test
