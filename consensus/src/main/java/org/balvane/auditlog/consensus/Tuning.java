@@ -13,7 +13,10 @@ import org.balvane.auditlog.format.FormatException;
  * @param maxUncodedFanOutBytes a block is sent whole if all its copies together are this small, which saves all relay
  *     messages and a sync
  * @param snapshotLagBlocks how far behind a node must be to continue from a snapshot
- * @param preferCentralLeader makes this node hand over as leader if the log shows a more central member
+ * @param preferCentralLeader makes this node hand over as leader if the log shows a more central member. On 45
+ *     machines the p50 is then 148 ms, against 168 ms from the worst site. It is off because f liars' false round trips
+ *     can make an honest leader that is not settled hand over to one of them. Turn it on if that latency matters more
+ *     (journal/central-leaders.md)
  */
 public record Tuning(
         int blockIntervalMillis,
@@ -22,7 +25,7 @@ public record Tuning(
         int maxUncodedFanOutBytes,
         int snapshotLagBlocks,
         boolean preferCentralLeader) {
-    public static final Tuning DEFAULT = new Tuning(0, 75, false, 128 * 1024, 10_000, true);
+    public static final Tuning DEFAULT = new Tuning(0, 75, false, 128 * 1024, 10_000, false);
 
     public Tuning {
         FormatException.checkRange("blockIntervalMillis", blockIntervalMillis, 0, 250);

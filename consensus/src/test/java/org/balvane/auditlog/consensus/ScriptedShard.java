@@ -68,12 +68,12 @@ public final class ScriptedShard {
     private @Nullable Suspicion suspicion;
 
     /** The replica is the member that the ring names for {@code ownTerm}. */
-    public ScriptedShard(int ownTerm) {
+    public ScriptedShard(int ownTerm, Tuning tuning) {
         self = findCandidate(ownTerm);
         peers = MemberSet.ofAll(MEMBER_COUNT).without(self);
         replica = new Replica(
                 new ReplicaConfig(
-                        cluster.chain, 0, self, List.of(cluster.signingKeys.get(self)), BOOT_ID, Tuning.DEFAULT),
+                        cluster.chain, 0, self, List.of(cluster.signingKeys.get(self)), BOOT_ID, tuning),
                 host,
                 host,
                 host,

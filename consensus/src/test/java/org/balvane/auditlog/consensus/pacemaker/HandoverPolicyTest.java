@@ -1,5 +1,6 @@
 package org.balvane.auditlog.consensus.pacemaker;
 
+import org.balvane.auditlog.consensus.Tuning;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Arrays;
@@ -23,7 +24,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** When a leader flags its last block, and why. */
 class HandoverPolicyTest {
-    private final ScriptedShard shard = new ScriptedShard(1);
+    private final ScriptedShard shard = new ScriptedShard(1, Tuning.DEFAULT.withPreferCentralLeader(true));
     private final int peer = shard.findCandidate(2);
 
     @BeforeEach

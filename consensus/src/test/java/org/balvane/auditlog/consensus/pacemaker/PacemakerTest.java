@@ -1,5 +1,6 @@
 package org.balvane.auditlog.consensus.pacemaker;
 
+import org.balvane.auditlog.consensus.Tuning;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Arrays;
@@ -21,7 +22,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** When a follower suspects a term, and why. A hop is 10 ms, and timers have a resolution of 50 ms. */
 class PacemakerTest {
-    private final ScriptedShard shard = new ScriptedShard(ScriptedShard.MEMBER_COUNT);
+    private final ScriptedShard shard = new ScriptedShard(ScriptedShard.MEMBER_COUNT, Tuning.DEFAULT);
 
     @Test
     void electionTimesOutAfterTheSlackAndThreeHops() {

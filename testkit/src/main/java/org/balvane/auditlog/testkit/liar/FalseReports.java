@@ -33,7 +33,7 @@ final class FalseReports implements Behavior {
                     real.term(),
                     true,
                     claimsRollback,
-                    claimsRollback ? real.roundTripsMillis() : falsifyRoundTrips(real));
+                    falsifyRoundTrips(real));
             outlet.send(
                     recipients, new RecordOffer(Report.sign(liar.origin, liar.self, observation, liar.getSigner())));
         } else {

@@ -4,7 +4,6 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.random.RandomGenerator;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.ClientCertificate;
@@ -31,21 +30,23 @@ public final class Consortium {
     private ConfigurationChain newest;
     private long verifiedSignatureCount;
 
-    Consortium(Settings settings, RandomGenerator random) {
+    Consortium(int memberCount, int shardCount, int ledgerVersion, RandomGenerator random) {
         List<Member> members = new ArrayList<>();
-        for (int member = 0; member < settings.memberCount; member++) {
+        for (int member = 0; member < memberCount; member++) {
             adminKeys.add(new SimulatedKey(random));
             signingKeys.add(Stream.<Signer>generate(() -> new SimulatedKey(random))
                     .limit(MAX_EPOCH + 1)
                     .toList());
-            members.add(createMember(member, 0, settings.shardCount));
+            members.add(createMember(member, 0, shardCount));
         }
-        genesis = IntStream.iterate(0, attempt -> attempt + 1)
-                .mapToObj(attempt -> createGenesis(settings, members, attempt))
-                .filter(chain ->
-                        !settings.startsWithCentralLeader || CentralStart.areFirstLeadersCentral(chain, settings))
-                .findFirst()
-                .orElseThrow();
+        Hash nonce = ledgerVersion == LedgerVersion.OLDEST
+                ? Hash.ZERO
+                : LedgerVersion.createGenesisNonce(ledgerVersion, 0, 0);
+        genesis = ConfigurationChain.fromGenesis(
+                new Configuration(0, nonce, shardCount, members, List.of(), List.of()), (key, message, signature) -> {
+                    verifiedSignatureCount++;
+                    return SimulatedKey.VERIFIER.verify(key, message, signature);
+                });
         newest = genesis;
     }
 
@@ -93,19 +94,6 @@ public final class Consortium {
         } catch (VerificationException e) {
             throw new IllegalStateException("the configuration of epoch " + next.epoch() + " is invalid", e);
         }
-    }
-
-    /** Each {@code attempt} has its own nonce, and therefore its own leader rings. */
-    private ConfigurationChain createGenesis(Settings settings, List<Member> members, int attempt) {
-        Hash nonce = settings.initialLedgerVersion == LedgerVersion.OLDEST && attempt == 0
-                ? Hash.ZERO
-                : LedgerVersion.createGenesisNonce(settings.initialLedgerVersion, 0, attempt);
-        return ConfigurationChain.fromGenesis(
-                new Configuration(0, nonce, settings.shardCount, members, List.of(), List.of()),
-                (key, message, signature) -> {
-                    verifiedSignatureCount++;
-                    return SimulatedKey.VERIFIER.verify(key, message, signature);
-                });
     }
 
     private Member createMember(int member, int epoch, int shardCount) {

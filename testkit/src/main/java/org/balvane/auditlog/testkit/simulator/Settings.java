@@ -23,9 +23,6 @@ public final class Settings {
     /** The nodes offer no later version. */
     public int maxLedgerVersion = LedgerVersion.NEWEST;
 
-    /** Whether genesis is chosen so that the first leaders are central, as in a shard that has run for a while. A remote one hands over after about 11 s. */
-    public boolean startsWithCentralLeader = true;
-
     public Tuning tuning = Tuning.DEFAULT;
 
     public NetworkProfile network = NetworkProfile.LAN;

@@ -34,7 +34,7 @@ public final class Simulation {
     public Simulation(Settings settings) {
         this.settings = settings;
         random = new SplittableRandom(settings.seed);
-        consortium = new Consortium(settings, random);
+        consortium = new Consortium(settings.memberCount, settings.shardCount, settings.initialLedgerVersion, random);
         resources = settings.resources == null
                 ? null
                 : new ResourceModel(settings.resources, settings.memberCount, loop, random);

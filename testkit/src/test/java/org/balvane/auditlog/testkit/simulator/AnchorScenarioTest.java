@@ -63,7 +63,7 @@ final class AnchorScenarioTest {
         Scenario.printMeasurement(
                 "ms until a leader that omits anchors is replaced",
                 scenario.waitUntil(() -> scenario.shard.getLeader() != liar));
-        scenario.assertNoElectionFor(20_000);
+        scenario.assertStableFor(20_000);
         assertThat(measureAnchorLagMillis("the next leader")).isLessThan(12_000);
     }
 

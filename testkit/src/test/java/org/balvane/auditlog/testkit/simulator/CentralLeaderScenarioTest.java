@@ -48,10 +48,8 @@ class CentralLeaderScenarioTest {
     }
 
     @Test
-    void remoteLeaderStaysIfThePreferenceIsOff() {
-        Settings settings = createSettings(45);
-        settings.tuning = settings.tuning.withPreferCentralLeader(false);
-        Scenario scenario = new Scenario(settings);
+    void remoteLeaderStaysByDefault() {
+        Scenario scenario = Scenario.start(45);
 
         scenario.assertStableFor(15_000);
 
@@ -85,19 +83,6 @@ class CentralLeaderScenarioTest {
         scenario.runFor(180_000);
 
         assertThat(scenario.getTerm()).isLessThanOrEqualTo(2);
-    }
-
-    @Test
-    void fourteenLiarsGetAtMostOneHandoverFromACentralLeaderThatIsNotSettled() {
-        Scenario scenario = Scenario.startWithLiars(45, 2);
-        int leader = scenario.shard.getLeader();
-        scenario.shard.setLies(Set.of(Lie.FALSE_REPORTS, Lie.FALSE_SUSPICIONS, Lie.CONFLICTING_ESCALATIONS));
-        scenario.network.cut(MemberSet.of(leader), scenario.getFollowers(1));
-
-        scenario.assertNoElectionFor(40_000);
-
-        assertThat(scenario.shard.getNewestHeader().summary().eligible()).isEqualTo(MemberSet.ofAll(45));
-        assertThat(scenario.getStanding(leader).strikes()).isZero();
     }
 
     /** Each liar hands over as soon as it leads, which causes the most changes of leader. */
@@ -142,7 +127,7 @@ class CentralLeaderScenarioTest {
 
     private static Settings createSettings(int memberCount) {
         Settings settings = Scenario.createSettings(memberCount);
-        settings.startsWithCentralLeader = false;
+        settings.tuning = settings.tuning.withPreferCentralLeader(true);
         return settings;
     }
 }

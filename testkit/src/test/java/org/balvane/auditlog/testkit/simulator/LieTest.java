@@ -23,9 +23,6 @@ class LieTest {
     @EnumSource
     void lyingFollowersCannotEndATermOrLowerAScore(Lie lie) {
         Scenario scenario = Scenario.startWithLiars(7, 2);
-        if (lie == Lie.FALSE_REPORTS || lie == Lie.PRETEND_CENTRAL) {
-            scenario.waitUntilLeaderIsSettled();
-        }
 
         scenario.shard.setLies(Set.of(lie));
 

@@ -115,7 +115,6 @@ class LyingFollowerScenarioTest {
     /** The liars have the lowest member numbers, so that a leader visits their queues first. */
     private static Scenario startWithHonestLeader(Settings settings) {
         settings.liars = MemberSet.ofAll(settings.getFaultLimit());
-        settings.tuning = settings.tuning.withPreferCentralLeader(false);
         Scenario scenario = new Scenario(settings);
         while (settings.liars.contains(scenario.shard.getLeader())) {
             scenario.handOver();

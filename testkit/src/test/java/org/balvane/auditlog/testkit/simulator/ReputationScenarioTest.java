@@ -83,7 +83,6 @@ class ReputationScenarioTest {
     @Test
     void fourteenLiarsCannotDeposeTheLeaderOrExcludeAnyoneEvenWithOneLossyLink() {
         Scenario scenario = Scenario.startWithLiars(45, 2);
-        scenario.waitUntilLeaderIsSettled();
         scenario.shard.setLies(Set.of(Lie.FALSE_REPORTS, Lie.FALSE_SUSPICIONS, Lie.CONFLICTING_ESCALATIONS));
         scenario.network.cut(MemberSet.of(scenario.shard.getLeader()), scenario.getFollowers(1));
 

@@ -20,7 +20,7 @@ import org.balvane.auditlog.ledger.Standing;
 /** A scripted run. The checkers watch it throughout, so a test states only what is particular to it. */
 final class Scenario {
     static final Tuning CODING_EVERY_BLOCK =
-            new Tuning(0, Tuning.DEFAULT.dataChunkPercent(), false, 0, Tuning.DEFAULT.snapshotLagBlocks(), true);
+            new Tuning(0, Tuning.DEFAULT.dataChunkPercent(), false, 0, Tuning.DEFAULT.snapshotLagBlocks(), false);
 
     private static final int TIMEOUT_MILLIS = 60_000;
 
@@ -136,17 +136,6 @@ final class Scenario {
         return results.getFirst();
     }
 
-    /** Runs until the log allows the leader no handover to a more central member. A remote leader hands over first. */
-    void waitUntilLeaderIsSettled() {
-        BooleanSupplier isSettled = () -> !shard.getNode(shard.getLeader())
-                .getReplica()
-                .getCheckpointedState()
-                .needsRoundTrips();
-        assertThat(simulation.runUntil(isSettled, 2 * TIMEOUT_MILLIS))
-                .as("the leader is settled")
-                .isTrue();
-    }
-
     void handOver() {
         assertThat(shard.getNode(shard.getLeader()).getReplica().requestHandover(Handover.OPERATOR))
                 .isTrue();
@@ -167,18 +156,6 @@ final class Scenario {
                 .allSatisfy(node -> assertThat(node.getReplica().getStatus().term())
                         .as("term of %s", node)
                         .isEqualTo(term));
-    }
-
-    /** Like {@link #assertStableFor}, but a leader that is not settled may hand over to a more central member, who must stay. */
-    void assertNoElectionFor(long durationMillis) {
-        long term = getTerm();
-        runFor(durationMillis);
-        for (SimulatedNode node : shard.getNodes()) {
-            assertThat(node.getReplica().getStatus().recentTermChanges())
-                    .as("term changes of %s", node)
-                    .filteredOn(change -> change.term() > term)
-                    .allMatch(change -> change.term() == term + 1 && change.handover() == Handover.REMOTE);
-        }
     }
 
     /** Returns the latency of each later receipt of {@code producers}, in a list that grows. */

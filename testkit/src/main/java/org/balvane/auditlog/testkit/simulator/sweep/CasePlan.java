@@ -91,7 +91,6 @@ record CasePlan(
                 parameters.roundTripMillis(),
                 parameters.lossPercent() / 100,
                 getProcessorSpeed(variant, options));
-        settings.startsWithCentralLeader = false;
         settings.producerCount = 0;
         settings.properties = EnumSet.of(Property.P3_AGREEMENT, Property.NO_HONEST_BAN, Property.STORE_CONTRACT);
         if (variant == Variant.SHARED) {

@@ -6,7 +6,6 @@ import java.util.List;
 import java.util.Map;
 import org.balvane.auditlog.consensus.TermChange;
 import org.balvane.auditlog.consensus.message.TermEndCause;
-import org.balvane.auditlog.format.Handover;
 import org.balvane.auditlog.format.MemberSet;
 import org.balvane.auditlog.ledger.LedgerState;
 import org.balvane.auditlog.testkit.simulator.ShardObserver;
@@ -101,8 +100,7 @@ final class Recorder implements ShardObserver {
     @Override
     public void onTermChange(SimulatedNode node, TermChange change) {
         int shard = node.getShard().getIndex();
-        // A new shard moves to a central leader whatever its load. The ledger allows that successor no such handover.
-        if (change.term() > initialTerms[shard] && change.handover() != Handover.REMOTE) {
+        if (change.term() > initialTerms[shard]) {
             isHandoverByTerm.merge(
                     new Term(shard, change.term()), change.cause() == TermEndCause.HANDOVER, Boolean::logicalOr);
         }
