@@ -3,7 +3,6 @@ package org.balvane.auditlog.consensus;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.balvane.auditlog.consensus.message.Message;
-import org.balvane.auditlog.format.LedgerVersion;
 import org.balvane.auditlog.format.MemberSet;
 
 /**
@@ -28,11 +27,6 @@ public interface ReplicaHost {
     /** Returns whether a leader that finds itself slow may hand over. The host of a test's faulty node refuses. */
     default boolean permitsResignation() {
         return true;
-    }
-
-    /** Returns the last ledger version that this node offers to activate. A simulated host can stand for an older release. */
-    default int getMaxLedgerVersion() {
-        return LedgerVersion.NEWEST;
     }
 
     void schedule(long delayMillis, Runnable callback);

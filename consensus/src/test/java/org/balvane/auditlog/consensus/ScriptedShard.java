@@ -72,8 +72,7 @@ public final class ScriptedShard {
         self = findCandidate(ownTerm);
         peers = MemberSet.ofAll(MEMBER_COUNT).without(self);
         replica = new Replica(
-                new ReplicaConfig(
-                        cluster.chain, 0, self, List.of(cluster.signingKeys.get(self)), BOOT_ID, tuning),
+                new ReplicaConfig(cluster.chain, 0, self, List.of(cluster.signingKeys.get(self)), BOOT_ID, tuning),
                 host,
                 host,
                 host,

@@ -19,7 +19,7 @@ public final class CongestionController {
     private static final double QUEUE_THRESHOLD_MILLIS = 25;
 
     /** The highest rate of random loss for which the shard is designed. */
-    private static final double LOSS_THRESHOLD = 0.05;
+    public static final double LOSS_THRESHOLD = 0.05;
 
     /** The share by which the rate stays below the capacity after congestion, and by which a probe may exceed it. */
     private static final double HEADROOM = 0.1;

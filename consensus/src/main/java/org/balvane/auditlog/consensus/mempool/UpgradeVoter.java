@@ -4,6 +4,7 @@ import org.balvane.auditlog.consensus.message.RecordOffer;
 import org.balvane.auditlog.consensus.runtime.Context;
 import org.balvane.auditlog.consensus.safety.BlockTree;
 import org.balvane.auditlog.format.LedgerUpgrade;
+import org.balvane.auditlog.format.LedgerVersion;
 import org.balvane.auditlog.ledger.UpgradeTally;
 import org.jspecify.annotations.Nullable;
 
@@ -33,7 +34,7 @@ final class UpgradeVoter {
     void onCheckpoint() {
         int nextVersion = tree.getRoot().getVersion() + 1;
         // The windows that a node replays while it catches up must not count toward the tally's grace period.
-        if (nextVersion > context.getMaxLedgerVersion() || !context.canVote()) {
+        if (nextVersion > LedgerVersion.NEWEST || !context.canVote()) {
             tally = null;
             return;
         }

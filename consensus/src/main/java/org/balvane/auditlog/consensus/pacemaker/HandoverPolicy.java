@@ -3,6 +3,7 @@ package org.balvane.auditlog.consensus.pacemaker;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.balvane.auditlog.consensus.congestion.CongestionController;
 import org.balvane.auditlog.consensus.congestion.Uplink;
 import org.balvane.auditlog.consensus.leader.Proposer;
 import org.balvane.auditlog.consensus.progress.Debouncer;
@@ -174,9 +175,17 @@ public final class HandoverPolicy {
      * all links or processors first, so a queue of its own making has to last for {@link #DEGRADED_FOR_MILLIS}.
      */
     private boolean isLinkSlow() {
-        return !uplink.isSaturated()
+        // The controller soon takes any new delay for saturation. But a queue stays constant only in a full buffer.
+        return (!uplink.isSaturated() || (slowLinkMillis > 0 && !isLosingPackets()))
                 && !estimator.areProcessorsSaturated()
                 && isSlowerThanMost(estimator.computeNewestRoundTripMillis() / 2);
+    }
+
+    private boolean isLosingPackets() {
+        int memberCount = context.getCommittee().getMemberCount();
+        MemberSet lossy = MemberSet.select(
+                memberCount, member -> estimator.getSample(member).lossRate() > CongestionController.LOSS_THRESHOLD);
+        return lossy.size() > context.getCommittee().getFaultLimit();
     }
 
     /** Most members reach their quorum, and sync, in under half of {@code ownMillis} and by a noticeable margin. */

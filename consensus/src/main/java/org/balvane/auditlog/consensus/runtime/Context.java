@@ -79,10 +79,6 @@ public final class Context {
         return host.getWallClockMillis();
     }
 
-    public int getMaxLedgerVersion() {
-        return host.getMaxLedgerVersion();
-    }
-
     public boolean permitsResignation() {
         return host.permitsResignation();
     }

@@ -1,12 +1,12 @@
 package org.balvane.auditlog.consensus.pacemaker;
 
-import org.balvane.auditlog.consensus.Tuning;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntFunction;
 import org.balvane.auditlog.consensus.ScriptedShard;
+import org.balvane.auditlog.consensus.Tuning;
 import org.balvane.auditlog.consensus.message.RangeOffer;
 import org.balvane.auditlog.consensus.message.RecordOffer;
 import org.balvane.auditlog.consensus.progress.ProgressTracker;

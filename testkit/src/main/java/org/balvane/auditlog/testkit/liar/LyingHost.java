@@ -62,11 +62,6 @@ public final class LyingHost extends ForwardingHost {
         behaviors.values().forEach(behavior -> behavior.onSiblingMessage(message));
     }
 
-    @Override
-    public int getMaxLedgerVersion() {
-        return host.getMaxLedgerVersion();
-    }
-
     /** A faulty leader leaves only when the others make it. */
     @Override
     public boolean permitsResignation() {

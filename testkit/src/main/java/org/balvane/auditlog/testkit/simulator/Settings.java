@@ -20,9 +20,6 @@ public final class Settings {
     /** The nodes upgrade an older version at once. It is part of genesis, so it also decides the leader ring. */
     public int initialLedgerVersion = LedgerVersion.NEWEST;
 
-    /** The nodes offer no later version. */
-    public int maxLedgerVersion = LedgerVersion.NEWEST;
-
     public Tuning tuning = Tuning.DEFAULT;
 
     public NetworkProfile network = NetworkProfile.LAN;

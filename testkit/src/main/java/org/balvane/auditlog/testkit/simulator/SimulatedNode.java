@@ -93,11 +93,6 @@ public final class SimulatedNode implements ReplicaHost, MeshModel.Host {
                 config, lyingHost == null ? this : lyingHost, store, new Listener(), disk.open(random.nextInt(6)));
     }
 
-    @Override
-    public int getMaxLedgerVersion() {
-        return shard.getSettings().maxLedgerVersion;
-    }
-
     public SimulatedShard getShard() {
         return shard;
     }

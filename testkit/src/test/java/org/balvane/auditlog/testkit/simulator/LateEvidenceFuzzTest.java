@@ -43,6 +43,11 @@ class LateEvidenceFuzzTest {
                 0, Tuning.DEFAULT.dataChunkPercent(), false, Tuning.DEFAULT.maxUncodedFanOutBytes(), 100, false);
         settings.liars = Scenario.findCandidates(settings, 1, 1);
         scenario = new Scenario(settings);
+        // A candidate that recovers after term 1 has begun cannot lead it.
+        while (!settings.liars.contains(scenario.shard.getLeader())) {
+            scenario.handOver();
+            scenario.runFor(1000);
+        }
         liar = scenario.shard.getLeader();
         witness = scenario.getFollower();
         Signer key = scenario.simulation.getConsortium().getSigningKeys(liar).getFirst();

@@ -18,7 +18,6 @@ final class LedgerRecordScenarioTest {
     @Test
     void shardUpgradesOnceEveryMemberSupportsTheVersion() {
         Scenario scenario = startScenario(1, 2);
-        scenario.settings.maxLedgerVersion = LedgerVersion.NEWEST;
         int oldMember = scenario.getFollower();
         dropUpgradeOffers(scenario, (sender, _) -> sender == oldMember);
         scenario.assertStableFor(20_000);
