@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The newest certified checkpoint that this node knows of. It is ahead of the root while the node lacks blocks. */
 public final class CertifiedHead {
-    /** Votes and proposals further above every proven block than this are dropped. A node as far below the head casts no vote, which would be too late to count. */
+    /** Votes and proposals further above every proven block than this are dropped. */
     public static final int VOTE_WINDOW_BLOCKS = BlockTree.MAX_PROPOSAL_DEPTH / 2;
 
     private final Context context;

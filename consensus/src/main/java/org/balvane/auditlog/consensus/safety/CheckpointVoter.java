@@ -79,7 +79,7 @@ public final class CheckpointVoter {
     private void signCommittedBlocks() {
         long signedHeight = Math.max(
                 newestFinalVote == null ? 0 : newestFinalVote.checkpoint().height(),
-                head.getHeight() - CertifiedHead.VOTE_WINDOW_BLOCKS);
+                head.getHeight() - PrepareVoter.MAX_VOTE_LAG_BLOCKS);
         Deque<PendingBlock> unsigned = new ArrayDeque<>();
         tree.commitAncestors();
         for (PendingBlock block : tree.getBlocks().reversed()) {

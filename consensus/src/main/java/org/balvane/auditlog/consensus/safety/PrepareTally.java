@@ -65,7 +65,7 @@ public final class PrepareTally {
         } else if (votes.isCurrent(id.epoch(), id.term())
                 && id.height() > Math.max(certifiedHeight, head.getHeight())
                 // A node that is catching up needs its processor time more than the certificate.
-                && tree.getRootHeight() > head.getHeight() - CertifiedHead.VOTE_WINDOW_BLOCKS) {
+                && tree.getRootHeight() > head.getHeight() - PrepareVoter.MAX_VOTE_LAG_BLOCKS) {
             count(sender, vote, holdsBlock);
         }
     }

@@ -18,6 +18,8 @@ import org.jspecify.annotations.Nullable;
  * header, so the votes travel while the chunks are relayed (journal/early-prepare.md).
  */
 public final class PrepareVoter {
+    /** A node that is further behind than this does not vote: its votes would be too late to count. */
+    static final int MAX_VOTE_LAG_BLOCKS = BlockTree.MAX_PROPOSAL_DEPTH / 4;
 
     /** An early vote is at most this far above a valid block. It bounds the certified blocks that nobody holds. */
     public static final int MAX_EARLY_DEPTH_BLOCKS = 4;
@@ -110,7 +112,7 @@ public final class PrepareVoter {
 
     private boolean isVotable(PendingBlock block) {
         return block.isInTerm(context.getEpoch(), votes.getTerm())
-                && block.getHeight() > head.getHeight() - CertifiedHead.VOTE_WINDOW_BLOCKS
+                && block.getHeight() > head.getHeight() - MAX_VOTE_LAG_BLOCKS
                 && isOnOneChain(block, preparedTip)
                 && isOnOneChain(block, votes.get().earlyTip())
                 && !convictions.isLeaderConvicted(block.getHeader());
