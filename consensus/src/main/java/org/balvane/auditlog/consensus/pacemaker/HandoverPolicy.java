@@ -28,8 +28,6 @@ public final class HandoverPolicy {
     /** Degraded time counts up and other time counts down, so occasional stalls never add up to this. */
     private static final long DEGRADED_FOR_MILLIS = 2 * LedgerState.WINDOW_MILLIS;
 
-    /** A successor this near gains no more than that, and only appears more central by the noise of a busy host. */
-    private static final long SAME_SITE_ROUND_TRIP_MILLIS = 10;
 
     /** A liar can claim a rollback, so each member's claim ends at most one term a day. */
     private static final long ROLLBACK_SPACING_MILLIS = 24 * 3_600_000;
@@ -154,7 +152,6 @@ public final class HandoverPolicy {
                 && !uplink.isSaturated()
                 && progress.getReachable().subtract(voters).size() <= context.getStragglerLimit()
                 && voters.contains(successor)
-                && estimator.getLeastRoundTripMillis(successor) > SAME_SITE_ROUND_TRIP_MILLIS
                 && !estimator.isSaturated(successor)
                 && !estimator.areProcessorsSaturated();
     }

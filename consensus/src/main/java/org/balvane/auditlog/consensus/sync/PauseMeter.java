@@ -5,7 +5,6 @@ import org.balvane.auditlog.consensus.runtime.Context;
 
 /** Estimates the payload that this node missed while its process was paused (journal/pause-recovery.md). */
 final class PauseMeter {
-    private static final long PERIOD_MILLIS = ProgressTracker.SILENCE_MILLIS;
 
     private long activeMillis = Context.NEVER;
     private long periodStartMillis = Context.NEVER;
@@ -23,8 +22,8 @@ final class PauseMeter {
         long gapMillis = nowMillis - activeMillis;
         activeMillis = nowMillis;
         long missedBytes =
-                gapMillis > 2 * Context.TICK_MILLIS ? (long) (payloadRate * Math.min(gapMillis, PERIOD_MILLIS)) : 0;
-        if (nowMillis - periodStartMillis >= PERIOD_MILLIS) {
+                gapMillis > 2 * Context.TICK_MILLIS ? (long) (payloadRate * Math.min(gapMillis, ProgressTracker.SILENCE_MILLIS)) : 0;
+        if (nowMillis - periodStartMillis >= ProgressTracker.SILENCE_MILLIS) {
             payloadRate = (double) periodBytes / (nowMillis - periodStartMillis);
             periodStartMillis = nowMillis;
             periodBytes = 0;

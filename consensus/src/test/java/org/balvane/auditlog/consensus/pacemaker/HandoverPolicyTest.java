@@ -120,14 +120,6 @@ class HandoverPolicyTest {
     }
 
     @Test
-    void successorAtTheSameSiteIsNoCause() {
-        shard.roundTripMillis = 5;
-        reportPeerAsCentral();
-
-        assertNoHandoverFor(3000);
-    }
-
-    @Test
     void handoverWaitsWhileTheSuccessorsLinkIsSaturated() {
         shard.saturatedPeers = MemberSet.of(peer);
 
