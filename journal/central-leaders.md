@@ -39,9 +39,26 @@ A margin of 3 ms was a wrong guess: an idle simulated shard measured 44 ms for i
 Simulator, 45 members, light load, one seed (`CentralLeaderScenarioTest`): the handover comes 11.3 s after the start, the slowest append through it takes 235 ms,
 and the p50 falls from 109 ms (site 3) to 105 ms.
 
-## The simulator's default
+## Why it is off by default
 
-Scripted scenarios stop at ledger version 2 (`Settings.maxLedgerVersion`); random seeds and the tests of this rule use version 3. Scripts assume that the first leader stays.
-Version 3 without the handover was tried as their default. Its upgrade shifts the random stream, and four tests then failed:
-two cases of `SaturationSweepTest`, `PRETEND_SLOW` in `FalseMeasurementScenarioTest`, and the precondition of `deposedLiarLeavesNoStretchedTimeoutsToItsAccomplices`.
-The two sweep cases depend on their seed either way: they missed in 3 of 10 and 3 of 60 seeds at version 2, and in 3 of 10 and 9 of 60 at version 3.
+At first the preference was on, scripted scenarios stopped at ledger version 2, and seven fault schedules turned it off. So no test of "liars cannot depose a leader" ran the default rules.
+At version 3 with the preference, 101 of 354 tests failed, most for the expected handover. With a genesis chosen to have a central first leader, 15 still did.
+In five of them, false round trips made that honest, central leader hand over; with 45 members a liar led after 11 s. No rule on the reports can prevent that, because they equal those of another geography.
+On a busy host, two wide-area schedules also failed because the handover came 30 s or more after the start.
+
+Waiting in those tests until the leader is settled was committed and taken back: it weakens a released promise. The preference is off instead. That gives up a p50 of 148 ms on 45 machines, against 168 ms from the worst site.
+Scenarios and sweeps now run version 3 with the defaults, and two of three random seeds turn the preference on.
+
+## What else version 3 found
+
+Its genesis also gives the scenarios another leader ring.
+
+| Finding | Fix |
+|---|---|
+| A leader handed over to a member that sent heartbeats and no votes | The successor must be a voter |
+| Two seconds without heartbeats raised a least round trip by 2 ms, and a central leader appeared remote | It rises per sample |
+| A leader whose link got 300 or 400 ms slower missed its early handover in 8 of 20 runs (6 of 20 at 6498a667), because the controller took the delay for saturation | A constant delay that began before the saturation counts unless packets are lost: 0 of 20. The cost: 5 instead of 4 handovers in 64 sweep cases with suddenly narrowed links and deep buffers |
+| With every disk slow, a leader handed over in 1 of 3 runs of `pauses-and-clocks`. The likely cause: peers' hops are capped at 2 s, and its own write age was not | The same cap |
+| A node fetched a payload beyond its memory budget while lower headers were unknown | Unknown blocks count |
+| With a starved node in the quorum, a crashed idle leader was suspected only after 2.5 s | Its silence has a timeout with one hop instead of five |
+| Committed headers delayed the offer of a conflicting one | See `OfferScheduler` |

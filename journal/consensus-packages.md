@@ -21,3 +21,9 @@ Six packages were expected. Three more appeared: `runtime` (the context that all
 
 Deleting it changed the traces, so it was a commit of its own. Version 2 of the vote state always has an early vote and version 1 never has one, so "stop writing
 version 1" needed a version 3 with an optional one. Two tests covered only that compatibility and were deleted with it.
+
+## The model
+
+The voters, tallies, validator, elector, term keeper, committer, vote journal, recovery and freshness check were compared line by line with 3c921f4. No rule for votes, locks, elections, recovery or reads differs.
+What differs is retry intervals, the deleted duplicates of votes for 0.1.0, and the header that is synced with an early vote. The model already allows any timing, any leader and any end of a term,
+so it covers the new pacemaker and handovers without a change. All 20 checks gave their expected results. Evidence and the ledger's rules are outside it.

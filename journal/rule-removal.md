@@ -60,6 +60,45 @@ and the measurement after a stall. Each got a test. A unit test shows that a rul
 | `TimeoutFunction` | The slack doubles after `f + 1` terms | `TimeoutFunctionTest.timeoutFollowsTheMeasurementsAndTheFailedRun` |
 | `TimeoutFunction` | Timeouts include hops | `TimeoutFunctionTest.timeoutFollowsTheMeasurementsAndTheFailedRun` |
 | `TimeoutFunction` | Timeouts include the transfer time | `TimeoutFunctionTest.timeoutFollowsTheMeasurementsAndTheFailedRun` |
+| `Pacemaker` | A deposed term counts as failed | `PacemakerTest.failedTermsShortenTheTimeoutUntilMoreThanFHaveFailed` |
+| `Pacemaker` | A timely handover does not | `PacemakerTest.handoverCountsAsAFailureOnlyAfterAStall` |
+| `Pacemaker` | A handover after a stall does | `PacemakerTest.handoverCountsAsAFailureOnlyAfterAStall` |
+| `Pacemaker` | A lasting term ends the run | `PacemakerTest.onlyATermThatLastsRestoresTheTimeout` |
+| `Pacemaker` | A convicted candidate | `PacemakerTest.convictedLeaderIsSuspectedAtOnce` |
+| `Pacemaker` | An invalid block | `PacemakerTest.leaderOfAnInvalidBlockIsSuspectedAtOnce` |
+| `Pacemaker` | A silent candidate | `PacemakerTest.silentCandidateIsSuspectedBeforeTheElectionTimeout` |
+| `Pacemaker` | A candidate that suspects | `PacemakerTest.candidateThatSuspectsItsOwnTermIsSuspectedAtOnce` |
+| `Pacemaker` | A restarted leader | `PacemakerTest.restartedLeaderIsSuspectedAtItsNextHeartbeat` |
+| `Pacemaker` | A closed connection | `PacemakerTest.closedConnectionOfTheLeaderNeedsNoTimeout` |
+| `Pacemaker` | A busy leader gets less silence | `PacemakerTest.silentLeaderOfABusyShardGetsOnlyTheTimeOfAPause` |
+| `Pacemaker` | An idle leader gets more | `PacemakerTest.ownIsolationIsNoCause` |
+| `Pacemaker` | A majority and an unreachable leader | `PacemakerTest.starvedNodeJoinsAMajorityAgainstAnUnreachableLeader` |
+| `Pacemaker` | A backlog lengthens the timeout | `PacemakerTest.narrowLinksLengthenTheTimeoutUnlessTheLeaderIsSilent` |
+| `Pacemaker` | An omitted item | `PacemakerTest.leaderThatOmitsARecordIsSuspectedAlthoughItsBlocksCommit` |
+| `Pacemaker` | Isolation restarts the timeout | `PacemakerTest.ownIsolationIsNoCause` |
+| `Pacemaker` | Suspicions are repeated | `PacemakerTest.lostSuspicionIsRepeatedAfterTwoRetransmissionTimes` |
+| `HandoverPolicy` | A failing disk | `HandoverPolicyTest.diskThatStallsForLongerThanAPauseEndsTheTerm` |
+| `HandoverPolicy` | A constant delay | `HandoverPolicyTest.slowLinkEndsTheTerm` |
+| `HandoverPolicy` | A lasting degradation | `HandoverPolicyTest.leaderWhoseBlocksCommitHandsOverIfMostPeersCannotReachIt` |
+| `HandoverPolicy` | Backoff | `HandoverPolicyTest.recentHandoverExcusesASlowLinkButNoStalledDisk` |
+| `HandoverPolicy` | A partly cut off leader | `HandoverPolicyTest.leaderWhoseBlocksCommitHandsOverIfMostPeersCannotReachIt` |
+| `HandoverPolicy` | Own delay is capped like the peers' | `HandoverPolicyTest.diskStallOfEveryNodeIsNoCauseHoweverLongItLasts` |
+| `HandoverPolicy` | No central handover on saturated links | `HandoverPolicyTest.handoverWaitsWhileOtherLinksAreSaturated` |
+| `HandoverPolicy` | Nor while votes lag | `HandoverPolicyTest.handoverWaitsWhileTheSuccessorOrAnotherPeerClaimsHeightsWithoutVoting` |
+| `HandoverPolicy` | Nor to a saturated successor | `HandoverPolicyTest.handoverWaitsWhileTheSuccessorsLinkIsSaturated` |
+| `HandoverPolicy` | Nor on saturated processors | `HandoverPolicyTest.handoverWaitsWhileProcessorsAreSaturated` |
+| `HandoverPolicy` | One rollback claim a day | `HandoverPolicyTest.rollbackClaimRenewsATermOf15WindowsOnce` |
+| `Timeouts` | Links in the transfer time | `TimeoutsTest.narrowLinksGetMoreThanTheTimeToSendThePayloadTwice` |
+| `Timeouts` | Disks in the transfer time | `TimeoutsTest.slowDisksGetOneSyncForEachLargestBundle` |
+| `Timeouts` | The idle interval doubles | `TimeoutsTest.idleIntervalAndTurnaroundGrowAfterFiveSecondsWithoutEntries` |
+| `BlockSchedule` | Stragglers lengthen the interval | `BlockScheduleTest.blocksAreRarerOnlyWhileSeveralPeersLagOnTheLivePath` |
+| `BlockSchedule` | So do busy processors | `BlockScheduleTest.onlyFullBlocksWithAFullQueueIgnoreThatWait` |
+| `BlockSchedule` | Unless blocks are full | `BlockScheduleTest.onlyFullBlocksWithAFullQueueIgnoreThatWait` |
+| `BlockSchedule` | So does a queue | `BlockScheduleTest.queueingBlocksLengthenTheInterval` |
+| `BlockSchedule` | Blocks are spread over the window | `BlockScheduleTest.slowBlocksAreSpreadOverTheWindow` |
+| `BlockSchedule` | Stragglers get link time | `BlockScheduleTest.nextBlockWaitsUntilNarrowLinksHaveCarriedThePreviousOne` |
+| `BlockSchedule` | The window paces blocks | `BlockScheduleTest.halfOfTheWindowDelaysTheNextBlockByHalfOfABlocksTime` |
+| `BlockSchedule` | An overdue block closes the window | `BlockScheduleTest.overdueBlockClosesTheWindowOfItsOwnTerm` |
 
 ## Deleted rules
 
@@ -72,5 +111,5 @@ and the measurement after a stall. Each got a test. A unit test shows that a rul
 
 ## Not covered
 
-`Uplink`, `BlockSchedule`, `Pacemaker`, `Timeouts` and `HandoverPolicy` have no unit tests. Simulator scenarios exercise them, and their rules were not removed one by one.
-Neither were those of `mempool`, `dissemination` and `sync`. The aim of fewer than 88 numeric constants in `consensus` is missed: it has 102, of which 78 are literals and the rest are derived from others, sentinels or a format version.
+`Uplink` has no unit test. Three removals failed none: a narrow link as a cause in `HandoverPolicy`, and the link time for repairs and the limit on heap in `BlockSchedule`.
+The rules of `mempool`, `dissemination` and `sync` were not removed one by one. [tuned-constants.md](tuned-constants.md) counts the constants.
