@@ -28,7 +28,6 @@ public final class HandoverPolicy {
     /** Degraded time counts up and other time counts down, so occasional stalls never add up to this. */
     private static final long DEGRADED_FOR_MILLIS = 2 * LedgerState.WINDOW_MILLIS;
 
-
     /** A liar can claim a rollback, so each member's claim ends at most one term a day. */
     private static final long ROLLBACK_SPACING_MILLIS = 24 * 3_600_000;
 

@@ -21,8 +21,9 @@ final class PauseMeter {
     long takeMissedBytes(long nowMillis) {
         long gapMillis = nowMillis - activeMillis;
         activeMillis = nowMillis;
-        long missedBytes =
-                gapMillis > 2 * Context.TICK_MILLIS ? (long) (payloadRate * Math.min(gapMillis, ProgressTracker.SILENCE_MILLIS)) : 0;
+        long missedBytes = gapMillis > 2 * Context.TICK_MILLIS
+                ? (long) (payloadRate * Math.min(gapMillis, ProgressTracker.SILENCE_MILLIS))
+                : 0;
         if (nowMillis - periodStartMillis >= ProgressTracker.SILENCE_MILLIS) {
             payloadRate = (double) periodBytes / (nowMillis - periodStartMillis);
             periodStartMillis = nowMillis;
