@@ -77,6 +77,10 @@ record CasePlan(
         };
     }
 
+    private static int getWideLinkMegabits(Variant variant, RunOptions options) {
+        return variant.hasTemporaryLimit() ? options.wideLinkMegabits : SweepCase.FAST_LINK_MEGABITS;
+    }
+
     private static double getProcessorSpeed(Variant variant, RunOptions options) {
         return variant == Variant.PROCESSOR ? options.processorSpeed : 1;
     }
@@ -86,7 +90,7 @@ record CasePlan(
         boolean startsNarrow = variant == Variant.NARROW || variant == Variant.SHARED || variant == Variant.TCP;
         Settings settings = new Settings(parameters.seed(), parameters.memberCount());
         settings.resources = new ResourceProfile(
-                startsNarrow ? parameters.linkMegabits() : SweepCase.FAST_LINK_MEGABITS,
+                startsNarrow ? parameters.linkMegabits() : getWideLinkMegabits(variant, options),
                 parameters.queueMillis(),
                 parameters.roundTripMillis(),
                 parameters.lossPercent() / 100,

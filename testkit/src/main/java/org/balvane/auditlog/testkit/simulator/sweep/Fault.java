@@ -19,6 +19,10 @@ enum Fault {
     /** f followers crash. */
     FOLLOWERS_CRASH,
     LEADER_CRASHES,
+    /** The leader crashes, and for a second the busiest member's packets are delayed, which resembles a full link. */
+    BUSIEST_DELAYED,
+    /** Likewise, with the packets of the next leader. */
+    SUCCESSOR_DELAYED,
     /** f followers tell the lies of the run. */
     FOLLOWERS_LIE,
     LEADER_LIES,
@@ -27,6 +31,7 @@ enum Fault {
 
     private static final int PAUSED_COUNT = 3;
     private static final int PAUSE_MILLIS = 300;
+    private static final int DELAY_MILLIS = 60;
 
     /** Returns the faulty members. Their entries do not count toward the latencies. */
     MemberSet selectMembers(Settings settings) {
@@ -34,7 +39,7 @@ enum Fault {
         MemberSet leader = shard.getNextCandidates(1);
         return switch (this) {
             case NONE -> MemberSet.EMPTY;
-            case LEADER_CRASHES, LEADER_LIES -> leader;
+            case LEADER_CRASHES, BUSIEST_DELAYED, SUCCESSOR_DELAYED, LEADER_LIES -> leader;
             case LEADERS_LIE -> shard.getNextCandidates(settings.getFaultLimit());
             case PAUSES, FOLLOWERS_CRASH, FOLLOWERS_LIE ->
                 RandomChoices.chooseMembers(
@@ -45,10 +50,17 @@ enum Fault {
     }
 
     boolean isCrash() {
-        return this == FOLLOWERS_CRASH || this == LEADER_CRASHES;
+        return this == FOLLOWERS_CRASH || this == LEADER_CRASHES || isDelay();
     }
 
     void start(SimulatedShard shard, MemberSet members, Set<Lie> lies) {
+        if (isDelay()) {
+            int member = this == BUSIEST_DELAYED
+                    ? 0
+                    : shard.getNextCandidates(1).toArray()[0];
+            shard.getNetwork().setExtraDelayMillis(member, DELAY_MILLIS);
+            shard.getSimulation().getLoop().schedule(1000, () -> shard.getNetwork().setExtraDelayMillis(member, 0));
+        }
         if (isCrash()) {
             members.forEach(shard::crash);
         } else if (this == PAUSES) {
@@ -56,6 +68,10 @@ enum Fault {
         } else if (this != NONE) {
             shard.setLies(lies);
         }
+    }
+
+    private boolean isDelay() {
+        return this == BUSIEST_DELAYED || this == SUCCESSOR_DELAYED;
     }
 
     private static void pauseRepeatedly(SimulatedShard shard, MemberSet members) {

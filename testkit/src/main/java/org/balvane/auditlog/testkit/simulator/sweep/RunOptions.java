@@ -14,6 +14,11 @@ final class RunOptions {
     @Option(names = "--rate", description = "Offer this many entries a second instead of --load; 0 uses --load.")
     int entriesPerSecond;
 
+    @Option(
+            names = "--wide-link",
+            description = "Variants narrowed, followers and leader: the links' Mbit/s before and after the saturation.")
+    int wideLinkMegabits = SweepCase.FAST_LINK_MEGABITS;
+
     @Option(names = "--speed", description = "Variant processor: the speed relative to the reference machine.")
     double processorSpeed = 0.25;
 
@@ -46,6 +51,7 @@ final class RunOptions {
     void checkRanges() {
         FormatException.checkRange("--seconds", measuredSeconds, 1, 86_400);
         FormatException.checkRange("--rate", entriesPerSecond, 0, 1_000_000);
+        FormatException.checkRange("--wide-link", wideLinkMegabits, 1, SweepCase.FAST_LINK_MEGABITS);
         SweepCase.checkRange("--speed", processorSpeed, 0.01, 100);
         FormatException.checkRange("--disk", diskMegabytes, 1, 100_000);
         FormatException.checkRange("--shards", sharedShardCount, 1, 12);

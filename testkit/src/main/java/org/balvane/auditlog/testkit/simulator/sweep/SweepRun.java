@@ -112,7 +112,7 @@ final class SweepRun {
         load.setEntriesPerSecond(plan.baseRate(), senders);
         flows.forEach(CompetingFlow::stop);
         if (plan.parameters().variant().hasTemporaryLimit()) {
-            simulation.getResources().setLinkMegabits(allMembers, SweepCase.FAST_LINK_MEGABITS);
+            simulation.getResources().setLinkMegabits(allMembers, plan.options().wideLinkMegabits);
         }
     }
 
