@@ -70,6 +70,11 @@ public final class BlockWindow {
         window.recordDelivery(now, byteCount, getPeriodMillis());
     }
 
+    /** Returns the shard's highest recent throughput, in payload bytes per millisecond. */
+    public double getThroughput() {
+        return window.getRate();
+    }
+
     /** Returns what the shard moves in one period, and one bundle of the largest size. */
     public long getBytes() {
         return window.getBytes(DeliveryWindow.MIN_BYTES, getPeriodMillis());

@@ -48,6 +48,14 @@ public final class CongestionController {
     /** The capacity in the first of consecutive congested rounds. */
     private double initialCapacity;
 
+    /** The send rate of the last congested round. Deliveries above it show that the limit has moved. */
+    private double congestedRate;
+
+    /** Whether loss or a second congestion has shown that the first one was no pause or burst. */
+    private boolean isCapacityConfirmed;
+
+    private long previousQueueMillis;
+
     /** Decaying sums over the rounds without a known bottleneck, in which loss is random. */
     private double randomPacketCount;
 
@@ -91,6 +99,8 @@ public final class CongestionController {
         sendRate = (double) sentBytes / roundMillis;
         peakRate = roundPeakRate;
         usedRate = Math.max(sendRate, sendRate + (usedRate - sendRate) / GAIN);
+        long queueGrowthMillis = sample.queueMillis() - previousQueueMillis;
+        previousQueueMillis = sample.queueMillis();
         updateThresholds(sample, isCapacityKnown() || arePeersSaturated);
 
         double packetRate = (double) Message.PACKET_BYTES / (double) (sample.roundTripMillis() + Context.TICK_MILLIS);
@@ -98,7 +108,8 @@ public final class CongestionController {
                 queueSignal.update((double) sample.queueMillis()), lossSignal.update(getSignificantLossRate(sample)));
         if (verdicts.contains(CongestionSignal.Verdict.CONGESTED)
                 && sampledSendRate > MIN_WINDOW_PACKET_COUNT * packetRate) {
-            decreaseRate(roundMillis, sample, sampledPeakRate, packetRate);
+            lowerCapacity(roundMillis, sample, sampledPeakRate, queueGrowthMillis);
+            decreaseRate(roundMillis, sample, packetRate);
             return true;
         }
         // The least rate rises again when the round trip shortens.
@@ -130,11 +141,14 @@ public final class CongestionController {
             randomLossCount += sample.lossRate() * (double) sample.packetCount() - randomLossCount / MEMORY_ROUND_COUNT;
         }
         queueSignal.setMinThreshold(hasBottleneck ? QUEUE_THRESHOLD_MILLIS * 2 / 5 : QUEUE_THRESHOLD_MILLIS);
-        // Samples cover the best paths, and so understate the random loss while they have few packets.
-        lossSignal.setMinThreshold(
-                hasBottleneck && randomPacketCount > 0
-                        ? Math.min(LOSS_THRESHOLD, 2 * randomLossCount / randomPacketCount + LOSS_THRESHOLD / 5)
-                        : LOSS_THRESHOLD);
+        lossSignal.setMinThreshold(hasBottleneck ? computeBottleneckLossThreshold() : LOSS_THRESHOLD);
+    }
+
+    /** Samples cover the best paths, and so understate the random loss while they have few packets. */
+    private double computeBottleneckLossThreshold() {
+        return randomPacketCount > 0
+                ? Math.min(LOSS_THRESHOLD, 2 * randomLossCount / randomPacketCount + LOSS_THRESHOLD / 5)
+                : LOSS_THRESHOLD;
     }
 
     /** Three standard deviations keep a few random losses among few packets from counting. */
@@ -153,35 +167,54 @@ public final class CongestionController {
         if (isCapacityKnown() && 3 * sample.queueMillis() > queueSignal.getThreshold()) {
             step = computeSmallStep(packetRate);
         }
-        // A rate that no burst has used is untested, and would overflow the buffer when the load returns. Bytes that
-        // wait
-        // in a TCP socket delay no heartbeat, so only the delivered share of a burst counts.
-        double maxRate = isCapacityKnown() ? Math.max(capacity, testedRate) * (1 + HEADROOM) : UNLIMITED_RATE;
+        boolean hasCapacityGrown = capacity > congestedRate * (1 + HEADROOM);
+        // A rate that no burst has used is untested, and would overflow the buffer when the load returns.
+        // Bytes that wait in a TCP socket delay no heartbeat, so only the delivered share of a burst counts.
+        double maxRate = isCapacityKnown()
+                ? Math.max(capacity, testedRate) * (hasCapacityGrown ? GAIN : 1 + HEADROOM)
+                : UNLIMITED_RATE;
         if (rate < maxRate) {
             rate = Math.min(rate + step, Math.min(maxRate, UNLIMITED_RATE));
-            step = Math.min(step * GAIN, rate * (GAIN - 1));
+            step = Math.min(step * (hasCapacityGrown ? 2 : GAIN), rate * (GAIN - 1));
         }
     }
 
-    private void decreaseRate(long roundMillis, PathSample sample, double sampledPeakRate, double packetRate) {
+    /** The delivery rate understates the capacity if this node was idle in part of the sample, so it has a lower bound. */
+    private void lowerCapacity(long roundMillis, PathSample sample, double sampledPeakRate, long queueGrowthMillis) {
         double maxCapacity = isCongested ? capacity : rate;
-        // The delivery rate understates the capacity if this node was idle in part of the sample. The rate at which the
-        // busiest tick's bytes left the queue does not.
-        double burstRate = sampledPeakRate
-                * (1 - sample.lossRate())
-                * Context.TICK_MILLIS
-                / (double) (Context.TICK_MILLIS + sample.queueMillis());
-        double minCapacity = isCapacityKnown() ? Math.min(capacity, maxCapacity) / GAIN : Math.min(capacity, burstRate);
+        double minCapacity;
+        if (isCapacityKnown()) {
+            // What was lost or added to the queue did not fit.
+            double carriedShare = (1 - getSignificantLossRate(sample))
+                    * (double) roundMillis
+                    / ((double) roundMillis + Math.max(0, (double) queueGrowthMillis - QUEUE_THRESHOLD_MILLIS));
+            minCapacity = Math.min(capacity, maxCapacity) * carriedShare / GAIN;
+        } else {
+            // The rate at which the busiest tick's bytes left the queue.
+            double burstRate = sampledPeakRate
+                    * (1 - sample.lossRate())
+                    * Context.TICK_MILLIS
+                    / (double) (Context.TICK_MILLIS + sample.queueMillis());
+            // A pause explains a delay, but loss shows that the earlier deliveries no longer fit.
+            boolean isLossy = getSignificantLossRate(sample) > computeBottleneckLossThreshold();
+            minCapacity = Math.min(isLossy ? capacity * (1 - sample.lossRate()) / GAIN : capacity, burstRate);
+        }
         capacity = Math.min(maxCapacity, Math.max(sample.deliveryRate(), minCapacity));
-        if (!isCongested) {
+        congestedRate = Math.max(capacity, Math.min(rate, sampledPeakRate));
+    }
+
+    private void decreaseRate(long roundMillis, PathSample sample, double packetRate) {
+        if (isCongested) {
+            isCapacityConfirmed |= getSignificantLossRate(sample) > lossSignal.getThreshold();
+        } else {
             isCongested = true;
             initialCapacity = capacity;
+            isCapacityConfirmed = isCapacityKnown();
         }
         rate = Math.max(
                 MIN_WINDOW_PACKET_COUNT * packetRate,
                 capacity * (1 - Math.clamp(sample.queueMillis() / (2.0 * roundMillis), HEADROOM, 0.5)));
-        // A single congestion may be a pause or a burst, so its capacity is crossed in large steps.
-        step = isCapacityKnown() ? computeSmallStep(packetRate) : rate * HEADROOM;
+        step = isCapacityConfirmed ? computeSmallStep(packetRate) : rate * HEADROOM;
         clearRoundCount = 0;
     }
 }

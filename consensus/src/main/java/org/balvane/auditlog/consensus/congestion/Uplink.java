@@ -185,9 +185,9 @@ public final class Uplink {
         return isSaturated() || estimator.isSaturated(member) || isPathCongested(member);
     }
 
-    /** Returns the lesser of {@link #getQuorumRate} and the rate that {@code member} claims for its own link. */
+    /** Returns the lesser of the peers' rate and the rate that {@code member} claims. Pacing enforces this node's own. */
     public long getRateTo(int member) {
-        return Math.min(getQuorumRate(), estimator.getPacingRate(member));
+        return Math.min(estimator.getPeerRate(), estimator.getPacingRate(member));
     }
 
     /** Returns the bytes that may leave at once. The buffers of a path are usually in proportion to its delay. */

@@ -354,10 +354,12 @@ public final class Forwarder {
 
     /** It exceeds this node's throughput, so a leader that pretends to be saturated cannot hold that down. */
     private double getPacingRate(Window window) {
-        return window.limit.getRate() * 5 / 4
-                + Math.max(
-                        (double) Message.PACKET_BYTES / Context.TICK_MILLIS,
-                        (double) uplink.getRateTo(votes.getLeader()) / 4 / weightByMember.length);
+        double ownRate = window.limit.getRate();
+        double linkRate = (double) uplink.getRateTo(votes.getLeader());
+        // The home nodes divide half of the leader's link by their shares of the log, and a quarter equally.
+        double logShare = ownRate / Math.max(1, Math.max(ownRate, blockWindow.getThroughput()));
+        return Math.max(ownRate * 5 / 4, logShare * linkRate / 2)
+                + Math.max((double) Message.PACKET_BYTES / Context.TICK_MILLIS, linkRate / 4 / weightByMember.length);
     }
 
     /** All home nodes together may begin with what the quorum can move in one period of the block window, up to one full block. */

@@ -5,6 +5,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
+import java.util.stream.IntStream;
 import org.balvane.auditlog.consensus.PacketCounts;
 import org.balvane.auditlog.consensus.message.Heartbeat;
 import org.balvane.auditlog.consensus.message.Message;
@@ -244,7 +245,11 @@ public final class NetworkEstimator {
         if (best.isEmpty() || reportCount * (isLate ? 2L : 1L) < best.size()) {
             return null;
         }
-        long packetCount = best.stream().mapToLong(PeerPath::getPacketCount).sum();
+        // A full buffer drops most on the paths that are served last, so those count like the quorum's worst path.
+        List<PeerPath> counted = IntStream.range(0, peers.size())
+                .mapToObj(rank -> best.get(Math.min(rank, best.size() - 1)))
+                .toList();
+        long packetCount = counted.stream().mapToLong(PeerPath::getPacketCount).sum();
         long queueMillis = Math.max(
                 selectValue((peers.size() + 1) / 2, PeerPath::getQueueMillis),
                 Math.min(selectQuorumValue(PeerPath::getQueueMillis), blockDelayMillis));
@@ -253,7 +258,7 @@ public final class NetworkEstimator {
                         queueMillis - Math.round(LOOP_DELAYS_PER_MESSAGE * getLoopDelayMillis()),
                         0,
                         ProgressTracker.MAX_LAG_MILLIS),
-                best.stream()
+                counted.stream()
                                 .mapToDouble(path -> path.getLossRate() * (double) path.getPacketCount())
                                 .sum()
                         / (double) Math.max(1, packetCount),

@@ -88,6 +88,22 @@ class CongestionControllerTest {
     }
 
     @Test
+    void delayOverSeveralRoundsIsOneCongestion() {
+        congest();
+        congest();
+        finishClearRounds(2, 0);
+        assertThat(controller.getRate()).isEqualTo(9900);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0.7, 0", "0, 600"})
+    void knownCapacityFallsToAThirdInOneRoundOfLossOrQueueGrowth(double lossRate, long queueMillis) {
+        congest();
+        finishRound(CAPACITY, new PathSample(queueMillis, lossRate, 1000, 3000, 50));
+        assertThat(controller.getRate()).isLessThanOrEqualTo(2700);
+    }
+
+    @Test
     void growingQueueShortensTheStep() {
         congest();
         finishClearRounds(2, 5);
