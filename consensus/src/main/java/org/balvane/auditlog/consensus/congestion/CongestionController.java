@@ -164,10 +164,10 @@ public final class CongestionController {
 
     private void increaseRate(PathSample sample, double testedRate, double packetRate) {
         capacity = Math.max(capacity, (capacity + Math.min(sample.deliveryRate(), rate)) / 2);
-        if (isCapacityKnown() && 3 * sample.queueMillis() > queueSignal.getThreshold()) {
+        boolean hasCapacityGrown = capacity > congestedRate * (1 + HEADROOM);
+        if (isCapacityKnown() && !hasCapacityGrown && 3 * sample.queueMillis() > queueSignal.getThreshold()) {
             step = computeSmallStep(packetRate);
         }
-        boolean hasCapacityGrown = capacity > congestedRate * (1 + HEADROOM);
         // A rate that no burst has used is untested, and would overflow the buffer when the load returns.
         // Bytes that wait in a TCP socket delay no heartbeat, so only the delivered share of a burst counts.
         double maxRate = isCapacityKnown()
