@@ -16,13 +16,13 @@ public final class CongestionController {
     public static final long UNLIMITED_RATE = Integer.MAX_VALUE;
 
     /** More than the jitter of a path and a host that have capacity to spare. A known bottleneck gets two fifths of it. */
-    private static final double QUEUE_THRESHOLD_MILLIS = 25;
+    public static final int QUEUE_THRESHOLD_MILLIS = 25;
 
     /** The highest rate of random loss for which the shard is designed. */
     public static final double LOSS_THRESHOLD = 0.05;
 
     /** The share by which the rate stays below the capacity after congestion, and by which a probe may exceed it. */
-    private static final double HEADROOM = 0.1;
+    static final double HEADROOM = 0.1;
 
     /** The factor by which a step exceeds the previous one, and by which one round may lower the known capacity. */
     private static final double GAIN = 1.25;
@@ -63,7 +63,7 @@ public final class CongestionController {
     private double step;
     private boolean isCongested;
 
-    /** The rounds since the last congestion. Those in which its peers limit this node count for less. */
+    /** The rounds since the last congestion. If that was confirmed, those in which its peers limit this node count for less. */
     private double clearRoundCount = MEMORY_ROUND_COUNT;
 
     /** Returns the pacing rate in bytes per millisecond. */
@@ -91,9 +91,9 @@ public final class CongestionController {
      */
     public boolean finishRound(
             long roundMillis, long sentBytes, double roundPeakRate, PathSample sample, boolean arePeersSaturated) {
-        // A sample reports on this round and the previous one.
+        // A sample reports on this round and, except after a decrease, on the previous one.
         double sampledSendRate = Math.max(sendRate, (double) sentBytes / roundMillis);
-        double sampledPeakRate = Math.max(peakRate, roundPeakRate);
+        double sampledPeakRate = Math.max(isCongested ? 0 : peakRate, roundPeakRate);
         double deliveredShare =
                 Math.min(1, sample.deliveryRate() / Math.max(1, Math.min(sendRate, (double) sentBytes / roundMillis)));
         sendRate = (double) sentBytes / roundMillis;
@@ -108,13 +108,18 @@ public final class CongestionController {
                 queueSignal.update((double) sample.queueMillis()), lossSignal.update(getSignificantLossRate(sample)));
         if (verdicts.contains(CongestionSignal.Verdict.CONGESTED)
                 && sampledSendRate > MIN_WINDOW_PACKET_COUNT * packetRate) {
-            lowerCapacity(roundMillis, sample, sampledPeakRate, queueGrowthMillis);
+            lowerCapacity(
+                    sample,
+                    sampledPeakRate,
+                    isCapacityKnown()
+                            ? computeMinCapacity(sample, sampledPeakRate, roundMillis, queueGrowthMillis)
+                            : computeMinFirstCapacity(sample, sampledPeakRate));
             decreaseRate(roundMillis, sample, packetRate);
             return true;
         }
         // The least rate rises again when the round trip shortens.
         rate = Math.max(rate, MIN_WINDOW_PACKET_COUNT * packetRate);
-        clearRoundCount += arePeersSaturated ? 0.25 : 1;
+        clearRoundCount += arePeersSaturated && isCapacityConfirmed ? 0.25 : 1;
         if (isCongested) {
             isCongested = false;
             if (verdicts.contains(CongestionSignal.Verdict.EXTERNAL)) {
@@ -140,7 +145,7 @@ public final class CongestionController {
             randomPacketCount += (double) sample.packetCount() - randomPacketCount / MEMORY_ROUND_COUNT;
             randomLossCount += sample.lossRate() * (double) sample.packetCount() - randomLossCount / MEMORY_ROUND_COUNT;
         }
-        queueSignal.setMinThreshold(hasBottleneck ? QUEUE_THRESHOLD_MILLIS * 2 / 5 : QUEUE_THRESHOLD_MILLIS);
+        queueSignal.setMinThreshold(hasBottleneck ? QUEUE_THRESHOLD_MILLIS * 2.0 / 5 : QUEUE_THRESHOLD_MILLIS);
         lossSignal.setMinThreshold(hasBottleneck ? computeBottleneckLossThreshold() : LOSS_THRESHOLD);
     }
 
@@ -180,27 +185,37 @@ public final class CongestionController {
     }
 
     /** The delivery rate understates the capacity if this node was idle in part of the sample, so it has a lower bound. */
-    private void lowerCapacity(long roundMillis, PathSample sample, double sampledPeakRate, long queueGrowthMillis) {
-        double maxCapacity = isCongested ? capacity : rate;
-        double minCapacity;
-        if (isCapacityKnown()) {
-            // What was lost or added to the queue did not fit.
-            double carriedShare = (1 - getSignificantLossRate(sample))
-                    * (double) roundMillis
-                    / ((double) roundMillis + Math.max(0, (double) queueGrowthMillis - QUEUE_THRESHOLD_MILLIS));
-            minCapacity = Math.min(capacity, maxCapacity) * carriedShare / GAIN;
-        } else {
-            // The rate at which the busiest tick's bytes left the queue.
-            double burstRate = sampledPeakRate
-                    * (1 - sample.lossRate())
-                    * Context.TICK_MILLIS
-                    / (double) (Context.TICK_MILLIS + sample.queueMillis());
-            // A pause explains a delay, but loss shows that the earlier deliveries no longer fit.
-            boolean isLossy = getSignificantLossRate(sample) > computeBottleneckLossThreshold();
-            minCapacity = Math.min(isLossy ? capacity * (1 - sample.lossRate()) / GAIN : capacity, burstRate);
-        }
-        capacity = Math.min(maxCapacity, Math.max(sample.deliveryRate(), minCapacity));
+    private void lowerCapacity(PathSample sample, double sampledPeakRate, double minCapacity) {
+        capacity = Math.min(isCongested ? capacity : rate, Math.max(sample.deliveryRate(), minCapacity));
         congestedRate = Math.max(capacity, Math.min(rate, sampledPeakRate));
+    }
+
+    /** Returns the rate at which the busiest tick's bytes left the queue, up to the earlier deliveries. */
+    private double computeMinFirstCapacity(PathSample sample, double sampledPeakRate) {
+        double burstRate = sampledPeakRate
+                * (1 - sample.lossRate())
+                * Context.TICK_MILLIS
+                / (double) (Context.TICK_MILLIS + sample.queueMillis());
+        // A pause explains a delay, but loss shows that the earlier deliveries no longer fit.
+        boolean isLossy = getSignificantLossRate(sample) > computeBottleneckLossThreshold();
+        return Math.min(isLossy ? capacity * (1 - sample.lossRate()) / GAIN : capacity, burstRate);
+    }
+
+    /** Returns a little less than the known capacity, without the share of the round's bytes that were lost or queued. */
+    private double computeMinCapacity(
+            PathSample sample, double sampledPeakRate, long roundMillis, long queueGrowthMillis) {
+        double lossRate = getSignificantLossRate(sample);
+        double busyMillis = Math.max(Context.TICK_MILLIS, (double) roundMillis * sendRate / Math.max(1, peakRate));
+        double carriedShare = (1 - lossRate)
+                * busyMillis
+                / (busyMillis + (double) Math.max(0, queueGrowthMillis - QUEUE_THRESHOLD_MILLIS));
+        // A full window keeps the send rate far below the capacity of a link that has just narrowed.
+        boolean isOverloaded = lossRate > LOSS_THRESHOLD
+                || queueGrowthMillis > (isCongested ? queueSignal.getThreshold() : QUEUE_THRESHOLD_MILLIS);
+        double offeredRate = Math.min(isCongested ? capacity : rate, isOverloaded ? sampledPeakRate : capacity);
+        return Math.min(capacity, offeredRate)
+                * carriedShare
+                / (isCongested || lossRate > lossSignal.getThreshold() ? GAIN : 1 + HEADROOM);
     }
 
     private void decreaseRate(long roundMillis, PathSample sample, double packetRate) {

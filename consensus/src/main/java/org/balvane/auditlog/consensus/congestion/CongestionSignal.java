@@ -15,9 +15,6 @@ final class CongestionSignal {
 
     private static final int MAX_UNRESPONSIVE_ROUND_COUNT = 4;
 
-    /** A value counts as reduced when it is below this share of the previous one. The threshold falls as fast. */
-    private static final double DECAY = 0.9;
-
     private double minThreshold;
     private double threshold;
     private double previousValue;
@@ -34,7 +31,7 @@ final class CongestionSignal {
 
     Verdict update(double value) {
         // A deep queue drains by a small share of itself in each round.
-        boolean isReduced = value < Math.max(DECAY * previousValue, previousValue - minThreshold);
+        boolean isReduced = value < Math.max(applyLeastDecrease(previousValue), previousValue - minThreshold);
         unresponsiveRoundCount = value <= threshold ? 0 : unresponsiveRoundCount + (isReduced ? 0 : 1);
         previousValue = value;
         if (unresponsiveRoundCount == MAX_UNRESPONSIVE_ROUND_COUNT) {
@@ -45,13 +42,18 @@ final class CongestionSignal {
         if (value > threshold) {
             return Verdict.CONGESTED;
         }
-        double targetThreshold = Math.max(DECAY * value + minThreshold, value + minThreshold / 2);
-        threshold = Math.min(threshold, Math.max(DECAY * threshold, targetThreshold));
+        double targetThreshold = Math.max(applyLeastDecrease(value) + minThreshold, value + minThreshold / 2);
+        threshold = Math.min(threshold, Math.max(applyLeastDecrease(threshold), targetThreshold));
         return Verdict.CLEAR;
     }
 
     void setMinThreshold(double newMinThreshold) {
         threshold += newMinThreshold - minThreshold;
         minThreshold = newMinThreshold;
+    }
+
+    /** A value counts as reduced when it falls like the rate in its least decrease. The threshold falls as fast. */
+    private static double applyLeastDecrease(double value) {
+        return value * (1 - CongestionController.HEADROOM);
     }
 }

@@ -187,10 +187,22 @@ public final class ChunkRepairer {
                     .intersect(usable)
                     .subtract(state.askedHolders);
             int holder = holders.isEmpty() ? leader : selectHolder(holders, findRelayingHolders(block));
+            if (holder == leader
+                    && !isWidelyHeld
+                    && state.failedRoundCount < MAX_FAILED_ROUND_COUNT
+                    && isLeaderRepairSlow(block, chunks)) {
+                return;
+            }
             state.askedHolders = state.askedHolders.with(holder);
             context.send(
                     holder, new ChunkRequest(block.getHeight(), block.getKey().hash(), chunks.selectMissingIndexes()));
         }
+    }
+
+    /** Returns whether the leader would need longer than a relay's round trip to send every follower as many chunks. */
+    private boolean isLeaderRepairSlow(PendingBlock block, ChunkSet chunks) {
+        return timeouts.getTransferMillis((long) block.getPayloadLength() * chunks.getMissingCount())
+                > 2 * estimator.getHopMillis();
     }
 
     /** Returns whether {@code dueMillis} has come, and otherwise wakes this node then if no tick will. */

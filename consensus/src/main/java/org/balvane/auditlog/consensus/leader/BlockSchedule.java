@@ -67,9 +67,11 @@ public final class BlockSchedule {
         boolean areBlocksFull =
                 queuedBytes >= getMaxBlockBytes() && tip.payload().length() >= getMaxBlockBytes() * 3 / 4;
         long batchingMillis = areBlocksFull ? 0 : window.getBatchingMillis();
+        // A narrow link limits the block size, so a longer interval after a repair would leave that link idle.
+        long queueMillis = queuedBytes >= dissemination.getMaxPayloadBytes() ? 0 : window.getQueueMillis();
         long efficientMillis = Math.max(
                 hasStragglers ? MIN_WINDOW_BLOCK_COUNT * minMillis : 0,
-                Math.max(batchingMillis, window.getQueueMillis() / MIN_WINDOW_BLOCK_COUNT));
+                Math.max(batchingMillis, queueMillis / MIN_WINDOW_BLOCK_COUNT));
         long evenMillis =
                 Math.max(window.getBlockMillis() / MAX_WINDOW_BLOCK_COUNT, dissemination.getMinIntervalMillis());
         return Math.max(

@@ -10,6 +10,7 @@ import java.util.SequencedSet;
 import java.util.TreeMap;
 import org.balvane.auditlog.consensus.Admission;
 import org.balvane.auditlog.consensus.congestion.BlockWindow;
+import org.balvane.auditlog.consensus.congestion.CongestionController;
 import org.balvane.auditlog.consensus.congestion.DeliveryWindow;
 import org.balvane.auditlog.consensus.congestion.Uplink;
 import org.balvane.auditlog.consensus.message.Escalation;
@@ -37,7 +38,6 @@ public final class Forwarder {
     static final long OTHER_MEMBER_BYTES = 4 * 1024 * 1024;
 
     private static final long EXPIRY_MILLIS = 30_000;
-    private static final long BATCH_MILLIS = Context.TICK_MILLIS / 2;
     private static final long MAX_PACING_MILLIS = 2 * Timeouts.IDLE_INTERVAL_MILLIS;
 
     /** The bundle of a producer that the log could take next, and how long ago it arrived and was first sent to a leader. */
@@ -145,15 +145,15 @@ public final class Forwarder {
             while (election != null
                     && !window.unsent.isEmpty()
                     && window.outstandingBytes < window.limit.getBytes(getInitialWindowBytes(), getPeriodMillis())
-                    && !(isPaced() && batchBytes > getPacingRate(window) * BATCH_MILLIS)) {
+                    && !(isPaced() && batchBytes > getPacingRate(window) * CongestionController.QUEUE_THRESHOLD_MILLIS)) {
                 batchBytes += window.unsent.getFirst().bundle.getEncodedLength();
                 send(window.unsent.getFirst());
             }
             if (batchBytes > 0 && isPaced()) {
-                // Short bundles that leave together share their parity.
+                // Short bundles that leave together share their parity. A longer batch could queue like congestion.
                 window.pacedUntilMillis = now
                         + Math.clamp(
-                                (long) ((double) batchBytes / getPacingRate(window)), BATCH_MILLIS, MAX_PACING_MILLIS);
+                                (long) ((double) batchBytes / getPacingRate(window)), CongestionController.QUEUE_THRESHOLD_MILLIS, MAX_PACING_MILLIS);
                 alarm.setNoLaterThan(window.pacedUntilMillis);
             }
         }

@@ -249,7 +249,7 @@ public final class NetworkEstimator {
         List<PeerPath> counted = IntStream.range(0, peers.size())
                 .mapToObj(rank -> best.get(Math.min(rank, best.size() - 1)))
                 .toList();
-        long packetCount = counted.stream().mapToLong(PeerPath::getPacketCount).sum();
+        long countedPacketCount = counted.stream().mapToLong(PeerPath::getPacketCount).sum();
         long queueMillis = Math.max(
                 selectValue((peers.size() + 1) / 2, PeerPath::getQueueMillis),
                 Math.min(selectQuorumValue(PeerPath::getQueueMillis), blockDelayMillis));
@@ -261,8 +261,8 @@ public final class NetworkEstimator {
                 counted.stream()
                                 .mapToDouble(path -> path.getLossRate() * (double) path.getPacketCount())
                                 .sum()
-                        / (double) Math.max(1, packetCount),
-                packetCount,
+                        / (double) Math.max(1, countedPacketCount),
+                best.stream().mapToLong(PeerPath::getPacketCount).sum(),
                 Math.max(
                         delivery.sumRates(peers, member -> paths[member].getDeliveryRate(), nowMillis - sinceMillis),
                         delivery.sumRates(

@@ -48,7 +48,7 @@ class PathSamplingTest {
         reportRounds(3);
         PathSample sample = getSample();
         assertThat(sample.queueMillis()).isBetween(59L, 60L);
-        assertThat(sample.lossRate()).isEqualTo(0.125);
+        assertThat(sample.lossRate()).isEqualTo(0.25);
         assertThat(sample.packetCount()).isEqualTo(800);
         assertThat(estimator.getHopMillis()).isEqualTo(40);
         assertThat(estimator.getQuorumRate()).isEqualTo(125);
