@@ -1,6 +1,8 @@
 package org.balvane.auditlog.consensus;
 
 import java.util.List;
+import java.util.function.BiConsumer;
+import org.balvane.auditlog.consensus.message.Message;
 import org.balvane.auditlog.consensus.congestion.BlockWindow;
 import org.balvane.auditlog.consensus.congestion.Uplink;
 import org.balvane.auditlog.consensus.message.Heartbeat;
@@ -19,7 +21,7 @@ import org.balvane.auditlog.ledger.TestChain;
 public final class MeasuredNode {
     private static final long BOOT_ID = 1;
 
-    public final ManualHost host = new ManualHost((_, _) -> {});
+    public final ManualHost host;
     public final TestChain chain;
     public final Context context;
     public final BlockTree tree;
@@ -36,6 +38,11 @@ public final class MeasuredNode {
     }
 
     public MeasuredNode(int memberCount) {
+        this(memberCount, (_, _) -> {});
+    }
+
+    public MeasuredNode(int memberCount, BiConsumer<MemberSet, Message> network) {
+        host = new ManualHost(network);
         TestCluster cluster = new TestCluster(memberCount, 1);
         chain = new TestChain(cluster, 0);
         context = new Context(

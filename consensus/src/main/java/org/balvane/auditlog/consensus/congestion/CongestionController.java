@@ -63,7 +63,7 @@ public final class CongestionController {
     private double step;
     private boolean isCongested;
 
-    /** The rounds since the last congestion. If that was confirmed, those in which its peers limit this node count for less. */
+    /** The rounds since the last congestion. Those in which its peers limit this node count for less. */
     private double clearRoundCount = MEMORY_ROUND_COUNT;
 
     /** Returns the pacing rate in bytes per millisecond. */
@@ -77,6 +77,12 @@ public final class CongestionController {
      */
     public boolean isSaturated() {
         return isCapacityKnown() && 2 * (isCongested ? sendRate : usedRate) > rate;
+    }
+
+    /** Returns whether a recent tick exceeded twice what the paths have delivered, plus the least window. */
+    boolean isRateUnproven(double roundPeakRate) {
+        return Math.max(roundPeakRate, peakRate)
+                > 2 * capacity + (double) MIN_WINDOW_PACKET_COUNT * Message.PACKET_BYTES / Context.TICK_MILLIS;
     }
 
     /** Returns whether one path with these figures would count as congested. */
@@ -119,7 +125,7 @@ public final class CongestionController {
         }
         // The least rate rises again when the round trip shortens.
         rate = Math.max(rate, MIN_WINDOW_PACKET_COUNT * packetRate);
-        clearRoundCount += arePeersSaturated && isCapacityConfirmed ? 0.25 : 1;
+        clearRoundCount += arePeersSaturated ? 0.25 : 1;
         if (isCongested) {
             isCongested = false;
             if (verdicts.contains(CongestionSignal.Verdict.EXTERNAL)) {
@@ -192,10 +198,12 @@ public final class CongestionController {
 
     /** Returns the rate at which the busiest tick's bytes left the queue, up to the earlier deliveries. */
     private double computeMinFirstCapacity(PathSample sample, double sampledPeakRate) {
+        // A short queue may be another sender's, at the receivers.
+        long queueMillis = sample.queueMillis() > QUEUE_THRESHOLD_MILLIS ? sample.queueMillis() : 0;
         double burstRate = sampledPeakRate
                 * (1 - sample.lossRate())
                 * Context.TICK_MILLIS
-                / (double) (Context.TICK_MILLIS + sample.queueMillis());
+                / (double) (Context.TICK_MILLIS + queueMillis);
         // A pause explains a delay, but loss shows that the earlier deliveries no longer fit.
         boolean isLossy = getSignificantLossRate(sample) > computeBottleneckLossThreshold();
         return Math.min(isLossy ? capacity * (1 - sample.lossRate()) / GAIN : capacity, burstRate);

@@ -19,9 +19,6 @@ public final class Uplink {
     /** The credit that may accumulate. It is well below any buffer, and lets several messages share one wake-up. */
     public static final long BURST_MILLIS = 4;
 
-    /** The longest time between heartbeats while no block is in flight. Otherwise it is two ticks. */
-    private static final long IDLE_HEARTBEAT_MILLIS = ProgressTracker.SILENCE_MILLIS / 4;
-
     /** More than the pacing rates of nodes on equal links differ. */
     private static final int NARROW_LINK_FACTOR = 4;
 
@@ -158,7 +155,8 @@ public final class Uplink {
         narrowMillis = isNarrowerThanQuorum()
                 ? Math.min(narrowMillis + Context.TICK_MILLIS, ProgressTracker.SILENCE_MILLIS)
                 : 0;
-        sendHeartbeats(tree.getBlocks().isEmpty() ? IDLE_HEARTBEAT_MILLIS : 2 * Context.TICK_MILLIS);
+        // A peer learns this node's height from heartbeats, so they come often enough for it to count as current.
+        sendHeartbeats(tree.getBlocks().isEmpty() ? ProgressTracker.MAX_CURRENT_LAG_MILLIS : 2 * Context.TICK_MILLIS);
     }
 
     /** Returns the pacing rate in bytes per millisecond. */
@@ -169,6 +167,11 @@ public final class Uplink {
     /** Returns whether this node, or a part of every quorum, sends about as much as the paths to the quorum carry. */
     public boolean isSaturated() {
         return isOwnLinkSaturated() || arePeersSaturated;
+    }
+
+    /** Returns whether this node has just begun to send far more than its paths have delivered. */
+    public boolean isRateUnproven() {
+        return controller.isRateUnproven(Math.max(peakRate, (double) tickBytes / Context.TICK_MILLIS));
     }
 
     public boolean isAnyPathCongested() {

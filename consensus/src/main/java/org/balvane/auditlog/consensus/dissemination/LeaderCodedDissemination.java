@@ -112,11 +112,12 @@ public final class LeaderCodedDissemination implements Dissemination {
         // The block after a term start has a deadline, so it does not rely on peers that only seem current.
         int dataChunkCount = parent.getHeader().isTermStart() ? codeRate.getMinCount() : codeRate.getDataChunkCount();
         // A whole block takes as long on the slowest link of the quorum as k coded ones.
+        // At the onset of a load that link is unknown, and whole blocks that overflow it are slow to repair.
         long maxUncodedBytes = Math.min(
                 tuning.maxUncodedFanOutBytes(),
                 Math.max(
                         (long) Message.PACKET_BYTES * context.others.size(),
-                        uplink.getQuorumRate() * Uplink.BURST_MILLIS));
+                        uplink.isRateUnproven() ? 0 : uplink.getQuorumRate() * Uplink.BURST_MILLIS));
         return payload -> new CodedPayload(
                 payload,
                 isWhole || (long) payload.length() * context.others.size() <= maxUncodedBytes ? 0 : dataChunkCount);

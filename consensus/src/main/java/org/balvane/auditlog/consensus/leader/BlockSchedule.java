@@ -68,7 +68,9 @@ public final class BlockSchedule {
                 queuedBytes >= getMaxBlockBytes() && tip.payload().length() >= getMaxBlockBytes() * 3 / 4;
         long batchingMillis = areBlocksFull ? 0 : window.getBatchingMillis();
         // A narrow link limits the block size, so a longer interval after a repair would leave that link idle.
-        long queueMillis = queuedBytes >= dissemination.getMaxPayloadBytes() ? 0 : window.getQueueMillis();
+        boolean isLinkBound =
+                dissemination.getMinIntervalMillis() > 0 && queuedBytes >= dissemination.getMaxPayloadBytes();
+        long queueMillis = isLinkBound ? 0 : window.getQueueMillis();
         long efficientMillis = Math.max(
                 hasStragglers ? MIN_WINDOW_BLOCK_COUNT * minMillis : 0,
                 Math.max(batchingMillis, queueMillis / MIN_WINDOW_BLOCK_COUNT));

@@ -18,7 +18,7 @@ public final class ProgressTracker {
     /** The lag beyond which a node is catching up, on a network without delay. So a longer delay is a pause or an outage, and no sample counts for more. */
     public static final long MAX_LAG_MILLIS = 2000;
 
-    static final long MAX_CURRENT_LAG_MILLIS = MAX_LAG_MILLIS / 8;
+    public static final long MAX_CURRENT_LAG_MILLIS = MAX_LAG_MILLIS / 8;
 
     /** The request for a lost chunk, its reply, the vote, and one hop of slack. */
     private static final int REPAIR_HOP_COUNT = 4;

@@ -135,16 +135,7 @@ class CongestionControllerTest {
     }
 
     @Test
-    void unconfirmedCapacityExpiresWhilePeersAreSaturated() {
-        congest();
-        finishIdleRounds(40, true);
-        assertThat(controller.getRate()).isGreaterThan(2 * CAPACITY);
-    }
-
-    @Test
-    void confirmedCapacityStaysKnownLongerWhilePeersAreSaturated() {
-        congest();
-        finishClearRounds(3, 0);
+    void capacityStaysKnownLongerWhilePeersAreSaturated() {
         congest();
         finishIdleRounds(100, true);
         assertThat(controller.getRate()).isBetween(11_000L, 11_001L);
