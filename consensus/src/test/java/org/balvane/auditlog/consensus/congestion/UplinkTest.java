@@ -8,11 +8,13 @@ import java.util.function.BooleanSupplier;
 import org.balvane.auditlog.consensus.MeasuredNode;
 import org.balvane.auditlog.consensus.PacketCounts;
 import org.balvane.auditlog.consensus.message.ChunkReply;
+import org.balvane.auditlog.consensus.message.Commit;
 import org.balvane.auditlog.consensus.message.Heartbeat;
 import org.balvane.auditlog.consensus.message.LockRequest;
 import org.balvane.auditlog.consensus.message.Message;
 import org.balvane.auditlog.consensus.message.Priority;
 import org.balvane.auditlog.consensus.runtime.Context;
+import org.balvane.auditlog.format.BlockId;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.Hash;
 import org.balvane.auditlog.format.MemberSet;
@@ -76,8 +78,7 @@ class UplinkTest {
         linkRate = 10 * LINK_RATE;
 
         assertThat(offerLoadUntil(linkRate, () -> uplink.getRate() > 8 * LINK_RATE))
-                .as("ms, with rounds of 250 ms")
-                .isLessThan(6000);
+                .isLessThan(2000);
     }
 
     @Test
@@ -181,6 +182,8 @@ class UplinkTest {
             if (node.host.getTimeMillis() % Context.TICK_MILLIS == 0) {
                 node.estimator.update(node.context.others, 0);
                 uplink.tick();
+                // As in a busy shard, each commit vote takes a heartbeat along.
+                uplink.send(node.context.others, new Commit(new BlockId(0, 1, 1, Hash.ZERO)));
             }
             node.host.runFor(1);
         }
