@@ -56,6 +56,9 @@ public final class CongestionController {
 
     private long previousQueueMillis;
 
+    /** Whether a decrease left a long delay exactly as it was, which no queue of this node's bytes would. */
+    private boolean isDelayConstant;
+
     /** Decaying sums over the rounds without a known bottleneck, in which loss is random. */
     private double randomPacketCount;
 
@@ -76,7 +79,7 @@ public final class CongestionController {
      * lasts while this node sends little has another cause.
      */
     public boolean isSaturated() {
-        return isCapacityKnown() && 2 * (isCongested ? sendRate : usedRate) > rate;
+        return isCapacityKnown() && !isDelayConstant && 2 * (isCongested ? sendRate : usedRate) > rate;
     }
 
     /** Returns whether a recent tick exceeded twice what the paths have delivered, plus the least window. */
@@ -107,6 +110,10 @@ public final class CongestionController {
         usedRate = Math.max(sendRate, sendRate + (usedRate - sendRate) / GAIN);
         long queueGrowthMillis = sample.queueMillis() - previousQueueMillis;
         previousQueueMillis = sample.queueMillis();
+        isDelayConstant = isCongested
+                && sample.queueMillis() > 2 * Context.TICK_MILLIS
+                && Math.abs(queueGrowthMillis) <= 1
+                && getSignificantLossRate(sample) <= lossSignal.getThreshold();
         updateThresholds(sample, isCapacityKnown() || arePeersSaturated);
 
         double packetRate = (double) Message.PACKET_BYTES / (double) (sample.roundTripMillis() + Context.TICK_MILLIS);
