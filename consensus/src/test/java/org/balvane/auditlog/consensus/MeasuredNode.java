@@ -2,10 +2,10 @@ package org.balvane.auditlog.consensus;
 
 import java.util.List;
 import java.util.function.BiConsumer;
-import org.balvane.auditlog.consensus.message.Message;
 import org.balvane.auditlog.consensus.congestion.BlockWindow;
 import org.balvane.auditlog.consensus.congestion.Uplink;
 import org.balvane.auditlog.consensus.message.Heartbeat;
+import org.balvane.auditlog.consensus.message.Message;
 import org.balvane.auditlog.consensus.progress.NetworkEstimator;
 import org.balvane.auditlog.consensus.progress.Peers;
 import org.balvane.auditlog.consensus.progress.ProgressTracker;

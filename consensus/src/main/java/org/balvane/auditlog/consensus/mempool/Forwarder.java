@@ -145,7 +145,8 @@ public final class Forwarder {
             while (election != null
                     && !window.unsent.isEmpty()
                     && window.outstandingBytes < window.limit.getBytes(getInitialWindowBytes(), getPeriodMillis())
-                    && !(isPaced() && batchBytes > getPacingRate(window) * CongestionController.QUEUE_THRESHOLD_MILLIS)) {
+                    && !(isPaced()
+                            && batchBytes > getPacingRate(window) * CongestionController.QUEUE_THRESHOLD_MILLIS)) {
                 batchBytes += window.unsent.getFirst().bundle.getEncodedLength();
                 send(window.unsent.getFirst());
             }
@@ -153,7 +154,9 @@ public final class Forwarder {
                 // Short bundles that leave together share their parity. A longer batch could queue like congestion.
                 window.pacedUntilMillis = now
                         + Math.clamp(
-                                (long) ((double) batchBytes / getPacingRate(window)), CongestionController.QUEUE_THRESHOLD_MILLIS, MAX_PACING_MILLIS);
+                                (long) ((double) batchBytes / getPacingRate(window)),
+                                CongestionController.QUEUE_THRESHOLD_MILLIS,
+                                MAX_PACING_MILLIS);
                 alarm.setNoLaterThan(window.pacedUntilMillis);
             }
         }

@@ -249,7 +249,8 @@ public final class NetworkEstimator {
         List<PeerPath> counted = IntStream.range(0, peers.size())
                 .mapToObj(rank -> best.get(Math.min(rank, best.size() - 1)))
                 .toList();
-        long countedPacketCount = counted.stream().mapToLong(PeerPath::getPacketCount).sum();
+        long countedPacketCount =
+                counted.stream().mapToLong(PeerPath::getPacketCount).sum();
         long queueMillis = Math.max(
                 selectValue((peers.size() + 1) / 2, PeerPath::getQueueMillis),
                 Math.min(selectQuorumValue(PeerPath::getQueueMillis), blockDelayMillis));

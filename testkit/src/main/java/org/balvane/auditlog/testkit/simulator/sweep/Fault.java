@@ -55,11 +55,12 @@ enum Fault {
 
     void start(SimulatedShard shard, MemberSet members, Set<Lie> lies) {
         if (isDelay()) {
-            int member = this == BUSIEST_DELAYED
-                    ? 0
-                    : shard.getNextCandidates(1).toArray()[0];
+            int member =
+                    this == BUSIEST_DELAYED ? 0 : shard.getNextCandidates(1).toArray()[0];
             shard.getNetwork().setExtraDelayMillis(member, DELAY_MILLIS);
-            shard.getSimulation().getLoop().schedule(1000, () -> shard.getNetwork().setExtraDelayMillis(member, 0));
+            shard.getSimulation()
+                    .getLoop()
+                    .schedule(1000, () -> shard.getNetwork().setExtraDelayMillis(member, 0));
         }
         if (isCrash()) {
             members.forEach(shard::crash);
