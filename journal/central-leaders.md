@@ -57,7 +57,7 @@ Its genesis also gives the scenarios another leader ring.
 |---|---|
 | A leader handed over to a member that sent heartbeats and no votes | The successor must be a voter |
 | Two seconds without heartbeats raised a least round trip by 2 ms, and a central leader appeared remote | It rises per sample |
-| A leader whose link got 300 or 400 ms slower missed its early handover in 8 of 20 runs (6 of 20 at 6498a667), because the controller took the delay for saturation | A constant delay that began before the saturation counts unless packets are lost: 0 of 20. The cost: 5 instead of 4 handovers in 64 sweep cases with suddenly narrowed links and deep buffers |
+| A leader whose link got 300 or 400 ms slower missed its early handover in 8 of 20 runs (6 of 20 at 6498a667), because the controller took the delay for saturation | A constant delay that began before the saturation counts unless packets are lost: 0 of 20. The cost: 5 instead of 4 handovers in 64 sweep cases with suddenly narrowed links and deep buffers. The controller's later check for a constant delay alone misses 1 of 20 |
 | With every disk slow, a leader handed over in 1 of 3 runs of `pauses-and-clocks`. The likely cause: peers' hops are capped at 2 s, and its own write age was not | The same cap |
 | A node fetched a payload beyond its memory budget while lower headers were unknown | Unknown blocks count |
 | With a starved node in the quorum, a crashed idle leader was suspected only after 2.5 s | Its silence has a timeout with one hop instead of five |

@@ -111,5 +111,5 @@ and the measurement after a stall. Each got a test. A unit test shows that a rul
 
 ## Not covered
 
-`Uplink` has no unit test. Three removals failed none: a narrow link as a cause in `HandoverPolicy`, and the link time for repairs and the limit on heap in `BlockSchedule`.
-The rules of `mempool`, `dissemination` and `sync` were not removed one by one. [tuned-constants.md](tuned-constants.md) counts the constants.
+Three removals failed no unit test: a narrow link as a cause in `HandoverPolicy`, and the link time for repairs and the limit on heap in `BlockSchedule`.
+The rules of `Uplink`, `mempool`, `dissemination` and `sync` were not removed one by one. [tuned-constants.md](tuned-constants.md) counts the constants.

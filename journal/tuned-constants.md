@@ -7,7 +7,7 @@ git grep -hE 'static final (int|long|double|float|Duration) ' COMMIT -- consensu
 ```
 
 This prints 178 at 3c921f4, so the aim is fewer than 88. It printed 103 at 6498a667, which had been reported as 102. It counts derived values, sentinels and a format version,
-and no literal inside an expression. The changes below remove 17, which leaves 86 before any other change.
+and no literal inside an expression. The changes below remove 17. The congestion controller's changes removed three more and streamed escalations added two, which leaves 85.
 
 ## Removed
 
