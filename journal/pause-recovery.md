@@ -32,3 +32,15 @@ The last column saves a wasted round of chunk requests for the block at which th
 **The goal of a round trip or two is not met.** Reading the socket buffer and fetching the headers take 125 ms, and the slowest of the payloads, each in TCP slow start at 2% loss, takes the rest.
 Chunk replies, which are datagrams with parity, move a block in about 100 ms. Fetching the gap that way was not built: 8 MB would overflow the socket buffer that votes share.
 Clients do not wait for any of this, because they [hedge](hedged-appends.md).
+
+## The limit at 350 Mbit/s depends on the seed
+
+With the leader ring of ledger version 3, the first of the test's three pauses takes 1,560 ms, against its limit of 1,050. Two of six seeds miss that limit; at 6498a667 one of six did.
+In the trace two payloads of the gap are requested twice, and the node then has to fetch a second gap of about 25 blocks. Tried, with two or three seeds each:
+
+| Change | Longest pause of seeds 1 and 2, ms |
+|---|---|
+| None | 1,560; 1,040 |
+| Chunks go to a congested peer until it lags by 1 s | 1,100; 1,450 |
+| Chunks always go to a congested peer | 1,780; 2,160 |
+| The first window is two ticks smaller | 1,560; 1,040 |
