@@ -58,7 +58,7 @@ public final class Uplink {
     /** Whether the last congestion showed on the paths to most peers. */
     private boolean isCongestionLocal;
 
-    /** How long {@link #isNarrowerThanQuorum} has held. */
+    /** How long this link has been full in either direction, while a quorum of peers has met no similar limit. */
     private long narrowMillis;
 
     /** The peer whose request is being answered, or -1. */
@@ -152,9 +152,7 @@ public final class Uplink {
                     > context.getCommittee().getFaultLimit();
             estimator.setOwnPacingRate(controller.getRate());
         }
-        narrowMillis = isNarrowerThanQuorum()
-                ? Math.min(narrowMillis + Context.TICK_MILLIS, ProgressTracker.SILENCE_MILLIS)
-                : 0;
+        updateNarrowMillis();
         // A peer learns this node's height from heartbeats, so they come often enough for it to count as current.
         sendHeartbeats(tree.getBlocks().isEmpty() ? ProgressTracker.MAX_CURRENT_LAG_MILLIS : 2 * Context.TICK_MILLIS);
     }
@@ -218,6 +216,17 @@ public final class Uplink {
         return narrowMillis >= ProgressTracker.SILENCE_MILLIS;
     }
 
+    /** Returns whether a narrow link is full inbound, and hardly any peer has met a similar limit, as they do if all links narrow. */
+    public boolean isDownlinkBottleneck() {
+        return isNarrow() && isDownlinkCongested() && estimator.countPeers(this::hasSimilarLimit) <= Math.max(1, context.getStragglerLimit());
+    }
+
+    /** Forwards can fill a leader's downlink so that too few arrive to fill its uplink. */
+    private boolean isDownlinkCongested() {
+        return !estimator.areProcessorsSaturated()
+                && estimator.computeInboundQueueMillis() > CongestionController.QUEUE_THRESHOLD_MILLIS;
+    }
+
     /**
      * Returns how long a block should occupy this link to test the followers' links, or 0. They send a little less than the
      * leader, so on equal links they meet their limit only in a burst. It grows gradually, to spare shallow buffers.
@@ -231,12 +240,21 @@ public final class Uplink {
         return estimator.getQuorumRate();
     }
 
-    /** Returns whether this link is saturated, while a whole quorum without this node has met no limit near its rate. */
-    private boolean isNarrowerThanQuorum() {
-        return isOwnLinkSaturated()
-                && isCongestionLocal
-                && estimator.countPeers(heartbeat -> heartbeat.pacingRate() > NARROW_LINK_FACTOR * getRate())
-                        >= context.getQuorum();
+    private void updateNarrowMillis() {
+        if (estimator.countPeers(heartbeat -> !hasSimilarLimit(heartbeat)) < context.getQuorum()) {
+            narrowMillis = 0;
+        } else if (!(isOwnLinkSaturated() && isCongestionLocal) && !isDownlinkCongested()) {
+            narrowMillis = Math.max(0, narrowMillis - Context.TICK_MILLIS / 2);
+        } else if (estimator.computeMedianQueueMillis() <= 2 * Context.TICK_MILLIS
+                && estimator.computeInboundQueueMillis() <= ProgressTracker.SILENCE_MILLIS / 3) {
+            // A longer queue would smooth the probe, or delay the peers' reports on it.
+            narrowMillis = Math.min(narrowMillis + Context.TICK_MILLIS, ProgressTracker.SILENCE_MILLIS);
+        }
+    }
+
+    private boolean hasSimilarLimit(Heartbeat heartbeat) {
+        return heartbeat.pacingRate() < CongestionController.UNLIMITED_RATE
+                && heartbeat.pacingRate() <= NARROW_LINK_FACTOR * getRate();
     }
 
     /** Heartbeats overtake the chunks that wait in the leader's TCP sockets, so that queue shows only in late blocks. */

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.balvane.auditlog.consensus.Tuning;
+import org.balvane.auditlog.consensus.congestion.CongestionController;
 import org.balvane.auditlog.consensus.congestion.Uplink;
 import org.balvane.auditlog.consensus.message.Chunk;
 import org.balvane.auditlog.consensus.message.ChunkReply;
@@ -135,7 +136,9 @@ public final class LeaderCodedDissemination implements Dissemination {
     @Override
     public long getMinIntervalMillis() {
         return Math.max(
-                Math.min(uplink.getProbeMillis(), context.others.size() * MAX_CHUNK_BYTES / uplink.getRate()),
+                uplink.getRate() == CongestionController.UNLIMITED_RATE
+                        ? uplink.getProbeMillis()
+                        : Math.min(uplink.getProbeMillis(), context.others.size() * MAX_CHUNK_BYTES / uplink.getRate()),
                 Math.min(
                         context.others.size() * Uplink.BURST_MILLIS,
                         context.others.size() * EFFICIENT_CHUNK_BYTES / uplink.getQuorumRate()));

@@ -185,8 +185,18 @@ public final class NetworkEstimator {
 
     /** Returns whether half of the quorum's queue shows on more paths than the faulty peers and one narrow link explain. */
     public boolean isQueueOnMostPaths() {
-        int rank = Math.max(1, peers.size() - Math.max(peers.size() / 2, faultLimit + 1));
-        return 2 * selectValue(rank, PeerPath::getQueueMillis) >= selectQuorumValue(PeerPath::getQueueMillis);
+        return 2 * selectValue(getMajorityRank(), PeerPath::getQueueMillis) >= selectQuorumValue(PeerPath::getQueueMillis);
+    }
+
+    /** Returns the queue of this node's downlink: that on more paths than the faulty peers and one narrow link explain. */
+    public long computeInboundQueueMillis() {
+        return selectValue(getMajorityRank(), PeerPath::getInboundQueueMillis)
+                - Math.round(LOOP_DELAYS_PER_MESSAGE * getLoopDelayMillis());
+    }
+
+    /** Returns the queue on the way to the median peer. */
+    public long computeMedianQueueMillis() {
+        return selectValue((peers.size() + 1) / 2, PeerPath::getQueueMillis);
     }
 
     /** Returns the figures of the path to {@code member} alone. */
@@ -252,7 +262,7 @@ public final class NetworkEstimator {
         long countedPacketCount =
                 counted.stream().mapToLong(PeerPath::getPacketCount).sum();
         long queueMillis = Math.max(
-                selectValue((peers.size() + 1) / 2, PeerPath::getQueueMillis),
+                computeMedianQueueMillis(),
                 Math.min(selectQuorumValue(PeerPath::getQueueMillis), blockDelayMillis));
         return new PathSample(
                 Math.clamp(
@@ -275,6 +285,10 @@ public final class NetworkEstimator {
     public void startSample(long startMillis) {
         Arrays.stream(paths).forEach(path -> path.startSample(startMillis));
         delivery.startSample();
+    }
+
+    private int getMajorityRank() {
+        return Math.max(1, peers.size() - Math.max(peers.size() / 2, faultLimit + 1));
     }
 
     private long selectQuorumValue(ToLongFunction<PeerPath> getValue) {

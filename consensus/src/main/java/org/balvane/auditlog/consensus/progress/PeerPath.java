@@ -100,6 +100,14 @@ final class PeerPath {
                         0, Math.min(getDelayMillis(newestEcho), getDelayMillis(previousEcho)) - leastDelayMillis);
     }
 
+    /** Returns the wait of the peer's newest heartbeat in queues on the way to this node. */
+    long getInboundQueueMillis() {
+        return newestEcho == null
+                ? 0
+                : (long) ((double) (newestRoundTripMillis - getDelayMillis(newestEcho))
+                        - (leastRoundTripMillis - leastDelayMillis));
+    }
+
     /** Returns when this node sent the last message that the sample covers. */
     long getMeasuredMillis() {
         return newestEcho == null || sampledEcho == null || newestEcho.equals(sampledEcho)

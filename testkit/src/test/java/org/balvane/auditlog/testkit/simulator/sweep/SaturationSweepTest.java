@@ -2,6 +2,7 @@ package org.balvane.auditlog.testkit.simulator.sweep;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -71,5 +72,36 @@ final class SaturationSweepTest {
                 .isSubsetOf("light-p99");
         assertThat(result.latencies().light().getPercentile(50))
                 .isLessThan(result.plan().getMaxLatencyMillis());
+    }
+
+    @ParameterizedTest
+    @CsvSource({"50, 50", "100, 250"})
+    void leaderWhoseLinkAloneNarrowsHandsOverBeforeAnyTimeout(int linkMegabits, int queueMillis) {
+        SweepResult result = SweepRun.runCase(
+                new SweepCase(Variant.LEADER, 7, linkMegabits, 70, 2, queueMillis, 2.5, 1, 1), createShortRun(1));
+
+        assertThat(result.electionCount()).as("%s", result).isZero();
+        assertThat(result.handoverCount()).isOne();
+    }
+
+    @Test
+    void backlogOfALeaderChangeDrainsDespiteADelayAtTheSuccessor() {
+        RunOptions options = createShortRun(4);
+        options.entriesPerSecond = Capacity.PEAK_ENTRIES_PER_SECOND;
+        options.fault = Fault.SUCCESSOR_DELAYED;
+
+        SweepResult result = SweepRun.runCase(new SweepCase(Variant.NARROW, 16, 1000, 70, 2, 70, 1, 0.92, 1), options);
+
+        assertThat(result.electionCount() + result.handoverCount()).as("%s", result).isOne();
+        assertThat(result.latencies().all().getPercentile(99))
+                .as("%s", result.timeline())
+                .isLessThan(2000);
+    }
+
+    private static RunOptions createShortRun(int measuredSeconds) {
+        RunOptions options = new RunOptions();
+        options.measuredSeconds = measuredSeconds;
+        options.skipsRecovery = true;
+        return options;
     }
 }
