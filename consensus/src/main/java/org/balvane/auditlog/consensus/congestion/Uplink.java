@@ -218,7 +218,9 @@ public final class Uplink {
 
     /** Returns whether a narrow link is full inbound, and hardly any peer has met a similar limit, as they do if all links narrow. */
     public boolean isDownlinkBottleneck() {
-        return isNarrow() && isDownlinkCongested() && estimator.countPeers(this::hasSimilarLimit) <= Math.max(1, context.getStragglerLimit());
+        return isNarrow()
+                && isDownlinkCongested()
+                && estimator.countPeers(this::hasSimilarLimit) <= Math.max(1, context.getStragglerLimit());
     }
 
     /** Forwards can fill a leader's downlink so that too few arrive to fill its uplink. */

@@ -119,7 +119,8 @@ public final class HandoverPolicy {
         boolean isDiskFailing = slowDiskMillis > Context.TICK_MILLIS
                 && Math.max(slowDiskMillis, writeAgeMillis) > Timeouts.MAX_PAUSE_MILLIS;
         // Followers allow a leader no time for its own link, and would depose it before the debouncer is set.
-        boolean isDegraded = degraded.isSet() || uplink.isDownlinkBottleneck() || slowLinkMillis > Timeouts.MAX_PAUSE_MILLIS;
+        boolean isDegraded =
+                degraded.isSet() || uplink.isDownlinkBottleneck() || slowLinkMillis > Timeouts.MAX_PAUSE_MILLIS;
         boolean isBackoffOver = tree.getRoot().getHeader().summary().window() >= backoff.getEndWindow();
         if ((isDiskFailing || (isDegraded && isBackoffOver)) && context.permitsResignation()) {
             proposer.requestHandover(Handover.DEGRADED);

@@ -185,7 +185,8 @@ public final class NetworkEstimator {
 
     /** Returns whether half of the quorum's queue shows on more paths than the faulty peers and one narrow link explain. */
     public boolean isQueueOnMostPaths() {
-        return 2 * selectValue(getMajorityRank(), PeerPath::getQueueMillis) >= selectQuorumValue(PeerPath::getQueueMillis);
+        return 2 * selectValue(getMajorityRank(), PeerPath::getQueueMillis)
+                >= selectQuorumValue(PeerPath::getQueueMillis);
     }
 
     /** Returns the queue of this node's downlink: that on more paths than the faulty peers and one narrow link explain. */
@@ -262,8 +263,7 @@ public final class NetworkEstimator {
         long countedPacketCount =
                 counted.stream().mapToLong(PeerPath::getPacketCount).sum();
         long queueMillis = Math.max(
-                computeMedianQueueMillis(),
-                Math.min(selectQuorumValue(PeerPath::getQueueMillis), blockDelayMillis));
+                computeMedianQueueMillis(), Math.min(selectQuorumValue(PeerPath::getQueueMillis), blockDelayMillis));
         return new PathSample(
                 Math.clamp(
                         queueMillis - Math.round(LOOP_DELAYS_PER_MESSAGE * getLoopDelayMillis()),

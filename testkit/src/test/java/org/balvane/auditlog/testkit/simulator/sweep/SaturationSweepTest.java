@@ -92,7 +92,9 @@ final class SaturationSweepTest {
 
         SweepResult result = SweepRun.runCase(new SweepCase(Variant.NARROW, 16, 1000, 70, 2, 70, 1, 0.92, 1), options);
 
-        assertThat(result.electionCount() + result.handoverCount()).as("%s", result).isOne();
+        assertThat(result.electionCount() + result.handoverCount())
+                .as("%s", result)
+                .isOne();
         assertThat(result.latencies().all().getPercentile(99))
                 .as("%s", result.timeline())
                 .isLessThan(2000);
