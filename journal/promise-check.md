@@ -176,7 +176,7 @@ saturation, short pauses and resets, false measurements, central leaders, unusab
 
 ### Runs on one machine
 
-The 32 cores were shared, at load averages of 20 to 113. Every promise that a run exercised held; the random plans exercised all of them.
+The 32 cores were shared, at load averages of 20 to 160. Every promise that a run exercised held, and each random plan led to a conviction.
 
 | Commit | Plan | Members, shards | Entries | Longest pause |
 |---|---|---|---|---|
@@ -185,17 +185,19 @@ The 32 cores were shared, at load averages of 20 to 113. Every promise that a ru
 | `c42cad53` | `lying-followers.txt` | 7, 1 | 81,642 | 3.7 s |
 | `98618f23` | `narrow-links.txt` | 7, 1 | 160,423 | 3.5 s |
 | `98618f23` | Seeds 9106 to 9109 | 7, 1; 4, 2; 5, 1; 4, 1 | 42,995; 57,277; 70,605; 77,217 | 2.4, 2.2, 3.0, 3.0 s |
+| `3fa37751` | Seed 9110; a plan with `THROTTLE`, `CENSOR` and `MUTATE` | 7, 1; 4, 1 | 49,578; 111,612 | 4.1, 2.1 s |
+| `35e523ca` | Seed 9111, `narrow-links.txt`, `lying-followers.txt` | 7, 1 | 36,626; 164,160; 82,153 | 4.7, 5.5, 5.8 s |
 
 ### New lies
 
 Each lie came from reading a mechanism for state that a faulty member can set. Figures are simulated, on the wide-area profile, one seed each unless noted.
-With the lies added to the draw, 35,645 new seeds (2,000 from 913000000, the rest from 914000000) violated nothing.
+With the lies added to the draw, 41,808 new seeds (2,000 from 913000000, 33,645 from 914000000, and 6,163 from 915000000 at `35e523ca`) violated nothing.
 
 | Target | Lie or fault | Result |
 |---|---|---|
 | Repair of lost forwards | `FORWARD_GAPS` with `PRETEND_FAST`, 7 members | **A bug.** The leader timed gap requests per producer, so a forged bundle from a lower member number took them: the home node got 1 instead of 29, and its p99 rose from 171 to 810 ms. Timed per sender, it is 168 ms |
 | Measured timeouts | 14 stalling candidates, with every sync drawn from 0 to 30 ms instead of 0 to 3 | **P8 is violated** by `STALL_AFTER_SECOND_BLOCK`, and by `STALL_AFTER_TERM_START` with `PRETEND_SLOW`. With one honest disk 30 ms slower, the latter takes 12.4 s instead of 7.1. A hop includes the slowest honest node's work, and each of 14 terms gets at least five. Campaigns draw such disks, but practically never 14 liars in a row |
-| Central leaders | `PRETEND_CENTRAL`, 45 members, 8 seeds | **Captured.** After 16 s a liar led in 8 runs with 14 liars, in 3 with 7, and in 1 when the 14 told no lie. No rule can tell forged timestamps from rented central hosts |
+| Central leaders | `PRETEND_CENTRAL`, 45 members, 8 seeds | **Captured.** After 16 s a liar led in 8 runs with 14 liars, in 3 with 7, and in 1 when the 14 told no lie. No rule can tell forged timestamps from rented central hosts, so the preference is now off by default |
 | | The same, and liars that hand over at once; 16 members, 4 seeds | No flapping: five `REMOTE` handovers in 20 minutes, near 9, 76, 210, 478 and 1,015 s |
 | Early handover | `DELAY_TO_LEADER`, 16 members | The leader stays; p99 152 ms against 129 |
 | | `PRETEND_SLOW`, while the leader's disk or link is slow | **No handover within 30 s**, against 0.9 and 2.7 s. With the leader, `f + 1` peers are slow, so each follower reports a slow hop. Appends took at most 580 ms |
@@ -225,7 +227,9 @@ On real processes, one run each, the longest pause was 8.7 s with that change an
 | `deposedLiarLeaves…` starts its clock after the first liar's term, and allows 10 s instead of 15 (`f562e0b5`) | Stricter for the other 13, but **nothing bounded the whole outage**. Now every append must take under 10 s |
 | `TimeoutFunctionTest` expects a cap of 2,590 ms instead of 2,970 (`2bc6d724`) | Yes: an exact value, and the documented one. An earlier change had dropped the case of exactly `f` failures, which is back |
 | `AppendTest` waits until all nodes are probed (`1516ea26`) | Yes. It waited for the nodes to refuse, not for the client to learn of it. The assertions are the same |
-| Scenarios with false round trips first wait for a settled leader | **No**, because of the capture above. The test of an unsettled leader now has their cut link and third lie |
-| The sweep and `AnchorScenarioTest` allow a `REMOTE` handover; `PullScenarioTest`'s lower bound counts all short ranges | Acceptable: no election is allowed, every other criterion holds through the handover, and that bound only shows that the case occurred |
+| Scenarios with false round trips first wait for a settled leader | **No**, because of the capture above. With the preference off, they have their original text again |
+| `PullScenarioTest`'s lower bound counts all short ranges; `LateEvidenceFuzzTest` hands over until the liar leads; `oneHandoverMoves…` counts from the first term | Yes. Each only establishes that the case occurs |
+| `PathSamplingTest` expects a loss rate of 0.25 instead of 0.125 | Yes: an exact value of a changed rule |
+| `SlowLeaderRun` times the end of the first liar's term, not a successor's checkpoint | Yes for the liar's replacement, which it claims to time. The longest wait is measured separately |
 | The checkers ignore the 8 bytes of a session nonce; two `ClientCommandsIT` cases expect success | Yes. The independent checker does so only from ledger version 3, and an exact log is a stronger expectation than a refusal |
 | One verdict for plans and schedules | Stricter in P5, P6 and P8. But **a member's empty final log skipped P2 and P3**; restored, with `ClusterCheckTest.catchesAnEmptyLog` |
