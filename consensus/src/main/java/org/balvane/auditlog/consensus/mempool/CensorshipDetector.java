@@ -31,6 +31,7 @@ public final class CensorshipDetector {
     private static final class Sender {
         final Map<ProducerId, Chain> chains = new TreeMap<>();
         long weight;
+        long escalatedMillis = Context.NEVER;
     }
 
     /** One producer's escalations from one sender. A node that is behind its sender sees a gap before them. */
@@ -122,7 +123,7 @@ public final class CensorshipDetector {
 
         @Override
         public boolean isWindowLimited() {
-            return service.isWindowLimited() && service.hasFairShare(producer.member());
+            return service.isWindowLimited(producer.member());
         }
 
         /** Also releases the bundles that the log has passed. */
@@ -165,6 +166,10 @@ public final class CensorshipDetector {
     /** Returns the weight of the escalations of {@code sender} that the log lacks. */
     long getWeight(int sender) {
         return senders.get(sender).weight;
+    }
+
+    long countSendersSince(long startMillis) {
+        return senders.stream().filter(sender -> sender.escalatedMillis >= startMillis).count();
     }
 
     public void onEscalation(int sender, Escalation escalation) {
@@ -221,6 +226,7 @@ public final class CensorshipDetector {
         chain = sender.chains.computeIfAbsent(producer, _ -> new Chain(sender, escalation.certificate()));
         chain.queue.add(new QueuedBundle(bundle, context.getTimeMillis()));
         sender.weight += computeWeight(bundle);
+        sender.escalatedMillis = context.getTimeMillis();
         updateChain(senderIndex, producer, chain);
     }
 

@@ -21,8 +21,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The home node's defense against censorship: it sends overdue bundles to all peers, which time their inclusion. It
- * begins with one bundle. If starvation persists, it <em>streams</em>: it escalates every bundle as it arrives, so that
- * the leader must serve the member at its full rate or lose the term (journal/throttling-leaders.md).
+ * sends one bundle whole, and then <em>streams</em>: it broadcasts the chunks of every bundle that no block carries in
+ * time, so that the leader must serve the member at its full rate or lose the term (journal/coded-escalations.md).
  */
 public final class Escalator {
     private final Context context;
@@ -36,6 +36,7 @@ public final class Escalator {
     private final Forwarder forwarder;
     private final CensorshipDetector detector;
     private final EscalationBroadcast broadcast;
+    private final ThrottleDetector throttle;
 
     // On the health clock.
     private long tickMillis;
@@ -56,7 +57,7 @@ public final class Escalator {
     /** The time for which late bundles have had an excuse, less the other time. */
     private long excusedMillis;
 
-    /** What a stream may still send to each peer in this tick. A long bundle makes it negative. */
+    /** What a stream may still escalate in this tick. A long bundle makes it negative. */
     private long creditBytes;
 
     private boolean isStarved;
@@ -84,6 +85,7 @@ public final class Escalator {
         this.forwarder = forwarder;
         this.detector = detector;
         this.broadcast = broadcast;
+        this.throttle = new ThrottleDetector(context, tree, head, timeouts, service, detector);
     }
 
     /** Returns whether a bundle of this node is overdue without an excuse. */
@@ -91,9 +93,9 @@ public final class Escalator {
         return isStarved;
     }
 
-    /** Returns whether this leader has taken only escalated bundles of this node for a scoring window. */
+    /** Returns whether this leader has taken only escalated bundles of this node for a scoring window, or throttles many members. */
     public boolean isStarvationPersistent() {
-        return streamedMillis - ignoredSinceMillis >= LedgerState.WINDOW_MILLIS;
+        return streamedMillis - ignoredSinceMillis >= LedgerState.WINDOW_MILLIS || throttle.isLeaderThrottling();
     }
 
     /** Returns whether this node's link or the quorum's resources are saturated, which delays any leader. */
@@ -105,6 +107,7 @@ public final class Escalator {
         long now = health.getMillis();
         List<Forwarder.Backlog> backlogs = forwarder.getBacklogs();
         Forwarder.Backlog due = updateDueBacklog(backlogs);
+        throttle.tick(isOverloaded());
         if (due != null) {
             resetIfBlocked(due.bundle());
         }

@@ -47,7 +47,7 @@ public final class ServiceMeter {
     private boolean isSaturated;
     private boolean isOwnLinkLoaded;
     private boolean isAccelerating;
-    private boolean isWindowLimited;
+    private boolean isRising;
 
     public ServiceMeter(Context context, NetworkEstimator estimator, HealthClock health, Timeouts timeouts) {
         this.context = context;
@@ -97,8 +97,7 @@ public final class ServiceMeter {
         isSaturated = weight >= Limits.MAX_PAYLOAD_BYTES
                 || 2 * timeouts.getTransferMillis(loadWeight, peerRate) >= recentMillis
                 || now - busyMillis < LedgerState.WINDOW_MILLIS;
-        isWindowLimited = weight >= DeliveryWindow.MIN_BYTES
-                && (3 * weight > getWindowSum(windowWeight) || !timeouts.hasRepeatedFailures());
+        isRising = weight >= DeliveryWindow.MIN_BYTES && 3 * weight > getWindowSum(windowWeight);
         isAccelerating = 2 * weight > getWindowSum(windowWeight);
     }
 
@@ -107,9 +106,20 @@ public final class ServiceMeter {
         return isSaturated;
     }
 
-    /** Returns whether the block window may limit the throughput. After several failed terms, the throughput must also be rising. */
-    boolean isWindowLimited() {
-        return isWindowLimited;
+    /** Returns the logged weight per millisecond in the length of a scoring window. */
+    long getMeanRate() {
+        return getWindowSum(windowWeight) / LedgerState.WINDOW_MILLIS;
+    }
+
+    /** Likewise, in half a turnaround. */
+    long getRecentRate() {
+        return recentWeight.getSince(context.getTimeMillis() - recentMillis) / recentMillis;
+    }
+
+    /** Returns whether the block window may limit {@code member}. After several failed terms, the throughput must be rising. */
+    boolean isWindowLimited(int member) {
+        return (isRising && hasFairShare(member))
+                || (!timeouts.hasRepeatedFailures() && getTurnaroundSum(recentCostByMember.get(member)) >= DeliveryWindow.MIN_BYTES);
     }
 
     /** Returns whether the log leaves the quorum and this node the resources for a stream of escalations. */

@@ -67,8 +67,7 @@ final class SlowLeaderRun {
     private final MemberSet victims;
     private final List<SimulatedProducer> honestProducers = new ArrayList<>();
 
-    /** With {@code isAtPeak} false, the shard first carries half as much again as it will under the liars. */
-    SlowLeaderRun(Settings settings, Strategy strategy, boolean isAtPeak) {
+    SlowLeaderRun(Settings settings, Strategy strategy) {
         this.strategy = strategy;
         settings.liars = Scenario.findCandidates(settings, 1, settings.getFaultLimit());
         settings.retainedBlockCount = 64;
@@ -82,10 +81,6 @@ final class SlowLeaderRun {
                     scenario.shard.getWorkload().addProducer(member, member == scenario.getFollower() ? 40 : 400));
         }
         scenario.assertStableFor(5000);
-        if (!isAtPeak) {
-            honestProducers.forEach(producer -> producer.limitEntryBytes(settings.maxEntryBytes * 2 / 3));
-            scenario.assertStableFor(2000);
-        }
     }
 
     /** Returns settings whose bundles have a mean of 20 KB. */

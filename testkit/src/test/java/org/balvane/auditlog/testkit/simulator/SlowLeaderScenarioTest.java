@@ -21,6 +21,7 @@ class SlowLeaderScenarioTest {
             31, -1, 2000, 330,   0,  -1
              1, -1,   -1,   0, 450,  -1
              1, -1,   -1,   0,   0, 700
+             1, -1, 1000,   0,   0, 700
             """)
     void fourteenSlowLeadersInARowCostAtMost10Seconds(
             int victimCount,
@@ -37,7 +38,7 @@ class SlowLeaderScenarioTest {
                 blockPeriodMillis,
                 resignationMillis);
 
-        Result result = new SlowLeaderRun(SlowLeaderRun.createSettings(45, 1), strategy, true).runFor(11_000);
+        Result result = new SlowLeaderRun(SlowLeaderRun.createSettings(45, 1), strategy).runFor(11_000);
 
         Scenario.printMeasurement("14 leaders in a row with " + strategy, result);
         assertThat(result.firstReplacementMillis()).isBetween(0L, 5000L);
@@ -58,7 +59,14 @@ class SlowLeaderScenarioTest {
     void leaderThatTakesEveryEscalationJustBeforeItsDeadlineIsReplaced() {
         Result result = runWith16Members(new Strategy(1, NEVER, 1000, 0, 0, NEVER), 8000);
 
-        assertThat(result.firstReplacementMillis()).isBetween(0L, 6000L);
+        assertThat(result.firstReplacementMillis()).isBetween(0L, 5000L);
+    }
+
+    @Test
+    void leaderThatDelaysTheBusiestMemberAtFullThroughputIsReplaced() {
+        Result result = runWith16Members(new Strategy(1, 1500, 1500, 0, 0, NEVER), 6000);
+
+        assertThat(result.firstReplacementMillis()).isBetween(0L, 5000L);
     }
 
     @Test
@@ -108,7 +116,7 @@ class SlowLeaderScenarioTest {
     }
 
     private static Result runWith16Members(Strategy strategy, long durationMillis) {
-        Result result = new SlowLeaderRun(SlowLeaderRun.createSettings(16, 1), strategy, false).runFor(durationMillis);
+        Result result = new SlowLeaderRun(SlowLeaderRun.createSettings(16, 1), strategy).runFor(durationMillis);
         Scenario.printMeasurement(strategy.toString(), result);
         return result;
     }
