@@ -61,6 +61,7 @@ public final class Escalator {
     private long creditBytes;
 
     private boolean isStarved;
+    private boolean hasLateBacklog;
 
     public Escalator(
             Context context,
@@ -95,7 +96,8 @@ public final class Escalator {
 
     /** Returns whether this leader has taken only escalated bundles of this node for a scoring window, or throttles many members. */
     public boolean isStarvationPersistent() {
-        return streamedMillis - ignoredSinceMillis >= LedgerState.WINDOW_MILLIS || throttle.isLeaderThrottling();
+        // Only a stream that has cleared the backlog shows that the leader could have taken the bundles.
+        return (!hasLateBacklog && streamedMillis - ignoredSinceMillis >= LedgerState.WINDOW_MILLIS) || throttle.isLeaderThrottling();
     }
 
     /** Returns whether this node's link or the quorum's resources are saturated, which delays any leader. */
@@ -154,6 +156,7 @@ public final class Escalator {
         }
 
         List<Forwarder.Backlog> late = backlogs.stream().filter(this::isLate).toList();
+        hasLateBacklog = !late.isEmpty();
         Forwarder.Backlog overdue =
                 late.stream().filter(backlog -> !isExcused(backlog)).findFirst().orElse(null);
         // The throughput of a saturated shard fluctuates, so an excuse lapses only after as long as it has held.
@@ -223,7 +226,7 @@ public final class Escalator {
         creditBytes = Math.min(creditBytes, 0)
                 + Math.min(broadcast.getBatchLimitBytes(), service.getStreamTickBytes(context.self));
         LedgerState prepared = tree.getPreparedState(head.getHeader().term());
-        long queuedBeforeMillis = context.getTimeMillis() - timeouts.getRetransmissionMillis();
+        long queuedBeforeMillis = context.getTimeMillis() - timeouts.getProposalMillis();
         // A peer may be a checkpoint behind, and still hold escalations that this node has released.
         if (detector.getWeight(context.self) >= Forwarder.OTHER_MEMBER_BYTES * 3 / 4
                 || forwarder.sumEscalatedWeight()

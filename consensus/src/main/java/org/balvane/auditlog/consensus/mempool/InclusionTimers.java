@@ -227,7 +227,8 @@ public final class InclusionTimers {
                                 : timeouts.getMillis(Deadline.INCLUSION, precedingBytes));
             }
             if (!isRecord && timer.waitedMillis >= timeouts.getSustainedTurnaroundMillis(precedingBytes)) {
-                lateMillis = previousLateMillis + elapsedMillis;
+                // Half of the limit is for offers that were lost.
+                lateMillis = previousLateMillis + (isDelivered ? 2 : 1) * elapsedMillis;
                 expired |= lateMillis >= 2 * turnaroundMillis;
             }
         }

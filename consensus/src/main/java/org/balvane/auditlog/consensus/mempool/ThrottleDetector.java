@@ -4,6 +4,7 @@ import org.balvane.auditlog.consensus.pacemaker.Timeouts;
 import org.balvane.auditlog.consensus.runtime.Context;
 import org.balvane.auditlog.consensus.safety.BlockTree;
 import org.balvane.auditlog.consensus.safety.CertifiedHead;
+import org.balvane.auditlog.consensus.safety.PendingBlock;
 import org.balvane.auditlog.ledger.LedgerState;
 
 /**
@@ -41,13 +42,18 @@ final class ThrottleDetector {
         long now = context.getTimeMillis();
         long nearPeakRate = -negatedPeakRate.addValue(now, -service.getMeanRate()) * 4 / 5;
         long lateBeforeMillis = now - timeouts.getSustainedTurnaroundMillis(0);
+        long oldestBlockMillis = tree.getBlocks().stream().filter(PendingBlock::isProposed).mapToLong(PendingBlock::getFirstSeenMillis).min().orElse(now);
+        if (oldestBlockMillis < lateBeforeMillis) {
+            // The queues of links that have narrowed take this long to show.
+            unexplainedMillis = Context.NEVER;
+        }
         if (!head.isTermEstablished()) {
             explainedMillis = now;
             unexplainedMillis = Context.NEVER;
             detectedMillis = Context.NEVER;
         } else if (isOverloaded
                 || service.getRecentRate() >= nearPeakRate
-                || tree.getBlocks().stream().anyMatch(block -> block.isProposed() && block.getFirstSeenMillis() < lateBeforeMillis)) {
+                || now - oldestBlockMillis > timeouts.getSustainedTurnaroundMillis(0) / 2) {
             explainedMillis = now;
         } else if (explainedMillis <= lateBeforeMillis) {
             unexplainedMillis = now;

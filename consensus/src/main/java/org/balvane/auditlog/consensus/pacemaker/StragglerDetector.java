@@ -54,8 +54,8 @@ public final class StragglerDetector {
     }
 
     /**
-     * Returns whether a block has lacked votes for a sustained turnaround since this node stored it. Peers can fetch it
-     * from this node, so the leader cannot cause that. Call it once per tick.
+     * Returns whether a block has lacked votes for a sustained turnaround since this node stored it, although peers
+     * can fetch it from this node, or for a turnaround since it was first seen. Call it once per tick.
      */
     public boolean areVotesLate() {
         BlockHeader certified = head.getHeader();
@@ -69,7 +69,11 @@ public final class StragglerDetector {
                     .max()
                     .orElse(0);
         }
-        return context.getTimeMillis() - storedMillis >= timeouts.getSustainedTurnaroundMillis(0);
+        long overdueMillis = context.getTimeMillis() - timeouts.getTurnaroundMillis(0);
+        return context.getTimeMillis() - storedMillis >= timeouts.getSustainedTurnaroundMillis(0)
+                || (head.isTermEstablished() && tree.getBlocks().stream().anyMatch(block -> block.isDurable()
+                        && block.isInTerm(certified.epoch(), certified.term())
+                        && block.getFirstSeenMillis() < overdueMillis));
     }
 
     /** Call it once per tick. */

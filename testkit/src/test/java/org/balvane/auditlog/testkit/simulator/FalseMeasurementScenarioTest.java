@@ -13,6 +13,7 @@ import org.balvane.auditlog.testkit.simulator.resources.ResourceProfile;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Three of ten members falsify what the others measure, or flood them with requests, on finite links. */
 class FalseMeasurementScenarioTest {
@@ -105,6 +106,18 @@ class FalseMeasurementScenarioTest {
         scenario.assertStableFor(10_000);
     }
 
+    @ParameterizedTest
+    @ValueSource(longs = {2, 3, 4, 5, 6, 7, 8, 9})
+    void liarsThatOutrunNarrowNodesAndStopVotingDoNotEndTheTerm(long seed) {
+        Scenario scenario = startScenario(200, 2500, seed);
+        scenario.simulation.getResources().setLinkMegabits(scenario.getFollowers(3), 20);
+        scenario.runFor(5000);
+
+        scenario.shard.setLies(Set.of(Lie.PRETEND_FAST, Lie.WITHHOLD_VOTES, Lie.FALSE_SUSPICIONS, Lie.FALSE_REPORTS));
+
+        scenario.assertStableFor(20_000);
+    }
+
     @Test
     void votesForUnknownBlocksDoNotKeepAMemberEligible() {
         Scenario scenario = Scenario.startWithLiars(7, 2);
@@ -117,7 +130,11 @@ class FalseMeasurementScenarioTest {
 
     /** Entries have a mean of 1 KiB. */
     private static Scenario startScenario(int linkMegabits, int entriesPerSecond) {
-        Settings settings = new Settings(1, MEMBER_COUNT);
+        return startScenario(linkMegabits, entriesPerSecond, 1);
+    }
+
+    private static Scenario startScenario(int linkMegabits, int entriesPerSecond, long seed) {
+        Settings settings = new Settings(seed, MEMBER_COUNT);
         settings.resources = new ResourceProfile(linkMegabits, 70, 70, 0.02, 1);
         settings.properties = EnumSet.of(Property.P3_AGREEMENT, Property.NO_HONEST_BAN);
         settings.producerCount = MEMBER_COUNT;

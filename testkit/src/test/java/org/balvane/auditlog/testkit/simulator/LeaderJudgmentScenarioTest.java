@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.EnumSet;
 import java.util.List;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.balvane.auditlog.consensus.message.Chunk;
@@ -29,6 +30,7 @@ import org.balvane.auditlog.format.ProducerId;
 import org.balvane.auditlog.format.ProducerState;
 import org.balvane.auditlog.format.Signature;
 import org.balvane.auditlog.format.Signer;
+import org.balvane.auditlog.testkit.liar.Lie;
 import org.balvane.auditlog.testkit.simulator.resources.ResourceProfile;
 import org.junit.jupiter.api.Test;
 
@@ -128,6 +130,26 @@ class LeaderJudgmentScenarioTest {
         long replacementMillis = scenario.waitUntil(() -> scenario.shard.getLeader() != liar);
         Scenario.printMeasurement("throttling leader replaced after, ms", replacementMillis);
         assertThat(replacementMillis).isLessThan(10_000);
+    }
+
+    /** The links carry the load, but not its streams as well. */
+    @Test
+    void leaderWhoseThrottlingSaturatesTheLinksWithStreamsIsReplaced() {
+        Settings settings = new Settings(1, 16);
+        settings.resources = new ResourceProfile(300, 70, 70, 0.02, 1);
+        settings.properties = EnumSet.of(Property.P3_AGREEMENT);
+        settings.producerCount = 8;
+        settings.bundleIntervalMillis = 20;
+        settings.maxBundleEntryCount = 31;
+        settings.maxEntryBytes = 2048;
+        settings.liars = Scenario.findCandidates(settings, 1, 1);
+        Scenario scenario = new Scenario(settings);
+        scenario.assertStableFor(7000);
+        long term = scenario.getTerm();
+
+        scenario.shard.setLies(Set.of(Lie.THROTTLE));
+
+        assertThat(scenario.waitUntil(() -> scenario.getTerm() > term)).isLessThan(5000);
     }
 
     /** The blocks in flight then wait in the buffers for seconds, and the pacing rates show that only later. */
