@@ -169,7 +169,9 @@ public final class CensorshipDetector {
     }
 
     long countSendersSince(long startMillis) {
-        return senders.stream().filter(sender -> sender.escalatedMillis >= startMillis).count();
+        return senders.stream()
+                .filter(sender -> sender.escalatedMillis >= startMillis)
+                .count();
     }
 
     public void onEscalation(int sender, Escalation escalation) {

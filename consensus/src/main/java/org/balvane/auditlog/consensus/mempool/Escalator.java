@@ -97,7 +97,8 @@ public final class Escalator {
     /** Returns whether this leader has taken only escalated bundles of this node for a scoring window, or throttles many members. */
     public boolean isStarvationPersistent() {
         // Only a stream that has cleared the backlog shows that the leader could have taken the bundles.
-        return (!hasLateBacklog && streamedMillis - ignoredSinceMillis >= LedgerState.WINDOW_MILLIS) || throttle.isLeaderThrottling();
+        return (!hasLateBacklog && streamedMillis - ignoredSinceMillis >= LedgerState.WINDOW_MILLIS)
+                || throttle.isLeaderThrottling();
     }
 
     /** Returns whether this node's link or the quorum's resources are saturated, which delays any leader. */

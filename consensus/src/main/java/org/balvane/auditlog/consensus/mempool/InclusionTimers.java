@@ -218,8 +218,10 @@ public final class InclusionTimers {
             if (!isCurrent || isExcused || timer.waitedMillis == 0 || !timer.claim.isOpen(prepared)) {
                 continue;
             }
-            // Unless it is delivered: one turnaround in which the peers offer the item to the leader, and one for the last offer.
-            if (now - timer.startedMillis >= (isDelivered ? timeouts.getSustainedTurnaroundMillis(precedingBytes) : 2 * turnaroundMillis)) {
+            // Unless it is delivered: one turnaround in which the peers offer the item to the leader, and one for the
+            // last offer.
+            if (now - timer.startedMillis
+                    >= (isDelivered ? timeouts.getSustainedTurnaroundMillis(precedingBytes) : 2 * turnaroundMillis)) {
                 overdueMillis = Math.max(overdueMillis, timer.waitedMillis);
                 expired |= timer.waitedMillis
                         >= (timer.claim.isWindowLimited()

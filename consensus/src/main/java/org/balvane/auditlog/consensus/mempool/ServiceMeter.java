@@ -119,7 +119,8 @@ public final class ServiceMeter {
     /** Returns whether the block window may limit {@code member}. After several failed terms, the throughput must be rising. */
     boolean isWindowLimited(int member) {
         return (isRising && hasFairShare(member))
-                || (!timeouts.hasRepeatedFailures() && getTurnaroundSum(recentCostByMember.get(member)) >= DeliveryWindow.MIN_BYTES);
+                || (!timeouts.hasRepeatedFailures()
+                        && getTurnaroundSum(recentCostByMember.get(member)) >= DeliveryWindow.MIN_BYTES);
     }
 
     /** Returns whether the log leaves the quorum and this node the resources for a stream of escalations. */

@@ -29,7 +29,13 @@ final class ThrottleDetector {
     private long detectedMillis = Context.NEVER;
     private long expectedRate;
 
-    ThrottleDetector(Context context, BlockTree tree, CertifiedHead head, Timeouts timeouts, ServiceMeter service, CensorshipDetector detector) {
+    ThrottleDetector(
+            Context context,
+            BlockTree tree,
+            CertifiedHead head,
+            Timeouts timeouts,
+            ServiceMeter service,
+            CensorshipDetector detector) {
         this.context = context;
         this.tree = tree;
         this.head = head;
@@ -42,7 +48,11 @@ final class ThrottleDetector {
         long now = context.getTimeMillis();
         long nearPeakRate = -negatedPeakRate.addValue(now, -service.getMeanRate()) * 4 / 5;
         long lateBeforeMillis = now - timeouts.getSustainedTurnaroundMillis(0);
-        long oldestBlockMillis = tree.getBlocks().stream().filter(PendingBlock::isProposed).mapToLong(PendingBlock::getFirstSeenMillis).min().orElse(now);
+        long oldestBlockMillis = tree.getBlocks().stream()
+                .filter(PendingBlock::isProposed)
+                .mapToLong(PendingBlock::getFirstSeenMillis)
+                .min()
+                .orElse(now);
         if (oldestBlockMillis < lateBeforeMillis) {
             // The queues of links that have narrowed take this long to show.
             unexplainedMillis = Context.NEVER;
@@ -61,7 +71,8 @@ final class ThrottleDetector {
         // The faulty members and one that cannot reach the leader are too few.
         if (now - detectedMillis >= Timeouts.STABLE_MILLIS
                 && now - unexplainedMillis < timeouts.getTurnaroundMillis(0)
-                && detector.countSendersSince(now - timeouts.getTurnaroundMillis(0)) > context.getCommittee().getFaultLimit() + 1) {
+                && detector.countSendersSince(now - timeouts.getTurnaroundMillis(0))
+                        > context.getCommittee().getFaultLimit() + 1) {
             detectedMillis = now;
             expectedRate = nearPeakRate;
         }
@@ -70,6 +81,8 @@ final class ThrottleDetector {
     /** The leader has a scoring window to restore the throughput, or to hand over if its own link is the cause. */
     boolean isLeaderThrottling() {
         long ageMillis = context.getTimeMillis() - detectedMillis;
-        return ageMillis >= LedgerState.WINDOW_MILLIS && ageMillis < Timeouts.STABLE_MILLIS && service.getMeanRate() < expectedRate;
+        return ageMillis >= LedgerState.WINDOW_MILLIS
+                && ageMillis < Timeouts.STABLE_MILLIS
+                && service.getMeanRate() < expectedRate;
     }
 }

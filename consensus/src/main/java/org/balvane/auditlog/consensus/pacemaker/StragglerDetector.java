@@ -71,9 +71,11 @@ public final class StragglerDetector {
         }
         long overdueMillis = context.getTimeMillis() - timeouts.getTurnaroundMillis(0);
         return context.getTimeMillis() - storedMillis >= timeouts.getSustainedTurnaroundMillis(0)
-                || (head.isTermEstablished() && tree.getBlocks().stream().anyMatch(block -> block.isDurable()
-                        && block.isInTerm(certified.epoch(), certified.term())
-                        && block.getFirstSeenMillis() < overdueMillis));
+                || (head.isTermEstablished()
+                        && tree.getBlocks().stream()
+                                .anyMatch(block -> block.isDurable()
+                                        && block.isInTerm(certified.epoch(), certified.term())
+                                        && block.getFirstSeenMillis() < overdueMillis));
     }
 
     /** Call it once per tick. */

@@ -74,7 +74,9 @@ public final class Timeouts {
 
     /** Returns the time after which a forwarded bundle is in a block that 2f + 1 nodes hold, if nothing is lost. */
     public long getProposalMillis() {
-        return Math.max(getRetransmissionMillis(), Context.TICK_MILLIS + Deadline.INCLUSION.getHopCount() * estimator.getHopMillis());
+        return Math.max(
+                getRetransmissionMillis(),
+                Context.TICK_MILLIS + Deadline.INCLUSION.getHopCount() * estimator.getHopMillis());
     }
 
     /** Returns the time after which a message is taken for lost if its answer has not come. */

@@ -78,12 +78,14 @@ class CodedEscalationScenarioTest {
     void corruptChunksOfFaultyRelaysDoNotPreventDecoding() {
         int origin = scenario.getFollower();
         List<Piece> pieces = CODE.encodeBatch(origin, List.of(createEscalation(origin, ProducerState.INITIAL, 1000)));
-        MemberSet honest = MemberSet.ofAll(MEMBER_COUNT).subtract(scenario.settings.liars).without(origin);
+        MemberSet honest =
+                MemberSet.ofAll(MEMBER_COUNT).subtract(scenario.settings.liars).without(origin);
         for (int relay : scenario.settings.liars) {
             Piece piece = pieces.get(BatchCode.getChunkIndex(relay, origin));
             byte[] data = piece.data().toByteArray();
             data[0]++;
-            honest.forEach(member -> sendPiece(relay, member, new Piece(piece.batch(), piece.proof(), Bytes.wrap(data))));
+            honest.forEach(
+                    member -> sendPiece(relay, member, new Piece(piece.batch(), piece.proof(), Bytes.wrap(data))));
         }
 
         honest.forEach(relay -> sendPiece(origin, relay, pieces.get(BatchCode.getChunkIndex(relay, origin))));
@@ -103,7 +105,8 @@ class CodedEscalationScenarioTest {
         });
 
         for (int index = 0; index < 400; index++) {
-            List<Piece> pieces = CODE.encodeBatch(liar, List.of(createEscalation(liar, ProducerState.INITIAL, 30_000 + index)));
+            List<Piece> pieces =
+                    CODE.encodeBatch(liar, List.of(createEscalation(liar, ProducerState.INITIAL, 30_000 + index)));
             sendPiece(liar, relay, pieces.get(BatchCode.getChunkIndex(relay, liar)));
             scenario.runFor(10);
         }
@@ -124,7 +127,12 @@ class CodedEscalationScenarioTest {
     }
 
     private long getLoggedCount(int member) {
-        return scenario.shard.getNode(leader).getReplica().getCheckpointedState().getProducerState(createProducerId(member)).nextSequence();
+        return scenario.shard
+                .getNode(leader)
+                .getReplica()
+                .getCheckpointedState()
+                .getProducerState(createProducerId(member))
+                .nextSequence();
     }
 
     private void sendPiece(int sender, int recipient, Piece piece) {
