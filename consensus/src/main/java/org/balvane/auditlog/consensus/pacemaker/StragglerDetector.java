@@ -35,6 +35,7 @@ public final class StragglerDetector {
     private long storedHeight;
 
     private long storedMillis;
+    private long overdueHeaderMillis = Context.NEVER;
 
     public StragglerDetector(
             Context context,
@@ -69,13 +70,17 @@ public final class StragglerDetector {
                     .max()
                     .orElse(0);
         }
-        long overdueMillis = context.getTimeMillis() - timeouts.getTurnaroundMillis(0);
-        return context.getTimeMillis() - storedMillis >= timeouts.getSustainedTurnaroundMillis(0)
-                || (head.isTermEstablished()
-                        && tree.getBlocks().stream()
-                                .anyMatch(block -> block.isDurable()
-                                        && block.isInTerm(certified.epoch(), certified.term())
-                                        && block.getFirstSeenMillis() < overdueMillis));
+        long now = context.getTimeMillis();
+        // A leader can send headers early, so their age counts only once in this time.
+        boolean isHeaderOverdue = now - overdueHeaderMillis >= Timeouts.RESUME_LIMIT_MILLIS
+                && head.isTermEstablished()
+                && tree.getBlocks().stream().anyMatch(block -> block.isDurable()
+                        && block.isInTerm(certified.epoch(), certified.term())
+                        && now - block.getFirstSeenMillis() > timeouts.getTurnaroundMillis(0));
+        if (isHeaderOverdue) {
+            overdueHeaderMillis = now;
+        }
+        return isHeaderOverdue || now - storedMillis >= timeouts.getSustainedTurnaroundMillis(0);
     }
 
     /** Call it once per tick. */
