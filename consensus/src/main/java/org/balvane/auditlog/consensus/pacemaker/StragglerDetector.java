@@ -74,9 +74,10 @@ public final class StragglerDetector {
         // A leader can send headers early, so their age counts only once in this time.
         boolean isHeaderOverdue = now - overdueHeaderMillis >= Timeouts.RESUME_LIMIT_MILLIS
                 && head.isTermEstablished()
-                && tree.getBlocks().stream().anyMatch(block -> block.isDurable()
-                        && block.isInTerm(certified.epoch(), certified.term())
-                        && now - block.getFirstSeenMillis() > timeouts.getTurnaroundMillis(0));
+                && tree.getBlocks().stream()
+                        .anyMatch(block -> block.isDurable()
+                                && block.isInTerm(certified.epoch(), certified.term())
+                                && now - block.getFirstSeenMillis() > timeouts.getTurnaroundMillis(0));
         if (isHeaderOverdue) {
             overdueHeaderMillis = now;
         }
