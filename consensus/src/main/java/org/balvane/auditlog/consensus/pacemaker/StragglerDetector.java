@@ -35,6 +35,7 @@ public final class StragglerDetector {
     private long storedHeight;
 
     private long storedMillis;
+    private long overdueHeaderMillis = Context.NEVER;
 
     public StragglerDetector(
             Context context,
@@ -54,8 +55,8 @@ public final class StragglerDetector {
     }
 
     /**
-     * Returns whether a block has lacked votes for a sustained turnaround since this node stored it. Peers can fetch it
-     * from this node, so the leader cannot cause that. Call it once per tick.
+     * Returns whether a block has lacked votes for a sustained turnaround since this node stored it, although peers
+     * can fetch it from this node, or for a turnaround since it was first seen. Call it once per tick.
      */
     public boolean areVotesLate() {
         BlockHeader certified = head.getHeader();
@@ -69,7 +70,18 @@ public final class StragglerDetector {
                     .max()
                     .orElse(0);
         }
-        return context.getTimeMillis() - storedMillis >= timeouts.getSustainedTurnaroundMillis(0);
+        long now = context.getTimeMillis();
+        // A leader can send headers early, so their age counts only once in this time.
+        boolean isHeaderOverdue = now - overdueHeaderMillis >= Timeouts.RESUME_LIMIT_MILLIS
+                && head.isTermEstablished()
+                && tree.getBlocks().stream()
+                        .anyMatch(block -> block.isDurable()
+                                && block.isInTerm(certified.epoch(), certified.term())
+                                && now - block.getFirstSeenMillis() > timeouts.getTurnaroundMillis(0));
+        if (isHeaderOverdue) {
+            overdueHeaderMillis = now;
+        }
+        return isHeaderOverdue || now - storedMillis >= timeouts.getSustainedTurnaroundMillis(0);
     }
 
     /** Call it once per tick. */
