@@ -85,3 +85,21 @@ Forwards filled its **downlink**, so too few arrived to fill the uplink, and onl
 - Beside a TCP flow that fills a deep buffer, a node gets a few percent of the link.
 - A wait for the processor of over 200 ms counts as a network queue. Ignoring the queue while processors are saturated carried 1,000 instead of 150 entries/s
   at a twentieth of the speed, but none instead of 140 at a twenty-fifth.
+- The two samples of 60 cases passed 50 and 53, as before. The first now has one needless handover (4 members, all links narrowed, seed 33).
+
+## Real processes
+
+All runs shared 32 cores with other work, so they show no limit of the product, and no run of the old code alternated with them.
+Those at a load average below 80 had the reverted handover rule and central leaders.
+
+| Schedule | Load average | Result |
+|---|---|---|
+| `shared-links` | 114 | Passed: 3,837 entries/s, 33 of 60 Mbit/s for the flow, no term ended |
+| | 134 | 3,678 entries/s, 12 Mbit/s, no term ended; P8 missed by a pause of 26 s |
+| | 54 | Failed: all three leaders were on one member, and handed over |
+| `narrow-follower-links` | 77; 95 | Passed: 3,608 and 3,767 entries/s, no election |
+| `narrow-links` | 148 | Failed: 1,623 entries/s and a pause of 16 s; no election |
+| `narrow-leader-link --members 7 --wan` | 57; 144 | A handover both times. Passed with a pause of 3.6 s; P8 missed by one of 15 s |
+| `slow-bare-quorum --members 7 --wan` | 37; 93; 113; 140 | **Failed all four**: three had no receipt within 10 s of the fault. Pauses of 9, 11, 29 and 21 s |
+
+The cause in `slow-bare-quorum` was not traced. The controller takes a new constant delay for a queue for four rounds, of about a second each there, and now lowers the rate faster in them.
