@@ -21,7 +21,8 @@ Figures are from the simulator, with 45 members and one seed unless stated. Rate
 |---|---|---|
 | 3 of 10 members outrun narrow nodes and stop voting | Coded streams alone | Honest leader deposed in 17 of 30 seeds |
 | | No streams or inclusion timers for as long after a catch-up as it took; no suspicion for a node's own backlog under overload | 1 of 60 |
-| | Late votes count too, and a saturated backlog gets its transfer time | 0 of 100 over three settings. Only 9 seeds were repeated on the final code |
+| | Late votes count too, and a saturated backlog gets its transfer time | 0 of 100 over three settings; later 1 of 44, by the progress timeout |
+| | Peers with full links count as stragglers | 0 of 95, with those 44 |
 | An honest successor inherits megabytes of escalations | It must drain them at twice their rate | Still deposed: one timer covered the backlog |
 | | Full slack while the throughput rises, or for early successors that log 512 KiB of the member | Kept in 4 of 4 seeds |
 | Links narrow behind deep buffers | A timer keeps the most bytes that were in flight | No election. Counting the age of the oldest block had not helped |

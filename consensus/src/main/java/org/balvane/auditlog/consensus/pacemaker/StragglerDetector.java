@@ -1,5 +1,6 @@
 package org.balvane.auditlog.consensus.pacemaker;
 
+import org.balvane.auditlog.consensus.progress.NetworkEstimator;
 import org.balvane.auditlog.consensus.progress.PeerState;
 import org.balvane.auditlog.consensus.progress.Peers;
 import org.balvane.auditlog.consensus.progress.ProgressTracker;
@@ -20,12 +21,13 @@ public final class StragglerDetector {
     private final Context context;
     private final Peers peers;
     private final ProgressTracker progress;
+    private final NetworkEstimator estimator;
     private final BlockTree tree;
     private final CertifiedHead head;
     private final Committer committer;
     private final Timeouts timeouts;
 
-    /** The peers that have lagged during this stall. One that reaches the checkpoint must still fetch the next block. */
+    /** The peers that have lagged or had a full link during this stall. One that reaches the checkpoint must still fetch the next block. */
     private MemberSet stragglers = MemberSet.EMPTY;
 
     private long certifiedHeight;
@@ -41,6 +43,7 @@ public final class StragglerDetector {
             Context context,
             Peers peers,
             ProgressTracker progress,
+            NetworkEstimator estimator,
             BlockTree tree,
             CertifiedHead head,
             Committer committer,
@@ -48,6 +51,7 @@ public final class StragglerDetector {
         this.context = context;
         this.peers = peers;
         this.progress = progress;
+        this.estimator = estimator;
         this.tree = tree;
         this.head = head;
         this.committer = committer;
@@ -101,7 +105,8 @@ public final class StragglerDetector {
 
         BlockHeader certified = head.getHeader();
         MemberSet lagging = progress.getPeers(PeerState.LAGGING).union(progress.getPeers(PeerState.CATCHING_UP));
-        stragglers = stragglers.union(lagging).intersect(progress.getReachable());
+        MemberSet saturated = MemberSet.select(context.getCommittee().getMemberCount(), estimator::isSaturated);
+        stragglers = stragglers.union(lagging).union(saturated).intersect(progress.getReachable());
         if (certified.leader() != context.self && !progress.isReachable(certified.leader())) {
             return false;
         }
