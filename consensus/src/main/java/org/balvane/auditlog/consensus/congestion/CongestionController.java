@@ -15,8 +15,8 @@ public final class CongestionController {
     /** The rate, in bytes per millisecond, of a node that has met no congestion. */
     public static final long UNLIMITED_RATE = Integer.MAX_VALUE;
 
-    /** More than the jitter of a path and a host that have capacity to spare. A known bottleneck gets two fifths of it. */
-    public static final int QUEUE_THRESHOLD_MILLIS = 25;
+    /** The queue that counts as congestion. A known bottleneck gets two fifths of it. */
+    public static final int QUEUE_THRESHOLD_MILLIS = PathSample.MAX_JITTER_MILLIS;
 
     /** The highest rate of random loss for which the shard is designed. */
     public static final double LOSS_THRESHOLD = 0.05;

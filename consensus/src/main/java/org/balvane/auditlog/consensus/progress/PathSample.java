@@ -8,4 +8,7 @@ package org.balvane.auditlog.consensus.progress;
  * @param deliveryRate the bytes per millisecond that arrived, at all peers together
  */
 public record PathSample(
-        long queueMillis, double lossRate, long packetCount, double deliveryRate, long roundTripMillis) {}
+        long queueMillis, double lossRate, long packetCount, double deliveryRate, long roundTripMillis) {
+    /** More than the jitter of a path and a host that have capacity to spare. */
+    public static final int MAX_JITTER_MILLIS = 25;
+}

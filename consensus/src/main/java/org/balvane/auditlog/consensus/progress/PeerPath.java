@@ -30,6 +30,9 @@ final class PeerPath {
 
     private double leastRoundTripMillis = Double.POSITIVE_INFINITY;
 
+    /** The part of the one-way delay above {@link #leastDelayMillis} that a longer route has added. */
+    private double routeDelayMillis;
+
     void countBytes(int byteCount) {
         receivedBytes = (receivedBytes + byteCount) & Integer.MAX_VALUE;
     }
@@ -60,6 +63,7 @@ final class PeerPath {
             // A round trip is free of drift, and rises to follow a new route. A gap without samples shows none.
             double riseMillis = Math.min(driftMillis, (double) Context.TICK_MILLIS / CLOCK_DRIFT_DIVISOR);
             leastRoundTripMillis = Math.min(leastRoundTripMillis + riseMillis, (double) sampleMillis);
+            updateRouteDelay(echo);
             previousEcho = newestEcho;
             newestEcho = echo;
             newestCounts = counts;
@@ -96,8 +100,7 @@ final class PeerPath {
     long getQueueMillis() {
         return newestEcho == null || previousEcho == null
                 ? 0
-                : (long) Math.max(
-                        0, Math.min(getDelayMillis(newestEcho), getDelayMillis(previousEcho)) - leastDelayMillis);
+                : (long) Math.max(0, Math.min(getExcessMillis(newestEcho), getExcessMillis(previousEcho)));
     }
 
     /** Returns the wait of the peer's newest heartbeat in queues on the way to this node. */
@@ -164,6 +167,27 @@ final class PeerPath {
     /** Returns the present delay, and the loss of the last complete sample. */
     PathSample getLastSample() {
         return new PathSample(getQueueMillis(), lastLossRate, lastPacketCount, getDeliveryRate(), getRoundTripMillis());
+    }
+
+    /**
+     * A delay that rises in one step and then stays level is a longer route (journal/route-changes.md). A queue that
+     * grows so fast keeps growing, drains, or overflows, which shows as loss. Any shorter delay lowers the estimate.
+     */
+    private void updateRouteDelay(Heartbeat.Echo echo) {
+        if (newestEcho != null && previousEcho != null) {
+            double stepMillis = Math.min(getExcessMillis(newestEcho), getExcessMillis(echo));
+            if (getExcessMillis(previousEcho) <= PathSample.MAX_JITTER_MILLIS
+                    && stepMillis > 2 * Context.TICK_MILLIS
+                    && Math.abs(getDelayMillis(echo) - getDelayMillis(newestEcho))
+                            <= PathSample.MAX_JITTER_MILLIS) {
+                routeDelayMillis += stepMillis;
+            }
+        }
+        routeDelayMillis = Math.min(routeDelayMillis, (double) getDelayMillis(echo) - leastDelayMillis);
+    }
+
+    private double getExcessMillis(Heartbeat.Echo echo) {
+        return (double) getDelayMillis(echo) - leastDelayMillis - routeDelayMillis;
     }
 
     private static long getDelayMillis(Heartbeat.Echo echo) {

@@ -7,6 +7,7 @@ import java.util.TreeMap;
 import java.util.concurrent.atomic.DoubleAdder;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
+import org.balvane.auditlog.format.Limits;
 import org.balvane.auditlog.format.MemberSet;
 import org.balvane.auditlog.testkit.simulator.EventLoop;
 import org.balvane.auditlog.transport.Counters;
@@ -15,6 +16,7 @@ import org.balvane.auditlog.transport.Counters;
 public final class ResourceModel {
     final ResourceProfile profile;
     final EventLoop loop;
+    final int[] linkDelayMillis = new int[Limits.MAX_MEMBER_COUNT];
     final RandomGenerator random;
     final int memberCount;
 
@@ -59,6 +61,11 @@ public final class ResourceModel {
             uplinks.get(member).setMegabits(megabits);
             downlinks.get(member).setMegabits(megabits);
         }
+    }
+
+    /** Adds {@code delayMillis} to each direction of the link of {@code member}. */
+    public void setLinkDelayMillis(int member, int delayMillis) {
+        linkDelayMillis[member] = delayMillis;
     }
 
     /** Starts an upload from {@code member} to a host outside the cluster. */
