@@ -102,4 +102,4 @@ Those at a load average below 80 had the reverted handover rule and central lead
 | `narrow-leader-link --members 7 --wan` | 57; 144 | A handover both times. Passed with a pause of 3.6 s; P8 missed by one of 15 s |
 | `slow-bare-quorum --members 7 --wan` | 37; 93; 113; 140 | **Failed all four**: three had no receipt within 10 s of the fault. Pauses of 9, 11, 29 and 21 s |
 
-The cause in `slow-bare-quorum` was not traced. The controller takes a new constant delay for a queue for four rounds, of about a second each there, and now lowers the rate faster in them.
+[route-changes.md](route-changes.md) traces `slow-bare-quorum`.
