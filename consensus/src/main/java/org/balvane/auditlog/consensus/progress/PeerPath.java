@@ -178,8 +178,7 @@ final class PeerPath {
             double stepMillis = Math.min(getExcessMillis(newestEcho), getExcessMillis(echo));
             if (getExcessMillis(previousEcho) <= PathSample.MAX_JITTER_MILLIS
                     && stepMillis > 2 * Context.TICK_MILLIS
-                    && Math.abs(getDelayMillis(echo) - getDelayMillis(newestEcho))
-                            <= PathSample.MAX_JITTER_MILLIS) {
+                    && Math.abs(getDelayMillis(echo) - getDelayMillis(newestEcho)) <= PathSample.MAX_JITTER_MILLIS) {
                 routeDelayMillis += stepMillis;
             }
         }

@@ -31,7 +31,10 @@ final class Route {
     /** Passes the packets that arrive, which may be none, to {@code onArrival} when the last one is due. */
     void transmit(PacketTrain train, Consumer<PacketTrain> onArrival) {
         long sentMillis = loop.getTimeMillis();
-        int pathMillis = delayMillis + sender.host.getExtraDelayMillis() + model.linkDelayMillis[sender.host.getMember()] + model.linkDelayMillis[recipient.host.getMember()];
+        int pathMillis = delayMillis
+                + sender.host.getExtraDelayMillis()
+                + model.linkDelayMillis[sender.host.getMember()]
+                + model.linkDelayMillis[recipient.host.getMember()];
         long firstArrivalMillis = sentMillis + pathMillis + Math.round(uplink.getBacklogMillis(sentMillis));
         PacketTrain surviving = dropRandomPackets(uplink.enqueue(sentMillis, train));
         long lastArrivalMillis = sentMillis + pathMillis + Math.round(uplink.getBacklogMillis(sentMillis));
