@@ -45,3 +45,8 @@ With processors at 60% speed, the honest successor lost its term too.
 
 Liars that take escalations after 620 ms kept their terms for 3 s each while a streamed bundle had to be a turnaround old. A sustained turnaround gave 10.8 s in all,
 and halving the summed lateness 9.7 s, or 10.1 s on another ring.
+
+## A lower load is not throttling
+
+Seeds 900081509 and 900087560 deposed a healthy leader. Three of four members had escalated once, so `ThrottleDetector` expected the earlier throughput for 10 s, and a dip in the
+offered load 2 to 5 s later counted as throttling. The verdict now lapses when few members escalate and no congestion holds them back. Both seeds pass, and so do the scenarios with throttling leaders.

@@ -69,10 +69,14 @@ final class ThrottleDetector {
             unexplainedMillis = now;
         }
         // The faulty members and one that cannot reach the leader are too few.
-        if (now - detectedMillis >= Timeouts.STABLE_MILLIS
-                && now - unexplainedMillis < timeouts.getTurnaroundMillis(0)
-                && detector.countSendersSince(now - timeouts.getTurnaroundMillis(0))
-                        > context.getCommittee().getFaultLimit() + 1) {
+        if (detector.countSendersSince(now - timeouts.getTurnaroundMillis(0))
+                <= context.getCommittee().getFaultLimit() + 1) {
+            // A congestion holds escalations back. Otherwise few members wait, so a lower throughput is a lower load.
+            if (!isOverloaded) {
+                detectedMillis = Context.NEVER;
+            }
+        } else if (now - detectedMillis >= Timeouts.STABLE_MILLIS
+                && now - unexplainedMillis < timeouts.getTurnaroundMillis(0)) {
             detectedMillis = now;
             expectedRate = nearPeakRate;
         }

@@ -25,6 +25,14 @@ class CampaignTest {
                 .isZero();
     }
 
+    /** Many members escalate once, and their load falls a few seconds later. */
+    @ParameterizedTest
+    @ValueSource(strings = {"900081509", "900087560"})
+    void lowerLoadAfterEscalationsDeposesNoLeader(String seed) {
+        assertThat(new CommandLine(new SimulateCommand()).execute("--seed", seed, "--count", "1"))
+                .isZero();
+    }
+
     @Test
     void seedDeterminesEveryMessage() {
         for (long seed = 1; seed <= 10; seed++) {
