@@ -44,3 +44,50 @@ In the trace two payloads of the gap are requested twice, and the node then has 
 | Chunks go to a congested peer until it lags by 1 s | 1,100; 1,450 |
 | Chunks always go to a congested peer | 1,780; 2,160 |
 | The first window is two ticks smaller | 1,560; 1,040 |
+
+### Cause: the least round trip included the pause
+
+A trace of every request, reply and height of the paused node, for the catch-up of 1,560 ms. No request timed out.
+
+| Time, ms | Event |
+|---|---|
+| 53 | The first requests. The scheduler's least round trips are 615 to 768 ms; the paths have 20 to 70 |
+| 211 | 49 payloads are requested. The least round trips are 290 to 634 ms. The two peers that appear nearest get 7 and 6 requests, and the two that appear farthest get 1 each |
+| 500 to 750 | The replies fill the downlink, so peers stop sending chunks to the lagging node |
+| 736 | New blocks are over 128 above the root, so the node drops their chunks and fetches 19 blocks whole |
+| 989 | The peer with 7 requests delivers its last two, 180 ms after the rest of the gap. Only now can the root move |
+
+`PeerView` kept its own minimum of the smoothed round trip, and updated it only when the scheduler asked. A node that had never fetched anything therefore took its first value from
+the heartbeats that had waited in its socket buffer. `SourceSelector` ranked peers by that value, and `RequestWindow` derived its target from it.
+After a pause, `PeerView` now takes the minimum that `NetworkEstimator` keeps over all heartbeats.
+
+Seeds 1 to 16, three pauses each, in ms:
+
+| Change | Mbit/s | Longest of seed 1 | Mean | Longest | Seeds over the limit |
+|---|---|---|---|---|---|
+| None | 350 | 1,560 | 871 | 1,560 | 4 |
+| **The estimator's least round trip** | 350 | 960 | 834 | 1,250 | 1 |
+| That, and chunks accepted up to 256 blocks above the root | 350 | 940 | 835 | 1,090 | 1 |
+| That, and a first window of 250 ms of payload | 350 | 1,180 | 852 | 1,180 | 4 |
+| That, and no samples from the pause, and no window reset at a timeout | 350 | 1,000 | 823 | 1,170 | 2 |
+| Only the 256 blocks (8 seeds) | 350 | 1,170 | 863 | 1,170 | 2 of 8 |
+| Only no samples from the pause (8 seeds) | 350 | 2,950 | 1,000 | 2,950 | 4 of 8 |
+| None | 1,000 | 550 | 553 | 770 | 1 |
+| **The estimator's least round trip** | 1,000 | 530 | 541 | 650 | 0 |
+
+The bold change was merged, but it applies only after a pause. That form ran on seed 1 alone: at most 930 ms at 350 Mbit/s, and 530 at 1,000. Discarding the samples from the pause is harmful: with true timeouts a request expires before the first reply arrives, which resets the raised window to 64 KiB.
+
+**Seed 2 still misses the limit**, with 1,250 ms in one pause. Its requests are spread evenly, but one reply takes 702 ms on the full downlink. Meanwhile peers stop sending chunks and the shard
+passes the 128 blocks, so a second gap opens. That bound [limits memory](hedged-pulls.md) and was left as it is.
+
+### The general form fails three other tests
+
+Using the estimator's minimum at all times is simpler. It changes which peer any fetch asks, and three scenarios about faulty leaders then fail. Sampling the smoothed round trip at each checkpoint fails the last one, with 7,957 ms.
+
+| Test | Failure |
+|---|---|
+| `deposedLiarLeavesNoStretchedTimeoutsToItsAccomplices` | The liar that inflates timeouts still leads after 60 s |
+| `leaderThatWithholdsBlocksOfLargeEntries…`, seed 702085696 | The liar's healthy successor loses its term |
+| `memberWhoseForwardsAreDropped…`, 400 ms | An entry is still late at 9,459 ms; the limit is 5,000 |
+
+None was traced. The merged form passes because these scenarios pause no node, so **they are probably weaknesses of the leader judgment that other seeds would also show**.

@@ -28,6 +28,7 @@ public final class MeasuredNode {
     public final ProgressTracker progress;
     public final NetworkEstimator estimator;
     public final BlockWindow window;
+    public final Peers peers;
     public final Uplink uplink;
 
     /** {@code pacingRate} is in bytes per millisecond. */
@@ -53,7 +54,8 @@ public final class MeasuredNode {
         window = new BlockWindow(memberCount, context::getTimeMillis, estimator);
         CertifiedHead head = new CertifiedHead(
                 context, tree, new VoteJournal(context, ScriptedShard.createEmptyState()), context::getTimeMillis);
-        uplink = new Uplink(context, host, tree, new Peers(context, progress, head, window), estimator, window);
+        peers = new Peers(context, progress, head, window);
+        uplink = new Uplink(context, host, tree, peers, estimator, window);
     }
 
     /** Runs one exchange of heartbeats with {@code members}. */

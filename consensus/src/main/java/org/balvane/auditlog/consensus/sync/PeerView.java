@@ -39,6 +39,13 @@ final class PeerView implements RequestScheduler.Network {
         return leastRoundTripMillis[peer];
     }
 
+    /** After a pause of this node the smoothed round trips include that pause, so the least samples replace them. */
+    void onPause() {
+        for (int peer : context.others) {
+            leastRoundTripMillis[peer] = Math.min(getLeastRoundTripMillis(peer), estimator.getLeastRoundTripMillis(peer));
+        }
+    }
+
     @Override
     public long getRoundTripMillis(int peer) {
         return Math.min(estimator.getRoundTripMillis(peer), 2 * estimator.getHopMillis());

@@ -31,6 +31,7 @@ import org.balvane.auditlog.format.SignedHeader;
 public final class StateSync {
     private final Context context;
     private final VoteJournal votes;
+    private final PeerView view;
     private final PauseMeter pauses = new PauseMeter();
     private final RequestScheduler<ItemKey> scheduler;
     private final BacklogMonitor backlog;
@@ -51,7 +52,7 @@ public final class StateSync {
             Predicate<PendingBlock> isReceiving) {
         this.context = context;
         this.votes = votes;
-        PeerView view = new PeerView(context, peers, estimator);
+        view = new PeerView(context, peers, estimator);
         scheduler = new RequestScheduler<>(context.getCommittee().getMemberCount(), view, context.random);
         backlog = new BacklogMonitor(context, view, tree, head);
         snapshots = new SnapshotSync(context, view, scheduler, tree, head, committer, backlog);
@@ -66,8 +67,12 @@ public final class StateSync {
             requestFromLockHolder(election.highestLock().block(), votes.getLeader());
         }
         backlog.advance();
+        long missedBytes = pauses.takeMissedBytes(context.getTimeMillis());
+        if (missedBytes > 0) {
+            view.onPause();
+        }
         // The link would have carried these bytes during the pause, so they queue for less time than it lasted.
-        scheduler.raiseWindow(pauses.takeMissedBytes(context.getTimeMillis()));
+        scheduler.raiseWindow(missedBytes);
         List<RequestScheduler.Demand<ItemKey>> demands = new ArrayList<>();
         Optional.ofNullable(snapshots.findDemand()).ifPresent(demands::add);
         Optional.ofNullable(ranges.findDemand())
