@@ -42,7 +42,8 @@ final class PeerView implements RequestScheduler.Network {
     /** After a pause of this node the smoothed round trips include that pause, so the least samples replace them. */
     void onPause() {
         for (int peer : context.others) {
-            leastRoundTripMillis[peer] = Math.min(getLeastRoundTripMillis(peer), estimator.getLeastRoundTripMillis(peer));
+            leastRoundTripMillis[peer] =
+                    Math.min(getLeastRoundTripMillis(peer), estimator.getLeastRoundTripMillis(peer));
         }
     }
 
