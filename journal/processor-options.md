@@ -155,3 +155,6 @@ The gap is about equal for all three sizes, so it is not work per entry. The gue
 
 **In two pairs of three, the peak is lower and the p99 at 13,000/s is higher than `3c921f4`'s.** That p99 is also 100 ms above the first series, on a quieter host; the cause was not found.
 The gain per node does not reach the shard's figure at high rates. The lower p50 at 30,000/s suggests that it is spent on shorter blocks, but blocks were not counted.
+No leader changed. The driver was not `benchmarks/processor-time`: its timeout was 5 s, and above 13,000/s it left out one member's load and did not compare receipts with the log.
+
+[docs/performance.md](../docs/performance.md#processor-time-per-entry) has the later runs of `2a8c4a8`.
