@@ -11,7 +11,7 @@ Both were built, and ranked by p99 with failures and faulty leaders, then by byt
 **Leader-coded blocks stay the default.** They have the lower p99 in steady operation and with pausing followers, and they kept their leader in every saturated run here. Lanes deposed
 honest leaders under saturation and with withholding followers. Lanes save 11 to 18% of the bytes, half of the guess, and no processor time.
 
-Lanes win clearly against faulty leaders. **A leader that throttles still holds a leader-coded shard at a third of its load, and was not deposed.** Lanes depose it within 3 s. Their code is not in the product; it is commit 3e54d924, with the sweep options and lies that the table below needs.
+Lanes win clearly against faulty leaders. **In this comparison a throttling leader held a leader-coded shard at a third of its load, and was not deposed**; [coded-escalations.md](coded-escalations.md) has the later defense. Lanes depose it within 3 s. Their code is not in the product; it is commit 3e54d924, with the sweep options and lies that the table below needs.
 
 ## In the simulator
 

@@ -233,3 +233,9 @@ On real processes, one run each, the longest pause was 8.7 s with that change an
 | `SlowLeaderRun` times the end of the first liar's term, not a successor's checkpoint | Yes for the liar's replacement, which it claims to time. The longest wait is measured separately |
 | The checkers ignore the 8 bytes of a session nonce; two `ClientCommandsIT` cases expect success | Yes. The independent checker does so only from ledger version 3, and an exact log is a stronger expectation than a refusal |
 | One verdict for plans and schedules | Stricter in P5, P6 and P8. But **a member's empty final log skipped P2 and P3**; restored, with `ClusterCheckTest.catchesAnEmptyLog` |
+
+## Forty-five machines at 1eb23bfe
+
+The whole of `forty-five-machines.txt`, on four cores each: 1,118,406 receipts, two convictions, and P1 to P7 held. P8 was violated in 31 member periods, with pauses of up to 12.5 s.
+The six that the verdict printed lie in the plan's last part: five honest links are capped at 40 Mbit/s from second 320 to 332, and the 14 liars stop voting and relaying at 324, so the quorum needs those five.
+Seven terms ended within 4 s of the cap's end. The wait was not traced. 80780e86 stops the progress timer in that situation, and has not run on these machines.
