@@ -38,6 +38,7 @@
     <unit.fork.count>1</unit.fork.count>
     <simulator.thread.count>1</simulator.thread.count>
     <integration.fork.count>1</integration.fork.count>
+    <integration.port.range>1${surefire.forkNumber}000-1${surefire.forkNumber}999</integration.port.range>
     <test.jvm.options>--add-modules=jdk.incubator.vector --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow</test.jvm.options>
   </properties>
 

@@ -93,7 +93,7 @@
           <runOrder>balanced</runOrder>
           <runOrderStatisticsFileChecksum>integration</runOrderStatisticsFileChecksum>
           <environmentVariables>
-            <AUDITLOG_PORT_RANGE>1${surefire.forkNumber}000-1${surefire.forkNumber}999</AUDITLOG_PORT_RANGE>
+            <AUDITLOG_PORT_RANGE>${integration.port.range}</AUDITLOG_PORT_RANGE>
           </environmentVariables>
         </configuration>
       </plugin>
