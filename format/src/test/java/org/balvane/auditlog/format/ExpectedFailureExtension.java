@@ -13,7 +13,9 @@ final class ExpectedFailureExtension implements InvocationInterceptor {
     public void interceptTestMethod(
             Invocation<Void> invocation, ReflectiveInvocationContext<Method> method, ExtensionContext context)
             throws Throwable {
-        requireFailure(invocation, method.getExecutable().getAnnotation(ExpectedFailure.class).message());
+        requireFailure(
+                invocation,
+                method.getExecutable().getAnnotation(ExpectedFailure.class).message());
     }
 
     @Override
@@ -29,7 +31,9 @@ final class ExpectedFailureExtension implements InvocationInterceptor {
         } catch (TestAbortedException missingPrerequisite) {
             throw missingPrerequisite;
         } catch (Throwable failure) {
-            if (Pattern.compile(messagePattern, Pattern.DOTALL).matcher(String.valueOf(failure.getMessage())).find()) {
+            if (Pattern.compile(messagePattern, Pattern.DOTALL)
+                    .matcher(String.valueOf(failure.getMessage()))
+                    .find()) {
                 return;
             }
             throw new AssertionError("expected a failure whose message matches " + messagePattern, failure);

@@ -21,7 +21,10 @@ class ExpectedFailureTest {
     @Test
     void otherFailureFails() {
         assertThatThrownBy(() -> ExpectedFailureExtension.requireFailure(
-                () -> { throw new IllegalStateException("port in use"); }, "entry count"))
+                        () -> {
+                            throw new IllegalStateException("port in use");
+                        },
+                        "entry count"))
                 .hasRootCauseMessage("port in use");
     }
 }
