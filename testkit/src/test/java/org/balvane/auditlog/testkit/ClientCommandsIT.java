@@ -1,5 +1,6 @@
 package org.balvane.auditlog.testkit;
 
+import org.balvane.auditlog.client.seal.SealingDirectory;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.balvane.auditlog.transport.TestNetwork.waitUntil;
 
@@ -325,7 +326,13 @@ final class ClientCommandsIT {
         waitForReceipts(2);
         interrupted.destroyForcibly().waitFor();
 
-        Process edited = startAppend(receiptsFile, "-", 120);
+        // A run that abandons the append and then times out must not make its retry forget it.
+List<NodeId> paused = cluster.selectNodes(_ -> true);
+cluster.pause(paused);
+assertThat(startAppend(receiptsFile, writeInput("a\n"), 1).waitFor()).isEqualTo(3);
+cluster.resume(paused);
+
+Process edited = startAppend(receiptsFile, "-", 120);
         writeLines(edited, List.of("a", "b", "c"));
         waitForReceipts(3);
         writeLines(edited, List.of("two"));
@@ -485,4 +492,87 @@ final class ClientCommandsIT {
                         >= lines.size());
         assertThat(decodeEntries(Files.readString(output))).isEqualTo(lines);
     }
+
+
+@Test
+void receiptsShareAnInheritedDescriptor() throws Exception {
+    List<String> command = new ArrayList<>(List.of("sh", "-ec",
+        "exec >\"$0\" 2>&1 3>\"$0.3\"; \"$@\" -; \"$@\" /dev/fd/3; echo end >&3", receiptsFile.toString()));
+    ProcessBuilder builder = Auditlog.createProcess("append", "--client", clientFile, "--key", "k", writeInput("a"), "--receipts");
+    command.addAll(builder.command());
+
+    assertThat(builder.command(command).start().waitFor()).isZero();
+
+    assertThat(receiptsFile).content().containsPattern("(?m)^\\{.*}\nsaved 1 entries");
+    assertThat(Path.of(receiptsFile + ".3")).content().matches("\\{.*}\nend\n");
+}
+
+@Test
+void linesAfterARotationAreSealedForTheCurrentRecipient() throws Exception {
+    SealingDirectory keys = cluster.getDirectory().getMember(0).getSealingDirectory();
+    Process process = startAppend(receiptsFile, "-", 120);
+    writeLines(process, List.of("a"));
+    waitForReceipts(1);
+    replaceSealingKey(keys, "second");
+    writeLines(process, List.of("b"));
+    waitForReceipts(2);
+    process.destroyForcibly().waitFor();
+    assertThat(readLog()).endsWith("b").doesNotContain("a");
+
+    // Without receipts, the next run must seal each submitted line in its original session.
+    Files.writeString(receiptsFile, "");
+    replaceSealingKey(keys, "third");
+    append(writeInput("a\nb\nc\n")).expectExitCode(0);
+
+    assertThat(readLog()).hasSize(3).endsWith("c").doesNotContain("a", "b");
+}
+
+private static void replaceSealingKey(SealingDirectory keys, String name) throws IOException {
+    for (String recipient : keys.listRecipients()) {
+        Files.delete(keys.path().resolve(recipient));
+        Files.delete(keys.path().resolve(recipient.replace(".recipient", ".identity")));
+    }
+    keys.createKeys(name);
+}
+
+@Test
+void signalAfterTheEndOfAPipeLeavesTheAppendUnfinished() throws Exception {
+    List<String> lines = new ArrayList<>();
+    for (String fragment : List.of("", "la")) {
+        lines.add("line " + lines.size());
+        Process process = startAppend(receiptsFile, "-", 120);
+        writeLines(process, lines);
+        waitForReceipts(lines.size());
+        process.getOutputStream().write(fragment.getBytes(StandardCharsets.UTF_8));
+        // A signal to a pipeline takes effect in the producer first.
+        process.getOutputStream().close();
+        Thread.sleep(20);
+        process.toHandle().destroy();
+        assertThat(process.waitFor()).isNotZero();
+    }
+    lines.add("last");
+
+    append(writeInput(String.join("\n", lines))).expectExitCode(0);
+
+    assertThat(readLog()).isEqualTo(lines);
+}
+
+@Test
+void inputThatEndsEarlyKeepsTheResumeFilesOfAPipe() throws Exception {
+    Process interrupted = startAppend(Path.of("-"), "-", 120);
+    writeLines(interrupted, List.of("one", "two"));
+    assertThat(interrupted.inputReader().lines().limit(2)).hasSize(2);
+    interrupted.destroyForcibly().waitFor();
+    for (String prefix : List.of("one\n", "one\ntw")) {
+        Process process = startAppend(Path.of("-"), "-", 120);
+        process.getOutputStream().write(prefix.getBytes(StandardCharsets.UTF_8));
+        process.getOutputStream().close();
+        assertThat(process.waitFor()).isEqualTo(2);
+    }
+
+    appendThroughPipes("one", "two", "three");
+
+    assertThat(readLog()).containsExactly("one", "two", "three");
+}
+
 }

@@ -1,5 +1,6 @@
 package org.balvane.auditlog.cli.client;
 
+import org.balvane.auditlog.cli.Termination;
 import java.io.BufferedInputStream;
 import java.io.FileDescriptor;
 import java.io.FileInputStream;
@@ -70,19 +71,20 @@ public final class AppendCommand implements Callable<Integer> {
             throw new FormatException("--key is not valid UTF-8, or the system lacks the locale C.UTF-8");
         }
         if (receiptsFile.toString().equals("-")) {
-            receiptsFile = Path.of("/dev/stdout");
+            receiptsFile = InheritedOutput.STANDARD_OUTPUT;
         }
         Bytes keyBytes = Bytes.fromUtf8(key);
         FormatException.checkRange("the length of --key in bytes", keyBytes.length(), 0, Limits.MAX_KEY_BYTES);
         boolean isStandardInput = inputFile.toString().equals("-");
         long totalBytes = isStandardInput ? 0 : checkInputFile();
+boolean isRegularInput = Files.isRegularFile(isStandardInput ? Path.of("/dev/stdin") : inputFile);
         try (InputStream input =
                         isStandardInput ? new FileInputStream(FileDescriptor.in) : Files.newInputStream(inputFile);
                 AuditLogClient client = clientOptions.openClient(
                         ClientOptions.DEFAULT.withMaxBufferedBytes(AppendJob.MAX_PENDING_BYTES))) {
             appendLines(
                     client,
-                    new BufferedInputStream(input),
+                    new BufferedInputStream(isRegularInput ? input : new PipeInput(input)),
                     isStandardInput ? "standard input" : inputFile.toString(),
                     keyBytes,
                     totalBytes);
@@ -142,7 +144,9 @@ public final class AppendCommand implements Callable<Integer> {
                         clientOptions.getTimeout(ClientOptions.DEFAULT.timeout()));
                 job.run(input, new AppendProgress(errors, input.getPosition(), totalBytes));
             }
-            receipts.finish();
+            receipts.sync();
+Termination.deferSignals();
+receipts.finish();
             errors.println("saved " + receipts.getReceiptCount() + " entries in shard " + shard
                     + (lines.getEmptyLineCount() == 0 ? "" : "; skipped " + lines.getEmptyLineCount() + " empty lines")
                     + (lines.getCarriageReturnLineCount() == 0

@@ -74,7 +74,7 @@ final class AppendJob {
 
     /** Appends the rest of {@code input}; {@code onProgress} gets the input offset up to which entries are saved. */
     void run(EntrySource input, LongConsumer onProgress) throws IOException, InterruptedException, ExecutionException {
-        Thread.ofPlatform().name("append-submit").daemon().start(() -> submitAll(new EntryPrefetcher(input)));
+        Thread.ofPlatform().name("append-submit").daemon().start(() -> submitAll(input));
         while (true) {
             switch (events.take()) {
                 case Submitted first -> {
@@ -119,10 +119,13 @@ final class AppendJob {
         return state;
     }
 
-    private void submitAll(EntryPrefetcher input) {
+    private void submitAll(EntrySource source) {
+EntryPrefetcher input = new EntryPrefetcher(source);
         try {
-            for (var batch = input.takeAvailable(); !batch.isEmpty(); batch = input.takeAvailable()) {
-                receipts.recordSubmission(batch);
+            for (var items = input.takeAvailable(); !items.isEmpty(); items = input.takeAvailable()) {
+receipts.updateSealingSession(source);
+List<EntryPrefetcher.Prefetched> batch = input.sealBatch(items);
+receipts.recordSubmission(batch);
                 for (EntryPrefetcher.Prefetched next : batch) {
                     pendingBytes.acquire(getPendingBytes(next.entry()));
                     synchronized (this) {

@@ -18,7 +18,7 @@ final class EntryPrefetcher {
     private static final int MAX_PREFETCHED_BYTES = 4 << 20;
     private static final int ITEM_OVERHEAD_BYTES = 512;
 
-    record Prefetched(Entry entry, long ordinal, long digest, long lineNumber, long endPosition) {}
+    record Prefetched(Entry entry, long ordinal, long digest, long lineNumber, long endPosition, boolean isTerminated) {}
 
     private final EntrySource source;
     private final Semaphore freeBytes = new Semaphore(MAX_PREFETCHED_BYTES);
@@ -35,8 +35,8 @@ final class EntryPrefetcher {
         Thread.ofPlatform().name("append-input").daemon().start(this::readAll);
     }
 
-    /** Waits for a record, and returns the entries of all that have been read. The list is empty at the end. */
-    List<Prefetched> takeAvailable() throws InterruptedException {
+    /** Waits for a record, and returns all that have been read. The list is empty at the end. */
+List<EntrySource.Item> takeAvailable() throws InterruptedException {
         if (hasEnded) {
             return List.of();
         }
@@ -45,6 +45,10 @@ final class EntryPrefetcher {
         hasEnded = taken.getLast().isEmpty();
         List<EntrySource.Item> batch = taken.stream().flatMap(Optional::stream).toList();
         freeBytes.release(batch.stream().mapToInt(EntryPrefetcher::computeBytes).sum());
+return batch;
+}
+
+List<Prefetched> sealBatch(List<EntrySource.Item> batch) {
         return batch.stream()
                 .gather(Gatherers.windowFixed(CHUNK_ENTRY_COUNT))
                 .gather(Gatherers.mapConcurrent(THREAD_COUNT, this::createEntries))
@@ -65,7 +69,7 @@ final class EntryPrefetcher {
                         item.ordinal(),
                         source.computeDigest(item.data()),
                         item.lineNumber(),
-                        item.endPosition()))
+                        item.endPosition(), item.isTerminated()))
                 .toList();
     }
 

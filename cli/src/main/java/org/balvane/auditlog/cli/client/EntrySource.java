@@ -1,5 +1,9 @@
 package org.balvane.auditlog.cli.client;
 
+import java.util.NavigableMap;
+import java.util.stream.Collectors;
+import org.balvane.auditlog.client.seal.SealingSession;
+import java.util.TreeMap;
 import java.io.BufferedInputStream;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -16,13 +20,17 @@ final class EntrySource {
     private static final int MAX_SAMPLE_BYTES = 4 << 20;
 
     /** A record before sealing; {@code endPosition} is the input offset after it. */
-    record Item(Bytes data, long ordinal, long lineNumber, long endPosition) {}
+    record Item(Bytes data, long ordinal, long lineNumber, long endPosition, boolean isTerminated) {}
 
     private final LineReader lines;
     private final @Nullable Path regularFile;
     private final byte[] sample;
     private final Bytes key;
-    private @Nullable Sealer sealer;
+    private final @Nullable Sealer sealer;
+
+/** Each session seals the records from its ordinal up to that of the next. */
+private volatile NavigableMap<Long, SealingSession> sessions = new TreeMap<>();
+
     private @Nullable Item next;
     private long ordinal;
 
@@ -35,6 +43,7 @@ final class EntrySource {
         this.lines = lines;
         this.key = key;
         this.sealer = sealer;
+updateSession(0);
     }
 
     /** Returns the next record without consuming it, or null at the end. */
@@ -42,7 +51,7 @@ final class EntrySource {
     Item peek() throws IOException {
         Bytes data = next == null ? lines.readLine() : null;
         if (data != null) {
-            next = new Item(data, ordinal, lines.getLineNumber(), lines.getPosition());
+            next = new Item(data, ordinal, lines.getLineNumber(), lines.getPosition(), lines.isTerminated());
         }
         return next;
     }
@@ -52,10 +61,10 @@ final class EntrySource {
         ordinal++;
     }
 
-    /** Returns the entry of {@code item}. Any thread may call it once the sealing session is set. */
+    /** Returns the entry of {@code item}. Any thread may call it once the record has a sealing session. */
     Entry createEntry(Item item) {
         Entry entry = new Entry(key, item.data());
-        return sealer == null ? entry : sealer.seal(entry, item.ordinal());
+        return sealer == null ? entry : sessions.floorEntry(item.ordinal()).getValue().seal(entry, item.ordinal());
     }
 
     /** Returns the digest of a record for an {@link InputJournal}. Any thread may call it. */
@@ -78,21 +87,46 @@ final class EntrySource {
         return sample;
     }
 
-    /** Returns the secret with which a later process seals the same entries again; empty for plaintext. */
-    Bytes getSealingSession() {
-        return sealer == null ? Bytes.EMPTY : sealer.exportSession();
+    /**
+     * Returns the secrets with which a later process seals the same entries again; empty for plaintext. Each is in base64, and
+     * all but the first follow a comma, their first ordinal and a colon.
+     */
+    String formatSessions() {
+        return sessions.entrySet().stream()
+                .map(session -> (session.getKey() == 0 ? "" : session.getKey() + ":") + session.getValue().exportSecret().toBase64())
+                .collect(Collectors.joining(","));
     }
 
-    /** Seals from now on in {@code session}, a result of {@link #getSealingSession}. */
-    void setSealingSession(Bytes session) {
-        if (sealer != null) {
-            sealer = sealer.resumeSession(session);
+    /** Seals from now on in the sessions of {@code text}, a result of {@link #formatSessions}. */
+    void restoreSessions(String text) {
+        if (sealer == null) {
+            return;
         }
+        NavigableMap<Long, SealingSession> restored = new TreeMap<>();
+        for (String session : text.split(",", -1)) {
+            int colonIndex = session.indexOf(':');
+            restored.put(
+                    colonIndex < 0 ? 0 : Long.parseLong(session.substring(0, colonIndex)),
+                    sealer.resumeSession(Bytes.fromBase64(session.substring(colonIndex + 1))));
+        }
+        sessions = restored;
+    }
+
+    /** Seals the records from {@code firstOrdinal} on for the current recipients, and returns whether that changed a session. */
+    boolean updateSession(long firstOrdinal) throws IOException {
+        SealingSession current = sealer == null ? null : sealer.getCurrentSession();
+        if (current == null || (!sessions.isEmpty() && sessions.lastEntry().getValue().hasSameRecipients(current))) {
+            return false;
+        }
+        NavigableMap<Long, SealingSession> updated = new TreeMap<>(sessions.headMap(firstOrdinal));
+        updated.put(firstOrdinal, current);
+        sessions = updated;
+        return true;
     }
 
     /** Returns the key as the log stores it: its tag, if the entries are sealed. */
     Bytes computeStoredKey() {
-        return createEntry(new Item(Bytes.wrap(new byte[1]), 0, 0, 0)).key();
+        return createEntry(new Item(Bytes.wrap(new byte[1]), 0, 0, 0, true)).key();
     }
 
     /** Returns the line number of the record that {@link #peek} returned. */

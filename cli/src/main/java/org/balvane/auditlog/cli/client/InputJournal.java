@@ -23,6 +23,7 @@ final class InputJournal implements Closeable {
     private static final int HEADER_DIGEST_COUNT = 1;
 
     private static final int READ_BUFFER_BYTES = 64 * 1024;
+private static final int COPY_DIGEST_COUNT = 1 << 20;
 
     private final FileChannel channel;
     private final ByteBuffer readBuffer = ByteBuffer.allocate(READ_BUFFER_BYTES).limit(0);
@@ -87,7 +88,18 @@ final class InputJournal implements Closeable {
         readBuffer.limit(0);
     }
 
-    @Override
+    /** Appends and syncs the digests of {@code other}. */
+void appendJournal(InputJournal other) throws IOException {
+    for (long ordinal = 0; ordinal < other.getRecordCount(); ) {
+        long[] digests = new long[(int) Math.min(other.getRecordCount() - ordinal, COPY_DIGEST_COUNT)];
+        for (int i = 0; i < digests.length; i++) {
+            digests[i] = other.readDigest(ordinal++);
+        }
+        appendDigests(digests);
+    }
+}
+
+@Override
     public void close() throws IOException {
         channel.close();
     }

@@ -41,8 +41,7 @@ import org.jspecify.annotations.Nullable;
 final class ReceiptFile implements Closeable {
     private static final int BUFFER_BYTES = 256 * 1024;
 
-    /** These name an open stream, even if it is redirected to a regular file. */
-    private static final Pattern DESCRIPTOR_PATH = Pattern.compile("/dev/(stdout|stderr|fd/.*)|/proc/.*");
+    
 
     /** The entry after the first {@code receiptCount} was submitted as sequence {@code nextSequence} of {@code producer}. */
     record Marker(
@@ -57,7 +56,11 @@ final class ReceiptFile implements Closeable {
             Json.checkVersion(version);
         }
 
-        ProducerState parseState() {
+        Marker withSealingSession(String session) {
+return new Marker(version, origin, producer, receiptCount, nextSequence, lastLeafHash, session);
+}
+
+ProducerState parseState() {
             return new ProducerState(nextSequence, Hash.fromBytes(Bytes.fromBase64(lastLeafHash)));
         }
     }
@@ -70,7 +73,7 @@ final class ReceiptFile implements Closeable {
     private final Supplier<ConfigurationChain> configurations;
     private final ReceiptJson json = new ReceiptJson();
 
-    /** False for a pipe or device, which can be neither read again nor synced. */
+    /** False for a pipe, device or inherited descriptor, which cannot be read again. */
     private final boolean regular;
 
     private FileChannel channel;
@@ -81,7 +84,8 @@ final class ReceiptFile implements Closeable {
     private @Nullable DigestSet abandonedRecords;
 
     private long receiptCount;
-    private Bytes sealingSession = Bytes.EMPTY;
+    private @Nullable Marker marker;
+private String sealingSession = "";
     private Bytes storedKey = Bytes.EMPTY;
 
     /** Null until there is a marker, and for a marker that was found without a journal. */
@@ -92,10 +96,9 @@ final class ReceiptFile implements Closeable {
         this.resumeFiles = new ResumeFiles(file);
         this.origin = origin;
         this.configurations = configurations;
-        this.regular = !Files.exists(file)
-                || (Files.isRegularFile(file)
-                        && !DESCRIPTOR_PATH.matcher(file.toString()).matches());
-        this.channel = openChannel();
+        FileChannel inherited = InheritedOutput.openChannel(file);
+this.regular = inherited == null && (!Files.exists(file) || (Files.isRegularFile(file) && !file.startsWith("/proc")));
+this.channel = inherited == null ? openChannel() : inherited;
     }
 
     long getReceiptCount() {
@@ -113,53 +116,64 @@ final class ReceiptFile implements Closeable {
             pipeState = PipeState.acquire(clientDirectory, input);
             resumeFiles = new ResumeFiles(pipeState.file());
         }
-        sealingSession = input.getSealingSession();
+        sealingSession = input.formatSessions();
         storedKey = input.computeStoredKey();
+        Continuation continuation = null;
         if (Files.exists(resumeFiles.getMarker())) {
             journal = Files.exists(resumeFiles.getJournal()) ? InputJournal.open(resumeFiles.getJournal()) : null;
-            Continuation continuation =
-                    findContinuation(Json.read(resumeFiles.getMarker(), Marker.class), input, client);
-            if (continuation != null) {
-                if (Files.exists(resumeFiles.getAbandonedJournal())) {
-                    abandonedRecords = new DigestSet(resumeFiles.getAbandonedJournal());
-                }
-                errors.println("continuing the interrupted append after " + receiptCount + " receipts in " + file);
-                return continuation;
-            }
-            errors.println(
+            marker = Json.read(resumeFiles.getMarker(), Marker.class);
+            continuation = findContinuation(marker, input, client);
+            if (continuation == null) {
+                errors.println(
                     "abandoning the interrupted append of another input; its entries without receipts may or may not be saved");
-            closeJournal();
-            resumeFiles.deleteMarker();
+                abandonAppend();
+            }
         }
-        Files.deleteIfExists(resumeFiles.getAbandonedJournal());
-        if (abandonedRecords != null) {
-            Files.move(resumeFiles.getJournal(), resumeFiles.getAbandonedJournal());
+        if (Files.exists(resumeFiles.getAbandonedJournal())) {
+            abandonedRecords = new DigestSet(resumeFiles.getAbandonedJournal());
         }
-        if (regular && channel.size() > 0) {
+        if (continuation != null) {
+            errors.println("continuing the interrupted append after " + receiptCount + " receipts in " + file);
+        } else if (regular && channel.size() > 0) {
             Path backup = moveToBackup();
-            errors.println("moved the earlier receipts in " + file + " to " + backup);
+            errors.println("moved the earlier receipts in " + file + " to " + backup); } return continuation; }
+
+/** Adds the interrupted append's records to those of earlier abandoned ones, and only then deletes its marker. */
+private void abandonAppend() throws IOException {
+    if (journal != null) {
+        Path target = resumeFiles.getAbandonedJournal();
+        try (InputJournal abandoned = Files.exists(target) && Files.size(target) > 0 ? InputJournal.open(target) : InputJournal.create(target, storedKey)) {
+            abandoned.appendJournal(journal);
         }
-        return null;
     }
+    closeJournal();
+    resumeFiles.deleteMarker();
+    marker = null;
+}
 
     /** Records, before any is submitted, that the entries without a receipt follow {@code state}. */
-    void markNumbering(ProducerId producer, ProducerState state) throws IOException {
+    synchronized void markNumbering(ProducerId producer, ProducerState state) throws IOException {
         sync();
         if (!Files.exists(resumeFiles.getMarker())) {
             journal = InputJournal.create(resumeFiles.getJournal(), storedKey);
         }
-        // The sealing session opens the entries of this append.
-        AtomicFiles.writePrivate(
-                resumeFiles.getMarker(),
-                Json.format(new Marker(
-                        Domain.FORMAT_VERSION,
-                        origin.toString(),
-                        producer,
-                        receiptCount,
-                        state.nextSequence(),
-                        state.lastLeafHash().toBytes().toBase64(),
-                        sealingSession.toBase64())));
+        writeMarker(new Marker(Domain.FORMAT_VERSION, origin.toString(), producer, receiptCount, state.nextSequence(), state.lastLeafHash().toBytes().toBase64(), sealingSession));
+}
+
+/** Gives the records that are not journaled yet a session for the current recipients. The others may be in the log as they are. */
+synchronized void updateSealingSession(EntrySource input) throws IOException {
+    // Without a journal, a resubmission in another session ends in a conflict, which checkRenumbering refuses.
+    if (input.updateSession(journal == null ? receiptCount : journal.getRecordCount())) {
+        sealingSession = input.formatSessions();
+        writeMarker(Objects.requireNonNull(marker).withSealingSession(sealingSession));
     }
+}
+
+private void writeMarker(Marker updated) throws IOException {
+    // The sealing session opens the entries of this append.
+    AtomicFiles.writePrivate(resumeFiles.getMarker(), Json.format(updated));
+    marker = updated;
+}
 
     /** Journals consecutive records before they are submitted. Those that an earlier run journaled must be unchanged. */
     void recordSubmission(List<EntryPrefetcher.Prefetched> batch) throws IOException {
@@ -169,10 +183,11 @@ final class ReceiptFile implements Closeable {
         int knownCount = Math.clamp(journal.getRecordCount() - batch.getFirst().ordinal(), 0, batch.size());
         for (EntryPrefetcher.Prefetched known : batch.subList(0, knownCount)) {
             if (journal.readDigest(known.ordinal()) != known.digest()) {
-                throw createMismatch("its input differs from line " + known.lineNumber() + " on");
+                String difference = "its input differs from line " + known.lineNumber() + " on";
+throw known.isTerminated() ? createMismatch(difference) : createRefusal(difference);
             }
         }
-        for (EntryPrefetcher.Prefetched next : batch) {
+        for (EntryPrefetcher.Prefetched next : batch.subList(knownCount, batch.size())) {
             if (abandonedRecords != null && abandonedRecords.contains(next.digest())) {
                 throw new FormatException("line " + next.lineNumber()
                         + " repeats an entry that the abandoned append submitted. Remove such lines, or delete "
@@ -188,7 +203,7 @@ final class ReceiptFile implements Closeable {
     /** Fails if the input has ended before a record that an earlier run may have saved. */
     void checkInputComplete() throws IOException {
         if (journal != null && journal.getRecordCount() > receiptCount) {
-            throw createMismatch("its input ends after " + receiptCount + " of the " + journal.getRecordCount()
+            throw createRefusal("its input ends after " + receiptCount + " of the " + journal.getRecordCount()
                     + " entries that were submitted");
         }
     }
@@ -209,11 +224,10 @@ final class ReceiptFile implements Closeable {
         receiptCount += entries.size();
     }
 
-    /** Makes the receipts durable and ends the append. */
-    void finish() throws IOException {
-        sync();
-        closeJournal();
-        resumeFiles.deleteAll();
+    /** Ends the append, after {@link #sync}. An empty input has no marker, and replaces no abandoned append. */
+void finish() throws IOException {
+closeJournal();
+if (marker != null) { resumeFiles.deleteAll(); }
     }
 
     @Override
@@ -232,8 +246,7 @@ final class ReceiptFile implements Closeable {
         }
     }
 
-    private void sync() throws IOException {
-        if (regular) {
+    void sync() throws IOException { if (regular || Files.isRegularFile(file)) {
             channel.force(true);
         }
     }
@@ -273,19 +286,19 @@ final class ReceiptFile implements Closeable {
         if (!marker.producer().getClientId().equals(client)) {
             throw createMismatch("it used the credential of producer " + marker.producer());
         }
-        Bytes earlierSession = Bytes.fromBase64(marker.sealingSession());
-        if (earlierSession.equals(Bytes.EMPTY) != sealingSession.equals(Bytes.EMPTY)) {
+        String earlierSession = marker.sealingSession();
+if (earlierSession.isEmpty() != sealingSession.isEmpty()) {
             throw createMismatch("only one of the two has --plaintext");
         }
         if (journal != null && !journal.hasStoredKey(storedKey)) {
             throw createMismatch("it used another tag.secret");
         }
-        input.setSealingSession(earlierSession);
+        input.restoreSessions(earlierSession);
         Continuation continuation = regular ? skipReceiptedEntries(marker, input) : skipToNumbering(marker, input);
         if (continuation != null) {
             sealingSession = earlierSession;
         }
-        input.setSealingSession(sealingSession);
+        input.restoreSessions(sealingSession);
         return continuation;
     }
 
@@ -320,7 +333,8 @@ final class ReceiptFile implements Closeable {
             if (item == null
                     || input.computeDigest(item.data())
                             != Objects.requireNonNull(journal).readDigest(receiptCount)) {
-                throw createMismatch("its input differs after " + receiptCount + " entries");
+                String difference = "its input differs after " + receiptCount + " entries";
+throw item != null && item.isTerminated() ? createMismatch(difference) : createRefusal(difference);
             }
             input.advance();
         }
@@ -384,8 +398,13 @@ final class ReceiptFile implements Closeable {
             return new FormatException("this run continued an interrupted append, but " + difference
                     + "; that append is now abandoned, so the next run stores every line");
         }
-        return new FormatException(file + " belongs to an interrupted append, but " + difference
-                + "; run it again unchanged to finish it. For a new append, choose another --receipts file or delete "
+        return createRefusal(difference);
+}
+
+/** Keeps the resume files, also those of a pipe: an input that ends early may come from a producer that failed. */
+private FormatException createRefusal(String difference) {
+return new FormatException((regular ? file + " belongs to" : "this run continued") + " an interrupted append, but " + difference
+                + "; run it again unchanged to finish it. For a new append, " + (regular ? "choose another --receipts file or " : "") + "delete "
                 + resumeFiles.getMarker());
     }
 }

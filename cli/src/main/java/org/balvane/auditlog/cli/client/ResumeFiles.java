@@ -15,7 +15,7 @@ record ResumeFiles(Path receipts) {
         return addSuffix(".resume-input");
     }
 
-    /** The journal of the interrupted append that this one has replaced. */
+    /** The journal of the interrupted appends that were abandoned since the last complete one. */
     Path getAbandonedJournal() {
         return addSuffix(".resume-abandoned");
     }

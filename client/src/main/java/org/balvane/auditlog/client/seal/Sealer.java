@@ -1,5 +1,12 @@
 package org.balvane.auditlog.client.seal;
 
+import org.jspecify.annotations.Nullable;
+import java.io.IOException;
+import java.util.concurrent.TimeUnit;
+import java.nio.file.Files;
+import java.nio.file.attribute.FileTime;
+import java.io.UncheckedIOException;
+import org.balvane.auditlog.format.FormatException;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import org.balvane.auditlog.format.Bytes;
@@ -8,60 +15,66 @@ import org.balvane.auditlog.format.Encoder;
 import org.balvane.auditlog.format.Entry;
 
 /**
- * Compresses and encrypts entries for a fixed set of recipients. The public-key work is done once per session; every
- * entry carries its result, so each opens by itself. Thread-safe.
+ * Compresses and encrypts entries for the current recipients of a {@link SealingDirectory}. The public-key work is done once
+ * per session; every entry carries its result, so each opens by itself. A change of the recipients starts a new session.
+ * Thread-safe.
  */
 public final class Sealer {
-    private static final Bytes SALT_KEY_INFO = Bytes.fromUtf8("auditlog seal v1 salt key");
+    /** Finds the changes that leave the directory's modification time as it was, such as a rewritten file. */
+    private static final long RELOAD_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
-    private final Bytes sessionKey;
-    private final Bytes sessionHeader;
-    private final Bytes saltKey;
+    private record Loaded(SealingSession session, List<Bytes> recipients, FileTime directoryTime, long loadNanos) {}
+
+    private final SealingDirectory directory;
     private final KeyTagger tagger;
     private final AtomicLong nextOrdinal = new AtomicLong();
+    private volatile @Nullable Loaded loaded;
 
-    private Sealer(Bytes sessionKey, Bytes sessionHeader, KeyTagger tagger) {
-        this.sessionKey = sessionKey;
-        this.sessionHeader = sessionHeader;
-        this.saltKey = Primitives.expandKey(sessionKey, SALT_KEY_INFO, Primitives.KEY_LENGTH);
+    Sealer(SealingDirectory directory, KeyTagger tagger) {
+        this.directory = directory;
         this.tagger = tagger;
     }
 
-    static Sealer startSession(List<Bytes> recipients, KeyTagger tagger) {
-        Bytes sessionKey = Primitives.generateRandom(Primitives.KEY_LENGTH);
-        List<WrappedKey> wrappedKeys = recipients.stream()
-                .map(recipient -> WrappedKey.wrap(sessionKey, recipient))
-                .toList();
-        return new Sealer(sessionKey, SealedData.encodeSessionHeader(wrappedKeys), tagger);
-    }
-
-    /** Returns the entry to append in place of {@code entry}. It routes to the same shard. */
-    public Entry seal(Entry entry) {
-        return seal(entry, nextOrdinal.getAndIncrement());
-    }
-
     /**
-     * Seals repeatably, for a caller that must submit the same bytes again after a restart. The salt depends on the
-     * plaintext, so a repeated {@code ordinal} reveals only whether two entries are equal.
+     * Returns the entry to append in place of {@code entry}. It routes to the same shard.
+     *
+     * @throws UncheckedIOException while the directory's recipients are missing or unusable
      */
-    public Entry seal(Entry entry, long ordinal) {
-        Entry.checkLength(entry.data().length());
-        Bytes plaintext = Compression.compress(entry);
-        Bytes salt = Primitives.computeHmac(
-                        saltKey, new Encoder(Long.BYTES).writeI64(ordinal).toBytes(), plaintext)
-                .slice(0, SealedData.SALT_LENGTH);
-        return new Entry(tagger.computeTag(entry.key()), SealedData.seal(sessionHeader, sessionKey, salt, plaintext));
+    public Entry seal(Entry entry) {
+        try {
+            return getCurrentSession().seal(entry, nextOrdinal.getAndIncrement());
+        } catch (IOException e) {
+            throw new UncheckedIOException(e.getMessage(), e);
+        }
     }
 
-    /** Returns the input of {@link #resumeSession}. It opens every entry of the session, so it is a secret. */
-    public Bytes exportSession() {
-        return new Encoder().writeRaw(sessionKey).writeRaw(sessionHeader).toBytes();
+    /** Returns the session for the recipients that the directory has now. It is the same object until they change. */
+    public SealingSession getCurrentSession() throws IOException {
+        FileTime directoryTime = Files.getLastModifiedTime(directory.path());
+        Loaded last = loaded;
+        if (last != null && last.directoryTime().equals(directoryTime) && System.nanoTime() - last.loadNanos() < RELOAD_INTERVAL_NANOS) {
+            return last.session();
+        }
+        try {
+            return loadRecipients();
+        } catch (FormatException e) {
+            // Callers treat a FormatException as a defect of the entry, and would not retry it.
+            throw new IOException(e.getMessage(), e);
+        }
     }
 
-    /** Returns a sealer with this one's tags that continues {@code session}. */
-    public Sealer resumeSession(Bytes session) {
-        Decoder decoder = new Decoder(session);
-        return new Sealer(
-                decoder.readRaw(Primitives.KEY_LENGTH), decoder.readRaw(decoder.getRemainingLength()), tagger);
+    /** Returns the session of {@link SealingSession#exportSecret}, with its original recipients and this sealer's tags. */
+    public SealingSession resumeSession(Bytes secret) {
+        return SealingSession.importSecret(secret, tagger);
+    }
+
+    synchronized SealingSession loadRecipients() throws IOException {
+        long startNanos = System.nanoTime();
+        FileTime directoryTime = Files.getLastModifiedTime(directory.path());
+        List<Bytes> recipients = directory.readRecipients();
+        Loaded last = loaded;
+        SealingSession session = last != null && last.recipients().equals(recipients) ? last.session() : SealingSession.start(recipients, tagger);
+        loaded = new Loaded(session, recipients, directoryTime, startNanos);
+        return session;
     }
 }

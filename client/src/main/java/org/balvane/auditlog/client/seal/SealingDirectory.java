@@ -66,8 +66,15 @@ public record SealingDirectory(Path path) {
         return getFile(name, RECIPIENT);
     }
 
-    /** Starts a session for the current recipients. It needs no identity. */
-    public Sealer createSealer(int shardCount) throws IOException {
+    /** Returns a sealer that follows this directory's recipients. It needs no identity. */
+public Sealer createSealer(int shardCount) throws IOException {
+var _ = readRecipients();
+Sealer sealer = new Sealer(this, createTagger(shardCount));
+var _ = sealer.loadRecipients();
+return sealer;
+}
+
+List<Bytes> readRecipients() throws IOException {
         List<Bytes> recipients = readKeys(RECIPIENT);
         if (recipients.isEmpty()) {
             throw new FormatException(
@@ -75,7 +82,7 @@ public record SealingDirectory(Path path) {
                             + " has no *.recipient file to seal entries for; copy the member's *.recipient and tag.secret files there");
         }
         FormatException.checkRange("recipient count of " + path, recipients.size(), 1, SealedData.MAX_RECIPIENT_COUNT);
-        return Sealer.startSession(recipients, createTagger(shardCount));
+        return recipients;
     }
 
     public KeyTagger createTagger(int shardCount) throws IOException {
