@@ -69,11 +69,11 @@ public final class Main extends RootCommand {
     private Main() {}
 
     public static void main(String[] arguments) {
-boolean isAppend = arguments.length > 0 && arguments[0].equals("append");
-System.exit(isAppend ? Termination.runCommand(() -> runCommand(arguments)) : runCommand(arguments));
-}
+        boolean isAppend = arguments.length > 0 && arguments[0].equals("append");
+        System.exit(isAppend ? Termination.runCommand(() -> runCommand(arguments)) : runCommand(arguments));
+    }
 
-private static int runCommand(String[] arguments) {
+    private static int runCommand(String[] arguments) {
         StandardOutput output = new StandardOutput();
         System.setOut(new PrintStream(output, true, StandardCharsets.UTF_8));
         int exitCode =

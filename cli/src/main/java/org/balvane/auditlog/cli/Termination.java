@@ -1,9 +1,10 @@
 package org.balvane.auditlog.cli;
 
-import org.jspecify.annotations.Nullable;
-import java.util.function.IntSupplier;
 import java.io.InterruptedIOException;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntSupplier;
+import org.jspecify.annotations.Nullable;
+
 /** Orders a command's last step against SIGINT, SIGTERM and SIGHUP, which start the JVM's shutdown while its threads run on. */
 public final class Termination {
     /** Null unless the process ends with its command, which excludes a command that another runs. */
@@ -39,7 +40,8 @@ public final class Termination {
             return;
         }
         try {
-            Runtime.getRuntime().addShutdownHook(new Thread(() -> Runtime.getRuntime().halt(result.join())));
+            Runtime.getRuntime()
+                    .addShutdownHook(new Thread(() -> Runtime.getRuntime().halt(result.join())));
         } catch (IllegalStateException _) {
             throw createInterruption();
         }

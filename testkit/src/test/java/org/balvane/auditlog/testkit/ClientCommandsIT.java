@@ -1,6 +1,5 @@
 package org.balvane.auditlog.testkit;
 
-import org.balvane.auditlog.client.seal.SealingDirectory;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.balvane.auditlog.transport.TestNetwork.waitUntil;
 
@@ -17,6 +16,7 @@ import java.util.Map;
 import java.util.stream.IntStream;
 import org.balvane.auditlog.client.AuditLogClient;
 import org.balvane.auditlog.client.ProducerStream;
+import org.balvane.auditlog.client.seal.SealingDirectory;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.Entry;
 import org.balvane.auditlog.format.Limits;
@@ -327,12 +327,12 @@ final class ClientCommandsIT {
         interrupted.destroyForcibly().waitFor();
 
         // A run that abandons the append and then times out must not make its retry forget it.
-List<NodeId> paused = cluster.selectNodes(_ -> true);
-cluster.pause(paused);
-assertThat(startAppend(receiptsFile, writeInput("a\n"), 1).waitFor()).isEqualTo(3);
-cluster.resume(paused);
+        List<NodeId> paused = cluster.selectNodes(_ -> true);
+        cluster.pause(paused);
+        assertThat(startAppend(receiptsFile, writeInput("a\n"), 1).waitFor()).isEqualTo(3);
+        cluster.resume(paused);
 
-Process edited = startAppend(receiptsFile, "-", 120);
+        Process edited = startAppend(receiptsFile, "-", 120);
         writeLines(edited, List.of("a", "b", "c"));
         waitForReceipts(3);
         writeLines(edited, List.of("two"));
@@ -493,86 +493,88 @@ Process edited = startAppend(receiptsFile, "-", 120);
         assertThat(decodeEntries(Files.readString(output))).isEqualTo(lines);
     }
 
+    @Test
+    void receiptsShareAnInheritedDescriptor() throws Exception {
+        List<String> command = new ArrayList<>(List.of(
+                "sh",
+                "-ec",
+                "exec >\"$0\" 2>&1 3>\"$0.3\"; \"$@\" -; \"$@\" /dev/fd/3; echo end >&3",
+                receiptsFile.toString()));
+        ProcessBuilder builder =
+                Auditlog.createProcess("append", "--client", clientFile, "--key", "k", writeInput("a"), "--receipts");
+        command.addAll(builder.command());
 
-@Test
-void receiptsShareAnInheritedDescriptor() throws Exception {
-    List<String> command = new ArrayList<>(List.of("sh", "-ec",
-        "exec >\"$0\" 2>&1 3>\"$0.3\"; \"$@\" -; \"$@\" /dev/fd/3; echo end >&3", receiptsFile.toString()));
-    ProcessBuilder builder = Auditlog.createProcess("append", "--client", clientFile, "--key", "k", writeInput("a"), "--receipts");
-    command.addAll(builder.command());
+        assertThat(builder.command(command).start().waitFor()).isZero();
 
-    assertThat(builder.command(command).start().waitFor()).isZero();
-
-    assertThat(receiptsFile).content().containsPattern("(?m)^\\{.*}\nsaved 1 entries");
-    assertThat(Path.of(receiptsFile + ".3")).content().matches("\\{.*}\nend\n");
-}
-
-@Test
-void linesAfterARotationAreSealedForTheCurrentRecipient() throws Exception {
-    SealingDirectory keys = cluster.getDirectory().getMember(0).getSealingDirectory();
-    Process process = startAppend(receiptsFile, "-", 120);
-    writeLines(process, List.of("a"));
-    waitForReceipts(1);
-    replaceSealingKey(keys, "second");
-    writeLines(process, List.of("b"));
-    waitForReceipts(2);
-    process.destroyForcibly().waitFor();
-    assertThat(readLog()).endsWith("b").doesNotContain("a");
-
-    // Without receipts, the next run must seal each submitted line in its original session.
-    Files.writeString(receiptsFile, "");
-    replaceSealingKey(keys, "third");
-    append(writeInput("a\nb\nc\n")).expectExitCode(0);
-
-    assertThat(readLog()).hasSize(3).endsWith("c").doesNotContain("a", "b");
-}
-
-private static void replaceSealingKey(SealingDirectory keys, String name) throws IOException {
-    for (String recipient : keys.listRecipients()) {
-        Files.delete(keys.path().resolve(recipient));
-        Files.delete(keys.path().resolve(recipient.replace(".recipient", ".identity")));
+        assertThat(receiptsFile).content().containsPattern("(?m)^\\{.*}\nsaved 1 entries");
+        assertThat(Path.of(receiptsFile + ".3")).content().matches("\\{.*}\nend\n");
     }
-    keys.createKeys(name);
-}
 
-@Test
-void signalAfterTheEndOfAPipeLeavesTheAppendUnfinished() throws Exception {
-    List<String> lines = new ArrayList<>();
-    for (String fragment : List.of("", "la")) {
-        lines.add("line " + lines.size());
+    @Test
+    void linesAfterARotationAreSealedForTheCurrentRecipient() throws Exception {
+        SealingDirectory keys = cluster.getDirectory().getMember(0).getSealingDirectory();
         Process process = startAppend(receiptsFile, "-", 120);
-        writeLines(process, lines);
-        waitForReceipts(lines.size());
-        process.getOutputStream().write(fragment.getBytes(StandardCharsets.UTF_8));
-        // A signal to a pipeline takes effect in the producer first.
-        process.getOutputStream().close();
-        Thread.sleep(20);
-        process.toHandle().destroy();
-        assertThat(process.waitFor()).isNotZero();
-    }
-    lines.add("last");
+        writeLines(process, List.of("a"));
+        waitForReceipts(1);
+        replaceSealingKey(keys, "second");
+        writeLines(process, List.of("b"));
+        waitForReceipts(2);
+        process.destroyForcibly().waitFor();
+        assertThat(readLog()).endsWith("b").doesNotContain("a");
 
-    append(writeInput(String.join("\n", lines))).expectExitCode(0);
+        // Without receipts, the next run must seal each submitted line in its original session.
+        Files.writeString(receiptsFile, "");
+        replaceSealingKey(keys, "third");
+        append(writeInput("a\nb\nc\n")).expectExitCode(0);
 
-    assertThat(readLog()).isEqualTo(lines);
-}
-
-@Test
-void inputThatEndsEarlyKeepsTheResumeFilesOfAPipe() throws Exception {
-    Process interrupted = startAppend(Path.of("-"), "-", 120);
-    writeLines(interrupted, List.of("one", "two"));
-    assertThat(interrupted.inputReader().lines().limit(2)).hasSize(2);
-    interrupted.destroyForcibly().waitFor();
-    for (String prefix : List.of("one\n", "one\ntw")) {
-        Process process = startAppend(Path.of("-"), "-", 120);
-        process.getOutputStream().write(prefix.getBytes(StandardCharsets.UTF_8));
-        process.getOutputStream().close();
-        assertThat(process.waitFor()).isEqualTo(2);
+        assertThat(readLog()).hasSize(3).endsWith("c").doesNotContain("a", "b");
     }
 
-    appendThroughPipes("one", "two", "three");
+    private static void replaceSealingKey(SealingDirectory keys, String name) throws IOException {
+        for (String recipient : keys.listRecipients()) {
+            Files.delete(keys.path().resolve(recipient));
+            Files.delete(keys.path().resolve(recipient.replace(".recipient", ".identity")));
+        }
+        keys.createKeys(name);
+    }
 
-    assertThat(readLog()).containsExactly("one", "two", "three");
-}
+    @Test
+    void signalAfterTheEndOfAPipeLeavesTheAppendUnfinished() throws Exception {
+        List<String> lines = new ArrayList<>();
+        for (String fragment : List.of("", "la")) {
+            lines.add("line " + lines.size());
+            Process process = startAppend(receiptsFile, "-", 120);
+            writeLines(process, lines);
+            waitForReceipts(lines.size());
+            process.getOutputStream().write(fragment.getBytes(StandardCharsets.UTF_8));
+            // A signal to a pipeline takes effect in the producer first.
+            process.getOutputStream().close();
+            Thread.sleep(20);
+            process.toHandle().destroy();
+            assertThat(process.waitFor()).isNotZero();
+        }
+        lines.add("last");
 
+        append(writeInput(String.join("\n", lines))).expectExitCode(0);
+
+        assertThat(readLog()).isEqualTo(lines);
+    }
+
+    @Test
+    void inputThatEndsEarlyKeepsTheResumeFilesOfAPipe() throws Exception {
+        Process interrupted = startAppend(Path.of("-"), "-", 120);
+        writeLines(interrupted, List.of("one", "two"));
+        assertThat(interrupted.inputReader().lines().limit(2)).hasSize(2);
+        interrupted.destroyForcibly().waitFor();
+        for (String prefix : List.of("one\n", "one\ntw")) {
+            Process process = startAppend(Path.of("-"), "-", 120);
+            process.getOutputStream().write(prefix.getBytes(StandardCharsets.UTF_8));
+            process.getOutputStream().close();
+            assertThat(process.waitFor()).isEqualTo(2);
+        }
+
+        appendThroughPipes("one", "two", "three");
+
+        assertThat(readLog()).containsExactly("one", "two", "three");
+    }
 }

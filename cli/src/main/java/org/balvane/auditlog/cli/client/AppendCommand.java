@@ -1,6 +1,5 @@
 package org.balvane.auditlog.cli.client;
 
-import org.balvane.auditlog.cli.Termination;
 import java.io.BufferedInputStream;
 import java.io.FileDescriptor;
 import java.io.FileInputStream;
@@ -12,6 +11,7 @@ import java.nio.file.Path;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
 import org.balvane.auditlog.cli.ExitCode;
+import org.balvane.auditlog.cli.Termination;
 import org.balvane.auditlog.client.AuditLogClient;
 import org.balvane.auditlog.client.ClientOptions;
 import org.balvane.auditlog.client.ProducerStream;
@@ -77,7 +77,7 @@ public final class AppendCommand implements Callable<Integer> {
         FormatException.checkRange("the length of --key in bytes", keyBytes.length(), 0, Limits.MAX_KEY_BYTES);
         boolean isStandardInput = inputFile.toString().equals("-");
         long totalBytes = isStandardInput ? 0 : checkInputFile();
-boolean isRegularInput = Files.isRegularFile(isStandardInput ? Path.of("/dev/stdin") : inputFile);
+        boolean isRegularInput = Files.isRegularFile(isStandardInput ? Path.of("/dev/stdin") : inputFile);
         try (InputStream input =
                         isStandardInput ? new FileInputStream(FileDescriptor.in) : Files.newInputStream(inputFile);
                 AuditLogClient client = clientOptions.openClient(
@@ -145,8 +145,8 @@ boolean isRegularInput = Files.isRegularFile(isStandardInput ? Path.of("/dev/std
                 job.run(input, new AppendProgress(errors, input.getPosition(), totalBytes));
             }
             receipts.sync();
-Termination.deferSignals();
-receipts.finish();
+            Termination.deferSignals();
+            receipts.finish();
             errors.println("saved " + receipts.getReceiptCount() + " entries in shard " + shard
                     + (lines.getEmptyLineCount() == 0 ? "" : "; skipped " + lines.getEmptyLineCount() + " empty lines")
                     + (lines.getCarriageReturnLineCount() == 0

@@ -120,12 +120,12 @@ final class AppendJob {
     }
 
     private void submitAll(EntrySource source) {
-EntryPrefetcher input = new EntryPrefetcher(source);
+        EntryPrefetcher input = new EntryPrefetcher(source);
         try {
             for (var items = input.takeAvailable(); !items.isEmpty(); items = input.takeAvailable()) {
-receipts.updateSealingSession(source);
-List<EntryPrefetcher.Prefetched> batch = input.sealBatch(items);
-receipts.recordSubmission(batch);
+                receipts.updateSealingSession(source);
+                List<EntryPrefetcher.Prefetched> batch = input.sealBatch(items);
+                receipts.recordSubmission(batch);
                 for (EntryPrefetcher.Prefetched next : batch) {
                     pendingBytes.acquire(getPendingBytes(next.entry()));
                     synchronized (this) {

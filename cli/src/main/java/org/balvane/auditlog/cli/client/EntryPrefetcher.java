@@ -18,7 +18,8 @@ final class EntryPrefetcher {
     private static final int MAX_PREFETCHED_BYTES = 4 << 20;
     private static final int ITEM_OVERHEAD_BYTES = 512;
 
-    record Prefetched(Entry entry, long ordinal, long digest, long lineNumber, long endPosition, boolean isTerminated) {}
+    record Prefetched(
+            Entry entry, long ordinal, long digest, long lineNumber, long endPosition, boolean isTerminated) {}
 
     private final EntrySource source;
     private final Semaphore freeBytes = new Semaphore(MAX_PREFETCHED_BYTES);
@@ -36,7 +37,7 @@ final class EntryPrefetcher {
     }
 
     /** Waits for a record, and returns all that have been read. The list is empty at the end. */
-List<EntrySource.Item> takeAvailable() throws InterruptedException {
+    List<EntrySource.Item> takeAvailable() throws InterruptedException {
         if (hasEnded) {
             return List.of();
         }
@@ -45,10 +46,10 @@ List<EntrySource.Item> takeAvailable() throws InterruptedException {
         hasEnded = taken.getLast().isEmpty();
         List<EntrySource.Item> batch = taken.stream().flatMap(Optional::stream).toList();
         freeBytes.release(batch.stream().mapToInt(EntryPrefetcher::computeBytes).sum());
-return batch;
-}
+        return batch;
+    }
 
-List<Prefetched> sealBatch(List<EntrySource.Item> batch) {
+    List<Prefetched> sealBatch(List<EntrySource.Item> batch) {
         return batch.stream()
                 .gather(Gatherers.windowFixed(CHUNK_ENTRY_COUNT))
                 .gather(Gatherers.mapConcurrent(THREAD_COUNT, this::createEntries))
@@ -69,7 +70,8 @@ List<Prefetched> sealBatch(List<EntrySource.Item> batch) {
                         item.ordinal(),
                         source.computeDigest(item.data()),
                         item.lineNumber(),
-                        item.endPosition(), item.isTerminated()))
+                        item.endPosition(),
+                        item.isTerminated()))
                 .toList();
     }
 

@@ -1,16 +1,16 @@
 package org.balvane.auditlog.cli.client;
 
-import java.util.NavigableMap;
-import java.util.stream.Collectors;
-import org.balvane.auditlog.client.seal.SealingSession;
-import java.util.TreeMap;
 import java.io.BufferedInputStream;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
 import org.balvane.auditlog.client.seal.Sealer;
+import org.balvane.auditlog.client.seal.SealingSession;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.Entry;
 import org.jspecify.annotations.Nullable;
@@ -28,8 +28,8 @@ final class EntrySource {
     private final Bytes key;
     private final @Nullable Sealer sealer;
 
-/** Each session seals the records from its ordinal up to that of the next. */
-private volatile NavigableMap<Long, SealingSession> sessions = new TreeMap<>();
+    /** Each session seals the records from its ordinal up to that of the next. */
+    private volatile NavigableMap<Long, SealingSession> sessions = new TreeMap<>();
 
     private @Nullable Item next;
     private long ordinal;
@@ -43,7 +43,7 @@ private volatile NavigableMap<Long, SealingSession> sessions = new TreeMap<>();
         this.lines = lines;
         this.key = key;
         this.sealer = sealer;
-updateSession(0);
+        updateSession(0);
     }
 
     /** Returns the next record without consuming it, or null at the end. */
@@ -64,7 +64,9 @@ updateSession(0);
     /** Returns the entry of {@code item}. Any thread may call it once the record has a sealing session. */
     Entry createEntry(Item item) {
         Entry entry = new Entry(key, item.data());
-        return sealer == null ? entry : sessions.floorEntry(item.ordinal()).getValue().seal(entry, item.ordinal());
+        return sealer == null
+                ? entry
+                : sessions.floorEntry(item.ordinal()).getValue().seal(entry, item.ordinal());
     }
 
     /** Returns the digest of a record for an {@link InputJournal}. Any thread may call it. */
@@ -93,7 +95,8 @@ updateSession(0);
      */
     String formatSessions() {
         return sessions.entrySet().stream()
-                .map(session -> (session.getKey() == 0 ? "" : session.getKey() + ":") + session.getValue().exportSecret().toBase64())
+                .map(session -> (session.getKey() == 0 ? "" : session.getKey() + ":")
+                        + session.getValue().exportSecret().toBase64())
                 .collect(Collectors.joining(","));
     }
 
@@ -115,7 +118,8 @@ updateSession(0);
     /** Seals the records from {@code firstOrdinal} on for the current recipients, and returns whether that changed a session. */
     boolean updateSession(long firstOrdinal) throws IOException {
         SealingSession current = sealer == null ? null : sealer.getCurrentSession();
-        if (current == null || (!sessions.isEmpty() && sessions.lastEntry().getValue().hasSameRecipients(current))) {
+        if (current == null
+                || (!sessions.isEmpty() && sessions.lastEntry().getValue().hasSameRecipients(current))) {
             return false;
         }
         NavigableMap<Long, SealingSession> updated = new TreeMap<>(sessions.headMap(firstOrdinal));

@@ -1,18 +1,19 @@
 package org.balvane.auditlog.cli.client;
 
-import java.lang.foreign.ValueLayout;
-import java.util.regex.Matcher;
-import java.io.FileOutputStream;
 import java.io.FileDescriptor;
-import java.util.regex.Pattern;
-import org.jspecify.annotations.Nullable;
+import java.io.FileOutputStream;
 import java.io.IOException;
-import java.nio.channels.FileChannel;
-import org.balvane.auditlog.format.FormatException;
-import java.lang.foreign.Linker;
-import java.nio.file.Path;
-import java.nio.file.Files;
 import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.Linker;
+import java.lang.foreign.ValueLayout;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.balvane.auditlog.format.FormatException;
+import org.jspecify.annotations.Nullable;
+
 /**
  * An output that the parent process has opened. Opening its path again would give it a second file offset, so other writes to
  * the descriptor would overwrite this process's.
@@ -27,7 +28,8 @@ final class InheritedOutput {
 
     /** Returns a channel that writes to the descriptor behind {@code file}, or null if there is none. It replaces standard output. */
     static @Nullable FileChannel openChannel(Path file) throws IOException {
-        Matcher matcher = DESCRIPTOR_PATH.matcher(file.toAbsolutePath().normalize().toString());
+        Matcher matcher =
+                DESCRIPTOR_PATH.matcher(file.toAbsolutePath().normalize().toString());
         if (matcher.matches()) {
             redirectStandardOutput(Integer.parseInt(matcher.group(1)));
         } else if (!isSameFile(file, STANDARD_OUTPUT)) {

@@ -23,7 +23,7 @@ final class InputJournal implements Closeable {
     private static final int HEADER_DIGEST_COUNT = 1;
 
     private static final int READ_BUFFER_BYTES = 64 * 1024;
-private static final int COPY_DIGEST_COUNT = 1 << 20;
+    private static final int COPY_DIGEST_COUNT = 1 << 20;
 
     private final FileChannel channel;
     private final ByteBuffer readBuffer = ByteBuffer.allocate(READ_BUFFER_BYTES).limit(0);
@@ -89,17 +89,17 @@ private static final int COPY_DIGEST_COUNT = 1 << 20;
     }
 
     /** Appends and syncs the digests of {@code other}. */
-void appendJournal(InputJournal other) throws IOException {
-    for (long ordinal = 0; ordinal < other.getRecordCount(); ) {
-        long[] digests = new long[(int) Math.min(other.getRecordCount() - ordinal, COPY_DIGEST_COUNT)];
-        for (int i = 0; i < digests.length; i++) {
-            digests[i] = other.readDigest(ordinal++);
+    void appendJournal(InputJournal other) throws IOException {
+        for (long ordinal = 0; ordinal < other.getRecordCount(); ) {
+            long[] digests = new long[(int) Math.min(other.getRecordCount() - ordinal, COPY_DIGEST_COUNT)];
+            for (int i = 0; i < digests.length; i++) {
+                digests[i] = other.readDigest(ordinal++);
+            }
+            appendDigests(digests);
         }
-        appendDigests(digests);
     }
-}
 
-@Override
+    @Override
     public void close() throws IOException {
         channel.close();
     }

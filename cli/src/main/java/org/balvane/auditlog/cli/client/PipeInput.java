@@ -1,9 +1,10 @@
 package org.balvane.auditlog.cli.client;
 
-import java.io.IOException;
 import java.io.FilterInputStream;
-import org.balvane.auditlog.cli.Termination;
+import java.io.IOException;
 import java.io.InputStream;
+import org.balvane.auditlog.cli.Termination;
+
 /**
  * The input of an {@code append} from another process. A signal to the whole pipeline ends that process at once, so the input
  * can end, even inside a record, before this JVM has handled the signal. Such an end is an error.

@@ -13,7 +13,6 @@ import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Supplier;
-import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.balvane.auditlog.client.SavedEntry;
 import org.balvane.auditlog.format.Bytes;
@@ -41,8 +40,6 @@ import org.jspecify.annotations.Nullable;
 final class ReceiptFile implements Closeable {
     private static final int BUFFER_BYTES = 256 * 1024;
 
-    
-
     /** The entry after the first {@code receiptCount} was submitted as sequence {@code nextSequence} of {@code producer}. */
     record Marker(
             int version,
@@ -57,10 +54,10 @@ final class ReceiptFile implements Closeable {
         }
 
         Marker withSealingSession(String session) {
-return new Marker(version, origin, producer, receiptCount, nextSequence, lastLeafHash, session);
-}
+            return new Marker(version, origin, producer, receiptCount, nextSequence, lastLeafHash, session);
+        }
 
-ProducerState parseState() {
+        ProducerState parseState() {
             return new ProducerState(nextSequence, Hash.fromBytes(Bytes.fromBase64(lastLeafHash)));
         }
     }
@@ -85,7 +82,7 @@ ProducerState parseState() {
 
     private long receiptCount;
     private @Nullable Marker marker;
-private String sealingSession = "";
+    private String sealingSession = "";
     private Bytes storedKey = Bytes.EMPTY;
 
     /** Null until there is a marker, and for a marker that was found without a journal. */
@@ -97,8 +94,9 @@ private String sealingSession = "";
         this.origin = origin;
         this.configurations = configurations;
         FileChannel inherited = InheritedOutput.openChannel(file);
-this.regular = inherited == null && (!Files.exists(file) || (Files.isRegularFile(file) && !file.startsWith("/proc")));
-this.channel = inherited == null ? openChannel() : inherited;
+        this.regular =
+                inherited == null && (!Files.exists(file) || (Files.isRegularFile(file) && !file.startsWith("/proc")));
+        this.channel = inherited == null ? openChannel() : inherited;
     }
 
     long getReceiptCount() {
@@ -125,7 +123,7 @@ this.channel = inherited == null ? openChannel() : inherited;
             continuation = findContinuation(marker, input, client);
             if (continuation == null) {
                 errors.println(
-                    "abandoning the interrupted append of another input; its entries without receipts may or may not be saved");
+                        "abandoning the interrupted append of another input; its entries without receipts may or may not be saved");
                 abandonAppend();
             }
         }
@@ -136,20 +134,25 @@ this.channel = inherited == null ? openChannel() : inherited;
             errors.println("continuing the interrupted append after " + receiptCount + " receipts in " + file);
         } else if (regular && channel.size() > 0) {
             Path backup = moveToBackup();
-            errors.println("moved the earlier receipts in " + file + " to " + backup); } return continuation; }
-
-/** Adds the interrupted append's records to those of earlier abandoned ones, and only then deletes its marker. */
-private void abandonAppend() throws IOException {
-    if (journal != null) {
-        Path target = resumeFiles.getAbandonedJournal();
-        try (InputJournal abandoned = Files.exists(target) && Files.size(target) > 0 ? InputJournal.open(target) : InputJournal.create(target, storedKey)) {
-            abandoned.appendJournal(journal);
+            errors.println("moved the earlier receipts in " + file + " to " + backup);
         }
+        return continuation;
     }
-    closeJournal();
-    resumeFiles.deleteMarker();
-    marker = null;
-}
+
+    /** Adds the interrupted append's records to those of earlier abandoned ones, and only then deletes its marker. */
+    private void abandonAppend() throws IOException {
+        if (journal != null) {
+            Path target = resumeFiles.getAbandonedJournal();
+            try (InputJournal abandoned = Files.exists(target) && Files.size(target) > 0
+                    ? InputJournal.open(target)
+                    : InputJournal.create(target, storedKey)) {
+                abandoned.appendJournal(journal);
+            }
+        }
+        closeJournal();
+        resumeFiles.deleteMarker();
+        marker = null;
+    }
 
     /** Records, before any is submitted, that the entries without a receipt follow {@code state}. */
     synchronized void markNumbering(ProducerId producer, ProducerState state) throws IOException {
@@ -157,23 +160,30 @@ private void abandonAppend() throws IOException {
         if (!Files.exists(resumeFiles.getMarker())) {
             journal = InputJournal.create(resumeFiles.getJournal(), storedKey);
         }
-        writeMarker(new Marker(Domain.FORMAT_VERSION, origin.toString(), producer, receiptCount, state.nextSequence(), state.lastLeafHash().toBytes().toBase64(), sealingSession));
-}
-
-/** Gives the records that are not journaled yet a session for the current recipients. The others may be in the log as they are. */
-synchronized void updateSealingSession(EntrySource input) throws IOException {
-    // Without a journal, a resubmission in another session ends in a conflict, which checkRenumbering refuses.
-    if (input.updateSession(journal == null ? receiptCount : journal.getRecordCount())) {
-        sealingSession = input.formatSessions();
-        writeMarker(Objects.requireNonNull(marker).withSealingSession(sealingSession));
+        writeMarker(new Marker(
+                Domain.FORMAT_VERSION,
+                origin.toString(),
+                producer,
+                receiptCount,
+                state.nextSequence(),
+                state.lastLeafHash().toBytes().toBase64(),
+                sealingSession));
     }
-}
 
-private void writeMarker(Marker updated) throws IOException {
-    // The sealing session opens the entries of this append.
-    AtomicFiles.writePrivate(resumeFiles.getMarker(), Json.format(updated));
-    marker = updated;
-}
+    /** Gives the records that are not journaled yet a session for the current recipients. The others may be in the log as they are. */
+    synchronized void updateSealingSession(EntrySource input) throws IOException {
+        // Without a journal, a resubmission in another session ends in a conflict, which checkRenumbering refuses.
+        if (input.updateSession(journal == null ? receiptCount : journal.getRecordCount())) {
+            sealingSession = input.formatSessions();
+            writeMarker(Objects.requireNonNull(marker).withSealingSession(sealingSession));
+        }
+    }
+
+    private void writeMarker(Marker updated) throws IOException {
+        // The sealing session opens the entries of this append.
+        AtomicFiles.writePrivate(resumeFiles.getMarker(), Json.format(updated));
+        marker = updated;
+    }
 
     /** Journals consecutive records before they are submitted. Those that an earlier run journaled must be unchanged. */
     void recordSubmission(List<EntryPrefetcher.Prefetched> batch) throws IOException {
@@ -184,7 +194,7 @@ private void writeMarker(Marker updated) throws IOException {
         for (EntryPrefetcher.Prefetched known : batch.subList(0, knownCount)) {
             if (journal.readDigest(known.ordinal()) != known.digest()) {
                 String difference = "its input differs from line " + known.lineNumber() + " on";
-throw known.isTerminated() ? createMismatch(difference) : createRefusal(difference);
+                throw known.isTerminated() ? createMismatch(difference) : createRefusal(difference);
             }
         }
         for (EntryPrefetcher.Prefetched next : batch.subList(knownCount, batch.size())) {
@@ -225,9 +235,11 @@ throw known.isTerminated() ? createMismatch(difference) : createRefusal(differen
     }
 
     /** Ends the append, after {@link #sync}. An empty input has no marker, and replaces no abandoned append. */
-void finish() throws IOException {
-closeJournal();
-if (marker != null) { resumeFiles.deleteAll(); }
+    void finish() throws IOException {
+        closeJournal();
+        if (marker != null) {
+            resumeFiles.deleteAll();
+        }
     }
 
     @Override
@@ -246,7 +258,8 @@ if (marker != null) { resumeFiles.deleteAll(); }
         }
     }
 
-    void sync() throws IOException { if (regular || Files.isRegularFile(file)) {
+    void sync() throws IOException {
+        if (regular || Files.isRegularFile(file)) {
             channel.force(true);
         }
     }
@@ -287,7 +300,7 @@ if (marker != null) { resumeFiles.deleteAll(); }
             throw createMismatch("it used the credential of producer " + marker.producer());
         }
         String earlierSession = marker.sealingSession();
-if (earlierSession.isEmpty() != sealingSession.isEmpty()) {
+        if (earlierSession.isEmpty() != sealingSession.isEmpty()) {
             throw createMismatch("only one of the two has --plaintext");
         }
         if (journal != null && !journal.hasStoredKey(storedKey)) {
@@ -334,7 +347,7 @@ if (earlierSession.isEmpty() != sealingSession.isEmpty()) {
                     || input.computeDigest(item.data())
                             != Objects.requireNonNull(journal).readDigest(receiptCount)) {
                 String difference = "its input differs after " + receiptCount + " entries";
-throw item != null && item.isTerminated() ? createMismatch(difference) : createRefusal(difference);
+                throw item != null && item.isTerminated() ? createMismatch(difference) : createRefusal(difference);
             }
             input.advance();
         }
@@ -399,12 +412,14 @@ throw item != null && item.isTerminated() ? createMismatch(difference) : createR
                     + "; that append is now abandoned, so the next run stores every line");
         }
         return createRefusal(difference);
-}
+    }
 
-/** Keeps the resume files, also those of a pipe: an input that ends early may come from a producer that failed. */
-private FormatException createRefusal(String difference) {
-return new FormatException((regular ? file + " belongs to" : "this run continued") + " an interrupted append, but " + difference
-                + "; run it again unchanged to finish it. For a new append, " + (regular ? "choose another --receipts file or " : "") + "delete "
-                + resumeFiles.getMarker());
+    /** Keeps the resume files, also those of a pipe: an input that ends early may come from a producer that failed. */
+    private FormatException createRefusal(String difference) {
+        return new FormatException(
+                (regular ? file + " belongs to" : "this run continued") + " an interrupted append, but " + difference
+                        + "; run it again unchanged to finish it. For a new append, "
+                        + (regular ? "choose another --receipts file or " : "") + "delete "
+                        + resumeFiles.getMarker());
     }
 }

@@ -33,12 +33,15 @@ record SealedData(List<WrappedKey> wrappedKeys, Bytes salt, Bytes commitment, By
     }
 
     static List<Bytes> listRecipientIds(Bytes sessionHeader) {
-Decoder decoder = new Decoder(sessionHeader);
-decoder.readRaw(Entry.SEALED_PREFIX.length() + 1);
-return decoder.readList("recipient", MAX_RECIPIENT_COUNT, input -> WrappedKey.readFrom(input).recipientId());
-}
+        Decoder decoder = new Decoder(sessionHeader);
+        decoder.readRaw(Entry.SEALED_PREFIX.length() + 1);
+        return decoder.readList(
+                "recipient",
+                MAX_RECIPIENT_COUNT,
+                input -> WrappedKey.readFrom(input).recipientId());
+    }
 
-static Bytes seal(Bytes sessionHeader, Bytes sessionKey, Bytes salt, Bytes plaintext) {
+    static Bytes seal(Bytes sessionHeader, Bytes sessionKey, Bytes salt, Bytes plaintext) {
         CipherKey key = CipherKey.derive(deriveEntryKey(sessionKey, salt));
         Bytes header = new Encoder(sessionHeader.length() + SALT_LENGTH + Primitives.KEY_LENGTH)
                 .writeRaw(sessionHeader)

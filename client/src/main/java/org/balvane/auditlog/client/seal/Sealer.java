@@ -1,18 +1,16 @@
 package org.balvane.auditlog.client.seal;
 
-import org.jspecify.annotations.Nullable;
 import java.io.IOException;
-import java.util.concurrent.TimeUnit;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.attribute.FileTime;
-import java.io.UncheckedIOException;
-import org.balvane.auditlog.format.FormatException;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import org.balvane.auditlog.format.Bytes;
-import org.balvane.auditlog.format.Decoder;
-import org.balvane.auditlog.format.Encoder;
 import org.balvane.auditlog.format.Entry;
+import org.balvane.auditlog.format.FormatException;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Compresses and encrypts entries for the current recipients of a {@link SealingDirectory}. The public-key work is done once
@@ -52,7 +50,9 @@ public final class Sealer {
     public SealingSession getCurrentSession() throws IOException {
         FileTime directoryTime = Files.getLastModifiedTime(directory.path());
         Loaded last = loaded;
-        if (last != null && last.directoryTime().equals(directoryTime) && System.nanoTime() - last.loadNanos() < RELOAD_INTERVAL_NANOS) {
+        if (last != null
+                && last.directoryTime().equals(directoryTime)
+                && System.nanoTime() - last.loadNanos() < RELOAD_INTERVAL_NANOS) {
             return last.session();
         }
         try {
@@ -73,7 +73,9 @@ public final class Sealer {
         FileTime directoryTime = Files.getLastModifiedTime(directory.path());
         List<Bytes> recipients = directory.readRecipients();
         Loaded last = loaded;
-        SealingSession session = last != null && last.recipients().equals(recipients) ? last.session() : SealingSession.start(recipients, tagger);
+        SealingSession session = last != null && last.recipients().equals(recipients)
+                ? last.session()
+                : SealingSession.start(recipients, tagger);
         loaded = new Loaded(session, recipients, directoryTime, startNanos);
         return session;
     }

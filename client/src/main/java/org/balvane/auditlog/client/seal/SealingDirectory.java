@@ -67,14 +67,14 @@ public record SealingDirectory(Path path) {
     }
 
     /** Returns a sealer that follows this directory's recipients. It needs no identity. */
-public Sealer createSealer(int shardCount) throws IOException {
-var _ = readRecipients();
-Sealer sealer = new Sealer(this, createTagger(shardCount));
-var _ = sealer.loadRecipients();
-return sealer;
-}
+    public Sealer createSealer(int shardCount) throws IOException {
+        var _ = readRecipients();
+        Sealer sealer = new Sealer(this, createTagger(shardCount));
+        var _ = sealer.loadRecipients();
+        return sealer;
+    }
 
-List<Bytes> readRecipients() throws IOException {
+    List<Bytes> readRecipients() throws IOException {
         List<Bytes> recipients = readKeys(RECIPIENT);
         if (recipients.isEmpty()) {
             throw new FormatException(

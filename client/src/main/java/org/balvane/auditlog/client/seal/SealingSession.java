@@ -1,10 +1,11 @@
 package org.balvane.auditlog.client.seal;
 
-import org.balvane.auditlog.format.Encoder;
-import org.balvane.auditlog.format.Bytes;
 import java.util.List;
+import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.Decoder;
+import org.balvane.auditlog.format.Encoder;
 import org.balvane.auditlog.format.Entry;
+
 /** A session key, encrypted for a fixed set of recipients. Thread-safe. */
 public final class SealingSession {
     private static final Bytes SALT_KEY_INFO = Bytes.fromUtf8("auditlog seal v1 salt key");
@@ -53,7 +54,7 @@ public final class SealingSession {
         return new Encoder().writeRaw(sessionKey).writeRaw(sessionHeader).toBytes();
     }
 
-public boolean hasSameRecipients(SealingSession other) {
-return SealedData.listRecipientIds(sessionHeader).equals(SealedData.listRecipientIds(other.sessionHeader));
-}
+    public boolean hasSameRecipients(SealingSession other) {
+        return SealedData.listRecipientIds(sessionHeader).equals(SealedData.listRecipientIds(other.sessionHeader));
+    }
 }

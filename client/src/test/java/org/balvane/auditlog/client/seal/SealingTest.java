@@ -1,14 +1,14 @@
 package org.balvane.auditlog.client.seal;
 
-import java.nio.file.attribute.FileTime;
-import java.io.UncheckedIOException;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.util.List;
 import javax.crypto.KDF;
 import javax.crypto.spec.HKDFParameterSpec;
@@ -80,21 +80,21 @@ class SealingTest {
     }
 
     @Test
-void runningSealerFollowsARotation() throws Exception {
-    Files.setLastModifiedTime(hospital.path(), FileTime.fromMillis(0));
-    Sealer sealer = hospital.createSealer(SHARD_COUNT);
-    Files.delete(hospital.getRecipientFile("hospital"));
-    assertThatThrownBy(() -> sealer.seal(ENTRY)).isInstanceOf(UncheckedIOException.class);
+    void runningSealerFollowsARotation() throws Exception {
+        Files.setLastModifiedTime(hospital.path(), FileTime.fromMillis(0));
+        Sealer sealer = hospital.createSealer(SHARD_COUNT);
+        Files.delete(hospital.getRecipientFile("hospital"));
+        assertThatThrownBy(() -> sealer.seal(ENTRY)).isInstanceOf(UncheckedIOException.class);
 
-    SealingDirectory next = createKeys("next");
-    Files.copy(next.getRecipientFile("next"), hospital.getRecipientFile("next"));
-    Entry sealed = sealer.seal(ENTRY);
+        SealingDirectory next = createKeys("next");
+        Files.copy(next.getRecipientFile("next"), hospital.getRecipientFile("next"));
+        Entry sealed = sealer.seal(ENTRY);
 
-    assertThat(open(hospital, sealed).seal()).isEqualTo(EntryView.Seal.CLOSED);
-    assertThat(open(next, sealed).data()).isEqualTo(ENTRY.data());
-}
+        assertThat(open(hospital, sealed).seal()).isEqualTo(EntryView.Seal.CLOSED);
+        assertThat(open(next, sealed).data()).isEqualTo(ENTRY.data());
+    }
 
-@Test
+    @Test
     void keepsTheShardOfAKeyButGivesEachMemberOtherTags() throws IOException {
         KeyTagger own = hospital.createTagger(SHARD_COUNT);
         KeyTagger other = createKeys("competitor").createTagger(SHARD_COUNT);
@@ -136,7 +136,7 @@ void runningSealerFollowsARotation() throws Exception {
     @Test
     void repeatsASealOnlyForTheSameSessionOrdinalAndContent() throws IOException {
         SealingSession original = hospital.createSealer(SHARD_COUNT).getCurrentSession();
-SealingSession resumed = hospital.createSealer(SHARD_COUNT).resumeSession(original.exportSecret());
+        SealingSession resumed = hospital.createSealer(SHARD_COUNT).resumeSession(original.exportSecret());
         Entry sealed = original.seal(ENTRY, 7);
         Entry other = resumed.seal(new Entry(ENTRY.key(), Bytes.fromUtf8("other")), 7);
 
