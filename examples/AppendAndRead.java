@@ -33,7 +33,7 @@ public final class AppendAndRead {
 
             try (LogReader reader = client.read(receipt.getShard(), ReadOptions.from(receipt.index()))) {
                 LogEntry stored = reader.readNext().getFirst();
-                EntryView view = keys.createOpener().open(stored.getLeaf().key(), stored.getData());
+                EntryView view = keys.createOpener().open(stored);
                 System.out.println(
                         view.seal() == EntryView.Seal.OPENED
                                 ? "read back: " + view.data().toUtf8()

@@ -54,8 +54,7 @@ final class AgreementQuery<T> {
     static <T> CompletableFuture<T> start(
             ShardContext shard, Question<T> question, Consumer<Throwable> onProblem, BooleanSupplier isStillNeeded) {
         AgreementQuery<T> query = new AgreementQuery<>(shard, question, onProblem, isStillNeeded);
-        shard.getLoop().execute(query::run);
-        return query.result;
+        return shard.startQuery(query.result, query::run);
     }
 
     static <T> T awaitAnswer(ShardContext shard, Question<T> question)

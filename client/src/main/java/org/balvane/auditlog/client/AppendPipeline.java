@@ -96,7 +96,12 @@ final class AppendPipeline {
 
     /** Queues {@code entry}, after waiting up to {@code waitMillis} for room in the buffer. */
     CompletableFuture<SavedEntry> submit(Entry entry, long waitMillis) throws AppendException, InterruptedException {
-        PendingEntry pending = new PendingEntry(entry);
+        return enqueueEntry(reserveBuffer(entry, waitMillis));
+}
+
+/** The caller passes the result to {@link #enqueueEntry} or {@link #releaseBuffer}. */
+PendingEntry reserveBuffer(Entry entry, long waitMillis) throws AppendException, InterruptedException {
+PendingEntry pending = new PendingEntry(entry);
         // Receipts free the buffer on this loop, so a completion callback that appends must not wait.
         long allowedMillis = shard.getLoop().inEventLoop() ? 0 : waitMillis;
         if (!bufferBytes.tryAcquire(pending.getBufferedBytes(), allowedMillis, TimeUnit.MILLISECONDS)) {
@@ -107,7 +112,13 @@ final class AppendPipeline {
                             + shard.getOptions().maxBufferedBytes() + " bytes without receipts"
                             + link.describeLastProblem());
         }
-        inbox.add(pending);
+        return pending;
+}
+
+void releaseBuffer(PendingEntry pending) { bufferBytes.release(pending.getBufferedBytes()); }
+
+CompletableFuture<SavedEntry> enqueueEntry(PendingEntry pending) {
+inbox.add(pending);
         // Either stop() sees the entry in the inbox, or this thread sees the error.
         AppendException error = terminalError;
         if (error != null) {
@@ -261,7 +272,11 @@ final class AppendPipeline {
                     shard.getVerified().verifyCurrent(proof.certified(), shard.getShard());
                     sequence.verifyConflict(proof);
                 }
-                case Response.Refusal refusal -> handleRefusal(connection.getMember(), requestId, refusal);
+                case Response.PrunedConflict(long conflictSequence) -> {
+sequence.recordUnprovedConflict(connection.getMember(), conflictSequence, shard.getFaultLimit());
+link.failOver(NodeSelector.Failure.UNREACHABLE, new IOException("member " + connection.getMember() + " reports another, pruned entry at sequence " + conflictSequence));
+}
+case Response.Refusal refusal -> handleRefusal(connection.getMember(), requestId, refusal);
                 default ->
                     throw new VerificationException(message.getClass().getSimpleName() + " does not answer an append");
             }
@@ -282,7 +297,7 @@ final class AppendPipeline {
             long firstUnsaved = current.getFirstUnsavedSequence();
             current.drainSaved(
                     pending -> {
-                        bufferBytes.release(pending.getBufferedBytes());
+                        releaseBuffer(pending);
                         stallDetector.recordSaved(
                                 pending.getBufferedBytes(),
                                 certified.checkpoint().treeSize());
@@ -324,7 +339,7 @@ final class AppendPipeline {
     private void handleConflict(SignedSequence superseded) {
         for (PendingEntry pending : superseded.listUnsaved().reversed()) {
             if (pending.future.isCompletedExceptionally() && automatic) {
-                bufferBytes.release(pending.getBufferedBytes());
+                releaseBuffer(pending);
             } else {
                 unsigned.addFirst(pending);
             }
@@ -441,7 +456,7 @@ final class AppendPipeline {
     }
 
     private void fail(PendingEntry pending, AppendException error) {
-        bufferBytes.release(pending.getBufferedBytes());
+        releaseBuffer(pending);
         pending.future.completeExceptionally(error);
     }
 }

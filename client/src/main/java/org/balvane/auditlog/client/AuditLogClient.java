@@ -190,12 +190,8 @@ public final class AuditLogClient implements AutoCloseable {
         int shard = computeShard(query.key());
         SealingDirectory sealing = config.getSealingDirectory();
         List<KeyTagger> taggers = sealing.hasTagSecret() ? List.of(sealing.createTagger(getShardCount())) : List.of();
-        return new KeyLookup(
-                getShard(shard),
-                query,
-                new KeyMatcher(query.key(), taggers, sealing.createOpener()),
-                taggers.isEmpty() ? null : config.getHomeMember(),
-                fetchCheckpoint(shard));
+        KeyMatcher matcher = new KeyMatcher(query.key(), taggers, sealing.createOpener());
+return new KeyLookup(getShard(shard), query, matcher, sealing.author() == null ? List.of() : matcher.getStoredKeys(), fetchCheckpoint(shard));
     }
 
     /** Returns a checkpoint that covers every receipt issued so far. */
@@ -218,7 +214,7 @@ public final class AuditLogClient implements AutoCloseable {
      */
     public Receipt proveInclusion(int shard, long index, Leaf leaf)
             throws IOException, VerificationException, InterruptedException {
-        CertifiedCheckpoint known = verified.getNewestCheckpoint(shard);
+        CertifiedCheckpoint known = fetchCheckpoint(shard);
         try (QuerySession session = new QuerySession(getShard(shard), null)) {
             Receipt receipt = session.run(connection -> fetchReceipt(session, connection, shard, known, index, leaf));
             receipt.verifyInclusion();
@@ -255,7 +251,7 @@ public final class AuditLogClient implements AutoCloseable {
             QuerySession session,
             NodeConnection connection,
             int shard,
-            @Nullable CertifiedCheckpoint known,
+            CertifiedCheckpoint known,
             long index,
             Leaf leaf)
             throws IOException, VerificationException, InterruptedException {
@@ -271,11 +267,15 @@ public final class AuditLogClient implements AutoCloseable {
         return new Receipt(index, leaf, inclusion.proof(), head);
     }
 
-    /** Learns the epochs that a node of {@code shard} knows, and returns the verified chain. */
-    public ConfigurationChain fetchConfigurations(int shard)
-            throws IOException, VerificationException, InterruptedException {
-        call(shard, null, new Request.WatchConfigurations(getConfigurations().getEpoch()));
-        return getConfigurations();
+    /** Returns the verified chain, up to at least the epoch that f+1 nodes confirm as the current one of {@code shard}. */
+public ConfigurationChain fetchConfigurations(int shard) throws IOException, VerificationException, InterruptedException {
+return fetchConfigurations(shard, Integer.MAX_VALUE);
+}
+
+/** Like {@link #fetchConfigurations(int)}, but returns as soon as any node supplies {@code epoch}, even without a quorum. */
+public ConfigurationChain fetchConfigurations(int shard, int epoch) throws IOException, VerificationException, InterruptedException {
+LogEndQuery.fetchEpoch(getShard(shard), epoch);
+return getConfigurations();
     }
 
     /** Asks every node of {@code shard}. The result never fails: nodes that do not answer are reported as down. */
@@ -347,7 +347,8 @@ public final class AuditLogClient implements AutoCloseable {
         for (ProducerStream stream : streams) {
             stream.close();
         }
-        endpoints.forEach(Endpoint::close);
+        shards.forEach(ShardContext::failQueries);
+endpoints.forEach(Endpoint::close);
         if (ownedRuntime != null) {
             ownedRuntime.close();
         }

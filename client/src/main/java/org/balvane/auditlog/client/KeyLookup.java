@@ -1,5 +1,6 @@
 package org.balvane.auditlog.client;
 
+import org.balvane.auditlog.transport.api.LogExcerpt;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -51,21 +52,21 @@ public final class KeyLookup {
     private final ShardContext shard;
     private final KeyQuery query;
     private final KeyMatcher matcher;
-    private final @Nullable Integer indexMember;
+    private final List<Bytes> homeKeys;
     private final CertifiedCheckpoint head;
     private LookupCursor firstCursor = LookupCursor.START;
     private @Nullable LookupFilter runningFilter;
     private long searchedSize;
 
-    /** {@code indexMember} is the only member that may learn the key and its tags, or null for any. */
+    /** {@code homeKeys} are the stored keys that the client's own member may learn; an auditor has none. */
     KeyLookup(
             ShardContext shard,
             KeyQuery query,
             KeyMatcher matcher,
-            @Nullable Integer indexMember,
+            List<Bytes> homeKeys,
             CertifiedCheckpoint head) {
         this.matcher = matcher;
-        this.indexMember = indexMember;
+        this.homeKeys = homeKeys;
         this.shard = shard;
         this.query = query;
         this.head = head;
@@ -82,7 +83,7 @@ public final class KeyLookup {
                 shard,
                 query,
                 other,
-                other.getTagCount() == 0 ? null : shard.getSelector().getHome(),
+                homeKeys,
                 head);
     }
 
@@ -101,24 +102,29 @@ public final class KeyLookup {
         return searchedSize;
     }
 
-    /** Asks a node's index. A lying node can omit matches. */
+    /** Asks a node's index, which can omit matches. No node may learn another member's tag, so with one it reads the whole range. */
     public LookupVerdict searchIndex(Sink sink) throws IOException, VerificationException, InterruptedException {
         RangeStart start = findRangeStart();
         LookupFilter filter = startFilter(start, LookupVerdict.Method.INDEX);
-        try (QuerySession session = new QuerySession(shard, indexMember);
+        boolean hasTags = matcher.getTagCount() > 0;
+boolean canUseIndex = !hasTags || homeKeys.containsAll(matcher.getStoredKeys());
+try (QuerySession session = new QuerySession(shard, hasTags ? shard.getSelector().getHome() : null);
                 QuerySession anyNode = new QuerySession(shard, null)) {
             for (Step step = new Step(List.of(), start.index()); step.nextIndex() < getTreeSize(); ) {
-                boolean dense = step.isDense();
+                boolean readsPage = !canUseIndex || step.isDense();
                 Request.FindKey request = new Request.FindKey(
                         getTreeSize(),
                         step.nextIndex(),
                         matcher.getStoredKeys(),
                         start.minLogTimeMillis(),
                         query.untilMillis());
-                step = dense
+                step = readsPage
                         ? filterPage(anyNode, request.firstIndex(), filter)
                         : session.run(connection -> readMatches(session, connection, anyNode, request, filter));
                 searchedSize = step.nextIndex();
+if (!readsPage) {
+    session.recordProgress((searchedSize - request.firstIndex()) * LogExcerpt.MIN_ENTRY_COST_BYTES);
+}
                 sink.accept(filter.selectMatches(step.entries()));
             }
         }
@@ -161,10 +167,15 @@ public final class KeyLookup {
     private Optional<BlockHeader> fetchLastHeaderBefore(
             QuerySession session, NodeConnection connection, long timeMillis)
             throws IOException, VerificationException, InterruptedException {
-        CertifiedRange range = session.await(
-                        connection.call(new Request.FindTime(getTreeSize(), timeMillis), Response.TimeBoundary.class))
-                .headers();
-        return shard.createPageVerifier().verifyTimeBoundary(range, timeMillis, getCheckpoint());
+        Request request = new Request.FindTime(getTreeSize(), timeMillis);
+PageVerifier verifier = shard.createPageVerifier();
+CertifiedRange range = session.await(connection.call(request, Response.TimeBoundary.class)).headers();
+Optional<BlockHeader> header = verifier.verifyTimeBoundary(range, timeMillis, getCheckpoint());
+if (header.isPresent() && RetiredKeyCheck.isForgeable(shard, range.last().toCertifiedCheckpoint())) {
+    RetiredKeyCheck.confirmClaim(shard, "the last header before log time " + timeMillis, request, Response.TimeBoundary.class,
+        other -> verifier.verifyTimeBoundary(other.headers(), timeMillis, getCheckpoint()).equals(header));
+}
+return header;
     }
 
     /** What the node of {@code connection} lacks is read through {@code anyNode}, which never carries the key. */
@@ -180,7 +191,7 @@ public final class KeyLookup {
             matches = fetchMatches(session, connection, request);
         } catch (RefusedException e) {
             requireMissingHistory(e);
-            if (indexMember == null) {
+            if (matcher.getTagCount() == 0) {
                 throw e;
             }
             return filterPage(anyNode, request.firstIndex(), filter);
@@ -258,6 +269,7 @@ public final class KeyLookup {
     private Step filterPage(QuerySession session, long index, LookupFilter filter)
             throws IOException, VerificationException, InterruptedException {
         List<LogEntry> page = session.run(connection -> readPage(session, connection, index, LogReader.MAX_PAGE_BYTES));
+session.recordProgress(page);
         return new Step(
                 page.stream().filter(filter::isIndexMatch).toList(),
                 page.getLast().getTimeMillis() >= query.untilMillis()
@@ -270,9 +282,10 @@ public final class KeyLookup {
             throws IOException, VerificationException, InterruptedException {
         Response.Page page = session.await(connection.call(
                 new Request.Read(new Freshness(getTreeSize(), false), index, maxBytes, false), Response.Page.class));
-        return shard.createPageVerifier()
-                .verifyEntries(
-                        shard.getVerified().verifyHead(page.head(), shard.getShard(), head), index, page.excerpt());
+        CertifiedCheckpoint pageHead = shard.getVerified().verifyHead(page.head(), shard.getShard(), head);
+List<LogEntry> entries = shard.createPageVerifier().verifyEntries(pageHead, index, page.excerpt());
+RetiredKeyCheck.confirmPage(shard, pageHead, entries);
+return entries;
     }
 
     private long getTreeSize() {

@@ -1,5 +1,6 @@
 package org.balvane.auditlog.client;
 
+import org.balvane.auditlog.client.seal.Author;
 import org.balvane.auditlog.format.BlockHeader;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.CertifiedRange;
@@ -38,7 +39,10 @@ public final class LogEntry {
         return leaf;
     }
 
-    public Bytes getData() {
+    /** Returns the member that appended the entry. */
+public Author getAuthor() { return new Author(run.certified().checkpoint().origin().genesisHash(), leaf.producer().member()); }
+
+public Bytes getData() {
         return data;
     }
 
@@ -55,7 +59,9 @@ public final class LogEntry {
                 .name();
     }
 
-    /** Returns the certified headers that prove the log time. The first is of a block before the entry's. */
+    BlockHeader getHeader() { return header; }
+
+/** Returns the certified headers that prove the log time. The first is of a block before the entry's. */
     public CertifiedRange getHeaders() {
         return headers;
     }

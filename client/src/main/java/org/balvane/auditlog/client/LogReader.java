@@ -20,6 +20,9 @@ public final class LogReader implements AutoCloseable {
     /** Bounds the time for which one node can withhold new entries from a reader that follows. */
     private static final long CONFIRMATION_INTERVAL_MILLIS = 10_000;
 
+/** Above the time for which a node holds the request of a reader that follows an idle log. */
+private static final long MAX_ENTRY_WAIT_MILLIS = 2_500;
+
     private final ShardContext shard;
     private final QuerySession session;
     private final boolean follow;
@@ -28,11 +31,12 @@ public final class LogReader implements AutoCloseable {
     private long endIndex = Long.MAX_VALUE;
     private boolean confirmFreshness;
 
-    /** Whether other nodes must confirm the end of the log that one node presents. */
-    private final boolean crossChecksEnd;
+    /** The tree size up to which the reader needs no quorum. */
+private final long presentedSize;
 
     private boolean isEndUnconfirmed;
     private long confirmedSize;
+private long confirmedBacklog;
     private long confirmedMillis = Futures.getTimeMillis();
 
     /** The request for the next page, sent before the current one is verified. */
@@ -51,8 +55,8 @@ public final class LogReader implements AutoCloseable {
         this.follow = options.follow();
         this.nextIndex = options.firstIndex();
         this.confirmFreshness = options.checkpoint() == null;
-        this.crossChecksEnd = options.member() == null && (follow || options.checkpoint() == null);
-        this.isEndUnconfirmed = crossChecksEnd && !follow;
+        this.presentedSize = VerifiedState.getTreeSize(options.checkpoint());
+this.isEndUnconfirmed = options.checkpoint() == null;
     }
 
     /**
@@ -63,19 +67,16 @@ public final class LogReader implements AutoCloseable {
      * @throws VerificationException if {@link ReadOptions#member} is set and that node's answer is false
      */
     public List<LogEntry> readNext() throws IOException, VerificationException, InterruptedException {
-        while (nextIndex < endIndex || isEndUnconfirmed) {
-            if (nextIndex >= endIndex) {
-                endIndex = confirmEnd();
-                isEndUnconfirmed = false;
-                continue;
-            }
-            if (follow
-                    && crossChecksEnd
-                    && nextIndex >= VerifiedState.getTreeSize(known)
-                    && Futures.getTimeMillis() - confirmedMillis >= CONFIRMATION_INTERVAL_MILLIS) {
-                confirmEnd();
-            }
-            List<LogEntry> entries = session.run(this::readPage);
+        if (isEndUnconfirmed) {
+    // The first page must extend the confirmed checkpoint, so nothing is returned on one node's word.
+    confirmEnd();
+    isEndUnconfirmed = false;
+}
+while (nextIndex < endIndex) {
+    if (follow && nextIndex >= presentedSize && Futures.getTimeMillis() - confirmedMillis >= CONFIRMATION_INTERVAL_MILLIS) {
+        confirmEnd();
+    }
+    List<LogEntry> entries = session.run(this::readPage, follow ? MAX_ENTRY_WAIT_MILLIS : 0);
             if (!entries.isEmpty()) {
                 return entries;
             }
@@ -99,13 +100,18 @@ public final class LogReader implements AutoCloseable {
         session.close();
     }
 
-    /** Returns a tree size that covers every receipt issued so far. Later pages must come from a node that has reached it. */
-    private long confirmEnd() throws IOException, VerificationException, InterruptedException {
-        confirmedSize = LogEndQuery.fetchCheckpoint(shard).checkpoint().treeSize();
+    /** Finds a tree size that covers every receipt issued so far. Later pages must come from a node that has reached it. */
+private void confirmEnd() throws IOException, VerificationException, InterruptedException {
+        long previousSize = confirmedSize;
+confirmedSize = LogEndQuery.fetchCheckpoint(shard).checkpoint().treeSize();
         confirmedMillis = Futures.getTimeMillis();
         confirmFreshness = true;
         prefetch = null;
-        return confirmedSize;
+long backlog = confirmedSize - nextIndex;
+if (nextIndex < previousSize && backlog >= confirmedBacklog) {
+    session.preferOtherNode();
+}
+confirmedBacklog = backlog;
     }
 
     private List<LogEntry> readPage(NodeConnection connection)
@@ -125,12 +131,14 @@ public final class LogReader implements AutoCloseable {
         List<LogEntry> entries = shard.createPageVerifier().verifyEntries(head, nextIndex, page.excerpt());
         VerifiedState.requireTreeSize(
                 page.head(), entries.isEmpty() ? VerifiedState.getTreeSize(newest) : confirmedSize);
-        if (!follow) {
+        RetiredKeyCheck.confirmPage(shard, head, entries);
+if (!follow) {
             endIndex = known == null ? treeSize : endIndex;
             entries = entries.subList(0, Math.clamp(endIndex - nextIndex, 0, entries.size()));
         }
         known = head;
         nextIndex += entries.size();
+if (nextIndex < treeSize) { session.recordProgress(entries); } else { session.resetProgress(); }
         // A node without new entries may be cut off; it then fails the confirmation and the reader moves on.
         confirmFreshness = entries.isEmpty();
         return entries;

@@ -29,14 +29,20 @@ public final class ObjectPool<T> {
         this.factory = factory;
     }
 
-    /** Lends an object to {@code action}, which must not block. The object is discarded if the action throws. */
+    /** Lends an object to {@code action}, which must not block. If the action throws, the object is discarded and, if possible, closed. */
     public <R extends @Nullable Object> R apply(Function<T, R> action) {
         int stripe = (int) (Thread.currentThread().threadId() % STRIPE_COUNT);
         T instance = tops.getAndSet(stripe * SLOT_STRIDE, null);
         if (instance == null) {
             instance = Objects.requireNonNullElseGet(stripes.get(stripe).poll(), factory);
         }
-        R result = action.apply(instance);
+        R result;
+try { result = action.apply(instance); } catch (RuntimeException e) {
+    if (instance instanceof AutoCloseable resource) {
+        try { resource.close(); } catch (Exception closeFailure) { e.addSuppressed(closeFailure); }
+    }
+    throw e;
+}
         T displaced = tops.getAndSet(stripe * SLOT_STRIDE, instance);
         if (displaced != null) {
             stripes.get(stripe).push(displaced);

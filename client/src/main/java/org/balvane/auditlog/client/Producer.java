@@ -11,7 +11,7 @@ import org.balvane.auditlog.format.Entry;
 public final class Producer implements AutoCloseable {
     private final ShardContext shard;
     private final AppendPipeline pipeline;
-    private long nextSequence;
+    private volatile long nextSequence;
 
     Producer(ShardContext shard, AppendPipeline pipeline, long nextSequence) {
         this.shard = shard;
@@ -19,7 +19,7 @@ public final class Producer implements AutoCloseable {
         this.nextSequence = nextSequence;
     }
 
-    public synchronized long getNextSequence() {
+    public long getNextSequence() {
         return nextSequence;
     }
 
@@ -30,19 +30,24 @@ public final class Producer implements AutoCloseable {
      * @param sequence must equal {@link #getNextSequence}
      * @throws AppendException if the buffer stays full for {@link ClientOptions#timeout}; {@code sequence} is not used
      */
-    public synchronized CompletableFuture<SavedEntry> append(long sequence, Entry entry)
+    public CompletableFuture<SavedEntry> append(long sequence, Entry entry)
             throws AppendException, InterruptedException {
-        if (sequence != nextSequence) {
-            throw new IllegalArgumentException("sequence is " + sequence + "; expected " + nextSequence);
-        }
+        
         int entryShard = shard.computeShard(entry.key());
         if (entryShard != shard.getShard()) {
             throw new IllegalArgumentException(
                     "the entry's key routes to shard " + entryShard + "; expected " + shard.getShard());
         }
-        CompletableFuture<SavedEntry> result = pipeline.submit(entry, shard.getTimeoutMillis());
-        nextSequence++;
-        return result;
+        // The event loop frees the buffer and may need this monitor in a callback, so the wait must not hold it.
+PendingEntry pending = pipeline.reserveBuffer(entry, shard.getTimeoutMillis());
+synchronized (this) {
+if (sequence != nextSequence) {
+pipeline.releaseBuffer(pending);
+throw new IllegalArgumentException("sequence is " + sequence + "; expected " + nextSequence);
+}
+nextSequence = sequence + 1;
+return pipeline.enqueueEntry(pending);
+}
     }
 
     /** Returns the latest failure since the last receipt, in parentheses after a space, or an empty string. */

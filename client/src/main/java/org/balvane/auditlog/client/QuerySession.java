@@ -1,5 +1,7 @@
 package org.balvane.auditlog.client;
 
+import org.balvane.auditlog.transport.api.LogExcerpt;
+import java.util.List;
 import java.io.IOException;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -16,6 +18,11 @@ final class QuerySession implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(QuerySession.class);
     private static final long MAX_RETRY_DELAY_MILLIS = 250;
 
+/** A node that takes longer for one full page of a backlog gives way to another, which may be faster. */
+private static final long MAX_PAGE_WAIT_MILLIS = 3_000;
+
+private static final long REPLACEMENT_TIMEOUT_MILLIS = 2_000;
+
     /** One try on one node. */
     interface Attempt<T> {
         T run(NodeConnection connection) throws IOException, VerificationException, InterruptedException;
@@ -25,6 +32,10 @@ final class QuerySession implements AutoCloseable {
     private final @Nullable Integer onlyMember;
     private @Nullable NodeConnection connection;
     private long deadlineMillis;
+private long waitedMillis;
+private long progressBytes;
+private boolean prefersOtherNode;
+private MemberSet slowMembers = MemberSet.EMPTY;
 
     QuerySession(ShardContext shard, @Nullable Integer onlyMember) {
         if (onlyMember != null) {
@@ -36,7 +47,13 @@ final class QuerySession implements AutoCloseable {
 
     /** Returns the first result. A false answer is thrown only if the session is limited to one member. */
     <T> T run(Attempt<T> attempt) throws IOException, VerificationException, InterruptedException {
-        deadlineMillis = Futures.getTimeMillis() + shard.getTimeoutMillis();
+        return run(attempt, 0);
+}
+
+/** Extends the timeout by {@code holdMillis}, for which a healthy node may hold the request. */
+<T> T run(Attempt<T> attempt, long holdMillis) throws IOException, VerificationException, InterruptedException {
+if (prefersOtherNode) { replaceSlowNode(); }
+deadlineMillis = Futures.getTimeMillis() + shard.getTimeoutMillis() + holdMillis;
         Exception problem = null;
         MemberSet rejectingMembers = MemberSet.EMPTY;
         HistorySearch search = new HistorySearch(shard);
@@ -88,8 +105,27 @@ final class QuerySession implements AutoCloseable {
 
     /** Waits for {@code future} within the timeout of the current {@link #run}. */
     <T> T await(CompletableFuture<T> future) throws IOException, VerificationException, InterruptedException {
-        return Futures.await(future, getRemainingMillis());
-    }
+        long startMillis = Futures.getTimeMillis();
+T result = Futures.await(future, getRemainingMillis());
+waitedMillis += Futures.getTimeMillis() - startMillis;
+return result;
+}
+
+void recordProgress(List<LogEntry> page) {
+recordProgress(page.stream().mapToLong(entry -> Math.max(LogExcerpt.MIN_ENTRY_COST_BYTES, entry.getData().length())).sum());
+}
+
+/** Counts a verified part of a backlog against the time that was spent waiting for it. */
+void recordProgress(long byteCount) {
+progressBytes += byteCount;
+if (waitedMillis >= MAX_PAGE_WAIT_MILLIS) { preferOtherNode(); } else if (progressBytes >= LogReader.MAX_PAGE_BYTES) { resetProgress(); }
+}
+
+void resetProgress() { waitedMillis = 0; progressBytes = 0; }
+
+/** Makes the next {@link #run} start on a node that has not been slow yet, if one accepts a connection. */
+void preferOtherNode() { prefersOtherNode = onlyMember == null; }
+
 
     @Override
     public void close() {
@@ -99,7 +135,25 @@ final class QuerySession implements AutoCloseable {
         }
     }
 
-    private static boolean isFinal(RefusalReason reason) {
+    /** The node may be honest and busy, so the selector, which appends share, is not told. */
+private void replaceSlowNode() throws InterruptedException {
+prefersOtherNode = false;
+resetProgress();
+if (connection == null || shard.getMemberCount() == 1) { return; }
+slowMembers = slowMembers.with(connection.getMember());
+if (slowMembers.size() == shard.getMemberCount()) { slowMembers = MemberSet.EMPTY.with(connection.getMember()); }
+CompletableFuture<NodeConnection> opening = shard.getSelector().connectToOther(slowMembers);
+try {
+    NodeConnection replacement = Futures.await(opening, REPLACEMENT_TIMEOUT_MILLIS);
+    close();
+    connection = replacement;
+} catch (IOException | VerificationException _) {
+    shard.handle(opening, NodeConnection::close, _ -> {});
+    slowMembers = MemberSet.EMPTY;
+}
+}
+
+private static boolean isFinal(RefusalReason reason) {
         return !reason.isRetryable() || reason == RefusalReason.NOT_LEADER;
     }
 

@@ -1,5 +1,7 @@
 package org.balvane.auditlog.client;
 
+import java.util.HashMap;
+import java.util.Map;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Deque;
@@ -55,7 +57,8 @@ final class SignedSequence {
     private final ProducerId producer;
     private final Signer key;
     private final NavigableMap<Long, SignedBundle> bundlesByFirstSequence = new TreeMap<>();
-    private ProducerState savedEnd;
+    private final Map<Integer, Long> unprovedConflictsByMember = new HashMap<>();
+private ProducerState savedEnd;
     private ProducerState signedEnd;
     private long lowestConflictSequence = Long.MAX_VALUE;
 
@@ -199,7 +202,13 @@ final class SignedSequence {
         lowestConflictSequence = Math.min(lowestConflictSequence, sequence);
     }
 
-    /** Returns whether it is proven that none of the remaining entries can ever be included. */
+    /** Accepts a conflict at or before a sequence number once more than {@code faultLimit} members report one there. */
+void recordUnprovedConflict(int member, long sequence, int faultLimit) {
+unprovedConflictsByMember.merge(member, sequence, Math::min);
+unprovedConflictsByMember.values().stream().sorted().skip(faultLimit).findFirst().ifPresent(confirmed -> lowestConflictSequence = Math.min(lowestConflictSequence, confirmed));
+}
+
+/** Returns whether it is proven that none of the remaining entries can ever be included. */
     boolean isSuperseded() {
         return lowestConflictSequence <= savedEnd.nextSequence();
     }

@@ -44,8 +44,7 @@ final class StatusQuery {
 
     static CompletableFuture<ShardStatus> start(ShardContext shard) {
         StatusQuery query = new StatusQuery(shard);
-        shard.getLoop().execute(query::askNodes);
-        return query.result;
+        return shard.startQuery(query.result, query::askNodes);
     }
 
     private void askNodes() {

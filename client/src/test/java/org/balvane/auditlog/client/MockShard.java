@@ -1,5 +1,8 @@
 package org.balvane.auditlog.client;
 
+import org.balvane.auditlog.format.TestCluster;
+import org.balvane.auditlog.format.Member;
+import org.balvane.auditlog.format.VerificationException;
 import java.io.IOException;
 import java.net.BindException;
 import java.net.InetSocketAddress;
@@ -77,6 +80,9 @@ final class MockShard implements AutoCloseable {
     final List<Entry> entries = new CopyOnWriteArrayList<>();
     volatile ConfigurationChain chain;
     volatile long receiptDelayMillis;
+/** Applies to member 0 only. */
+volatile long pageDelayMillis;
+volatile int pageEntryCount = 2;
 
     private final Path directory;
     private final int memberCount;
@@ -86,6 +92,7 @@ final class MockShard implements AutoCloseable {
     private final List<ServerSocket> unresponsiveSockets = new ArrayList<>();
     private long timeMillis = 1000;
     private long window = 1;
+private TestCluster rotatedKeys;
     private MemoryTree tree = new MemoryTree(List.of());
 
     MockShard(Path directory, int memberCount) throws IOException {
@@ -172,7 +179,7 @@ final class MockShard implements AutoCloseable {
         int lastIndex = Math.min(earlierCount, headers.size() - 1);
         return new Response.TimeBoundary(new CertifiedRange(
                 List.copyOf(headers.subList(Math.max(0, earlierCount - 1), lastIndex)),
-                network.keys.certify(headers.get(lastIndex))));
+                certify(headers.get(lastIndex))));
     }
 
     synchronized Receipt createReceipt(int index) {
@@ -214,8 +221,19 @@ final class MockShard implements AutoCloseable {
     }
 
     private CertifiedHeader certify() {
-        return network.keys.certify(headers.getLast());
-    }
+        return certify(headers.getLast()); }
+
+private CertifiedHeader certify(BlockHeader header) { return (rotatedKeys == null || header.epoch() == 0 ? network.keys : rotatedKeys).certify(header); }
+
+/** Starts epoch 1, in which every signing key of {@link TestNetwork#keys} is retired. */
+synchronized void rotateSigningKeys() throws VerificationException {
+rotatedKeys = new TestCluster(memberCount, 1);
+List<Member> members = new ArrayList<>();
+for (Member member : chain.getNewest().members()) {
+members.add(new Member(member.name(), member.adminKey(), rotatedKeys.signingKeys.get(members.size()).getPublicKey(), member.tlsAuthority(), member.addresses()));
+}
+chain = network.createSuccessor(members, List.of());
+}
 
     private ProducerState getProducerState(ProducerId producer) {
         return leaves.reversed().stream()
@@ -235,7 +253,8 @@ final class MockShard implements AutoCloseable {
             case Request.Read read ->
                 List.of(new Response.Page(createHead(read.freshness()), createExcerpt((int) read.firstIndex())));
             case Request.GetCheckpoint(Freshness freshness) -> List.of(createHead(freshness));
-            case Request.FindKey find -> List.of(findMatches(find));
+            case Request.ProveInclusion(Freshness freshness, long index) -> List.of(new Response.Inclusion(createHead(freshness), leaves.get((int) index).computeHash(), MerkleProofs.buildInclusionProof(tree, index, leaves.size())));
+case Request.FindKey find -> List.of(findMatches(find));
             case Request.FindTime find -> List.of(findTimeBoundary(find.timeMillis()));
             case Request.GetStatus _ ->
                 List.of(new NodeStatus(
@@ -312,9 +331,9 @@ final class MockShard implements AutoCloseable {
                 knownSize == 0 ? List.of() : MerkleProofs.buildConsistencyProof(tree, knownSize, leaves.size()));
     }
 
-    /** Returns at most two entries, so that reads take several pages. */
+    /** Returns few entries, so that reads take several pages. */
     private LogExcerpt createExcerpt(int firstIndex) {
-        int endIndex = Math.min(leaves.size(), firstIndex + 2);
+        int endIndex = Math.min(leaves.size(), firstIndex + pageEntryCount);
         if (firstIndex >= endIndex) {
             return null;
         }
@@ -366,9 +385,10 @@ final class MockShard implements AutoCloseable {
                 return;
             }
             Bytes frame = new Envelope<>(requestId, response).encode(Response.CODEC);
-            if (response instanceof Response.Receipts && receiptDelayMillis > 0) {
+            long delayMillis = switch (response) { case Response.Receipts _ -> receiptDelayMillis; case Response.Page _ when member == 0 -> pageDelayMillis; default -> 0; };
+if (delayMillis > 0) {
                 var _ = network.getEventLoop()
-                        .schedule(() -> connection.send(frame), receiptDelayMillis, TimeUnit.MILLISECONDS);
+                        .schedule(() -> connection.send(frame), delayMillis, TimeUnit.MILLISECONDS);
             } else {
                 connection.send(frame);
             }

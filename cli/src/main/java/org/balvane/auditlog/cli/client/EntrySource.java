@@ -43,7 +43,7 @@ final class EntrySource {
         this.lines = lines;
         this.key = key;
         this.sealer = sealer;
-        updateSession(0);
+        updateSession(0, false);
     }
 
     /** Returns the next record without consuming it, or null at the end. */
@@ -115,13 +115,16 @@ final class EntrySource {
         sessions = restored;
     }
 
-    /** Seals the records from {@code firstOrdinal} on for the current recipients, and returns whether that changed a session. */
-    boolean updateSession(long firstOrdinal) throws IOException {
-        SealingSession current = sealer == null ? null : sealer.getCurrentSession();
-        if (current == null
-                || (!sessions.isEmpty() && sessions.lastEntry().getValue().hasSameRecipients(current))) {
-            return false;
-        }
+    /**
+ * Seals the records from {@code firstOrdinal} on for the current recipients, and returns whether that changed a session.
+ *
+ * @param mayBeSubmitted whether an earlier run may have submitted some of them, so that a session without an author must continue
+ */
+boolean updateSession(long firstOrdinal, boolean mayBeSubmitted) throws IOException {
+if (sealer == null) { return false; }
+SealingSession current = sealer.getCurrentSession();
+SealingSession last = sessions.isEmpty() ? null : sessions.lastEntry().getValue();
+if (last != null && last.hasSameRecipients(current) && (mayBeSubmitted || last.hasSameAuthor(current))) { return false; }
         NavigableMap<Long, SealingSession> updated = new TreeMap<>(sessions.headMap(firstOrdinal));
         updated.put(firstOrdinal, current);
         sessions = updated;

@@ -173,7 +173,7 @@ final class ReceiptFile implements Closeable {
     /** Gives the records that are not journaled yet a session for the current recipients. The others may be in the log as they are. */
     synchronized void updateSealingSession(EntrySource input) throws IOException {
         // Without a journal, a resubmission in another session ends in a conflict, which checkRenumbering refuses.
-        if (input.updateSession(journal == null ? receiptCount : journal.getRecordCount())) {
+        if (input.updateSession(journal == null ? receiptCount : journal.getRecordCount(), journal == null)) {
             sealingSession = input.formatSessions();
             writeMarker(Objects.requireNonNull(marker).withSealingSession(sealingSession));
         }

@@ -1,5 +1,6 @@
 package org.balvane.auditlog.cli.source;
 
+import org.balvane.auditlog.client.seal.Author;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.stream.LongStream;
@@ -84,19 +85,19 @@ final class SegmentSearch {
             for (Entry entry : bundle.getEntries()) {
                 if (index >= nextIndex && index < endIndex) {
                     nextIndex = index + 1;
-                    classifyEntry(index, bundle.getProducer().member(), entry);
+                    classifyEntry(index, new Author(block.header().origin().genesisHash(), bundle.getProducer().member()), entry);
                 }
                 index++;
             }
         }
     }
 
-    private void classifyEntry(long index, int member, Entry entry) {
-        switch (matcher.classifyEntry(entry.key(), entry.data())) {
+    private void classifyEntry(long index, Author author, Entry entry) {
+        switch (matcher.classifyEntry(entry.key(), entry.data(), author)) {
             case MATCH -> addCandidate(index);
             case UNKNOWN -> {
                 unopenedCount++;
-                unopenedMembers = unopenedMembers.with(member);
+                unopenedMembers = unopenedMembers.with(author.member());
             }
             case MISMATCH -> {}
         }

@@ -1,5 +1,6 @@
 package org.balvane.auditlog.client.lookup;
 
+import org.balvane.auditlog.client.seal.Author;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -52,14 +53,12 @@ public final class KeyMatcher {
         return storedKeys.size() - 1;
     }
 
-    public Result classifyEntry(Bytes storedKey, Bytes data) {
-        if (storedKeySet.contains(storedKey)) {
-            return Result.MATCH;
-        }
-        EntryView view = opener.open(storedKey, data);
+    public Result classifyEntry(Bytes storedKey, Bytes data, Author appender) {
+EntryView view = opener.open(storedKey, data, appender);
+// Anybody can copy a tag from the log, so it decides only if the original key is unreadable.
         return switch (view.seal()) {
             case NONE, OPENED -> view.key().equals(key) ? Result.MATCH : Result.MISMATCH;
-            case CLOSED, INVALID -> Result.UNKNOWN;
+            case CLOSED, INVALID -> storedKeySet.contains(storedKey) ? Result.MATCH : Result.UNKNOWN;
         };
     }
 }

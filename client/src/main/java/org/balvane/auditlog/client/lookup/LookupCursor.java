@@ -10,18 +10,18 @@ public record LookupCursor(
         long nextIndex,
         long matchCount,
         long earlyMatchCount,
-        MemberSet tagMatchMembers,
+        
         long unopenedCount,
         MemberSet unopenedMembers)
         implements Encodable {
-    public static final LookupCursor START = new LookupCursor(0, 0, 0, MemberSet.EMPTY, 0, MemberSet.EMPTY);
+    public static final LookupCursor START = new LookupCursor(0, 0, 0, 0, MemberSet.EMPTY);
 
     public static LookupCursor readFrom(Decoder decoder) {
         return new LookupCursor(
                 decoder.readU64(),
                 decoder.readU64(),
                 decoder.readU64(),
-                MemberSet.readFrom(decoder),
+                
                 decoder.readU64(),
                 MemberSet.readFrom(decoder));
     }
@@ -31,7 +31,7 @@ public record LookupCursor(
         encoder.writeI64(nextIndex)
                 .writeI64(matchCount)
                 .writeI64(earlyMatchCount)
-                .write(tagMatchMembers)
+                
                 .writeI64(unopenedCount)
                 .write(unopenedMembers);
     }

@@ -21,7 +21,7 @@ public final class LookupFilter {
     private long matchCount;
     private long earlyMatchCount;
     private long unopenedCount;
-    private MemberSet tagMatchMembers = MemberSet.EMPTY;
+    
     private MemberSet unopenedMembers = MemberSet.EMPTY;
 
     public LookupFilter(
@@ -45,7 +45,7 @@ public final class LookupFilter {
                 .filter(method == LookupVerdict.Method.SCAN ? this::isInRange : this::isIndexMatch)
                 .toList();
         Iterator<KeyMatcher.Result> results = candidates.parallelStream()
-                .map(entry -> matcher.classifyEntry(entry.getLeaf().key(), entry.getData()))
+                .map(entry -> matcher.classifyEntry(entry.getLeaf().key(), entry.getData(), entry.getAuthor()))
                 .toList()
                 .iterator();
         cursorsByMatchIndex.clear();
@@ -58,9 +58,7 @@ public final class LookupFilter {
                     matches.add(entry);
                     matchCount++;
                     earlyMatchCount += entry.getTimeMillis() < query.sinceMillis() ? 1 : 0;
-                    if (isIndexMatch(entry) && !entry.getLeaf().key().equals(query.key())) {
-                        tagMatchMembers = tagMatchMembers.with(member);
-                    }
+                    
                 }
                 case UNKNOWN -> addUnopened(1, MemberSet.EMPTY.with(member));
                 case MISMATCH -> {}
@@ -79,14 +77,14 @@ public final class LookupFilter {
     public LookupCursor getCursor(long index) {
         return cursorsByMatchIndex.getOrDefault(
                 index,
-                new LookupCursor(index, matchCount, earlyMatchCount, tagMatchMembers, unopenedCount, unopenedMembers));
+                new LookupCursor(index, matchCount, earlyMatchCount,  unopenedCount, unopenedMembers));
     }
 
     /** Starts from the counts of an earlier part of the same lookup. */
     public void restoreCounts(LookupCursor cursor) {
         matchCount = cursor.matchCount();
         earlyMatchCount = cursor.earlyMatchCount();
-        tagMatchMembers = cursor.tagMatchMembers();
+        
         unopenedCount = cursor.unopenedCount();
         unopenedMembers = cursor.unopenedMembers();
     }
@@ -98,7 +96,7 @@ public final class LookupFilter {
                 matchCount,
                 earlyMatchCount,
                 matcher.getTagCount(),
-                tagMatchMembers,
+                
                 unopenedCount,
                 unopenedMembers);
     }

@@ -11,7 +11,6 @@ import org.balvane.auditlog.format.MemberSet;
  *
  * @param earlyMatchCount the matches whose log time is before the start of the query; see {@link RangeStart}
  * @param tagCount the number of tag secrets that the reader holds
- * @param tagMatchMembers the members that appended a match under one of the reader's tags, and so use that tag secret
  * @param unopenedCount the entries of a {@link Method#SCAN} that are {@link KeyMatcher.Result#UNKNOWN}
  * @param unopenedMembers the members that appended those entries
  */
@@ -21,7 +20,7 @@ public record LookupVerdict(
         long matchCount,
         long earlyMatchCount,
         int tagCount,
-        MemberSet tagMatchMembers,
+        
         long unopenedCount,
         MemberSet unopenedMembers) {
     public enum Method {
@@ -60,19 +59,10 @@ public record LookupVerdict(
         if (isComplete()) {
             return coversRange ? "provably complete" : "searched every entry in a part of the time range";
         }
-        MemberSet taggedMembers = unopenedMembers.intersect(tagMatchMembers);
-        MemberSet unsearchedMembers = unopenedMembers.subtract(tagMatchMembers);
+        // Nothing shows which secret tagged an unopened entry: tags can be copied, and a member number can have several.
         return "searched every plaintext entry and every sealed entry that was opened; did not open " + unopenedCount
-                + " sealed entries"
-                + (taggedMembers.isEmpty()
-                        ? ""
-                        : "; those of " + formatMembers(taggedMembers, formatMember) + " were searched by tag")
-                + (unsearchedMembers.isEmpty()
-                        ? ""
-                        : "; entries of " + formatMembers(unsearchedMembers, formatMember) + " may be missing"
-                                + (tagCount > tagMatchMembers.size()
-                                        ? ", unless this reader holds that member's tag secret"
-                                        : ""));
+                + " sealed entries; entries of " + formatMembers(unopenedMembers, formatMember) + " may be missing"
++ (tagCount == 0 ? "" : ", unless they were tagged with a tag secret that this reader holds");
     }
 
     private String formatIndexScope(IntFunction<String> formatMember) {
@@ -81,7 +71,7 @@ public record LookupVerdict(
                         ? "not searched without a tag secret"
                         : "searched only under " + tagCount
                                 + (tagCount == 1 ? " member's tag secret" : " members' tag secrets"))
-                + (tagMatchMembers.isEmpty() ? "" : " (found for " + formatMembers(tagMatchMembers, formatMember) + ")")
+                
                 + "; --complete examines every entry";
     }
 

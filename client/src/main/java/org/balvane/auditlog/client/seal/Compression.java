@@ -11,10 +11,10 @@ import org.balvane.auditlog.format.Entry;
 import org.balvane.auditlog.format.FormatException;
 import org.balvane.auditlog.format.Limits;
 
-/** The plaintext of a sealed entry: the encoded key and data, as a zstd frame if that is shorter. */
+/** The plaintext of a sealed entry: its content, as a zstd frame if that is shorter. */
 final class Compression {
     private static final int LEVEL = 1;
-    private static final int MAX_ENCODED_BYTES = 6 + Limits.MAX_KEY_BYTES + Limits.MAX_ENTRY_BYTES;
+    private static final int MAX_ENCODED_BYTES = 6 + Limits.MAX_KEY_BYTES + Limits.MAX_ENTRY_BYTES + Author.ID_LENGTH;
     /** Creating a context costs more than compressing a small entry. */
     private static final ObjectPool<ZstdCompressCtx> COMPRESSORS =
             new ObjectPool<>(() -> new ZstdCompressCtx().setLevel(LEVEL));
@@ -23,9 +23,8 @@ final class Compression {
 
     private Compression() {}
 
-    static Bytes compress(Entry entry) {
-        byte[] encoded =
-                new Encoder(entry.getEncodedLength()).write(entry).toBytes().array();
+    static Bytes compress(Entry entry, Bytes authorId) {
+byte[] encoded = new Encoder(entry.getEncodedLength() + authorId.length()).write(entry).writeRaw(authorId).toBytes().array();
         Bytes frame = Bytes.wrap(COMPRESSORS.apply(context -> context.compress(encoded)));
         boolean isCompressed = frame.length() < encoded.length;
         Bytes body = isCompressed ? frame : Bytes.wrap(encoded);
@@ -36,17 +35,13 @@ final class Compression {
                 .toBytes();
     }
 
-    static Entry decompress(Bytes plaintext) {
+    static Bytes decompress(Bytes plaintext) {
         Decoder decoder = new Decoder(plaintext);
         boolean isCompressed = decoder.readBoolean();
         int length = FormatException.checkRange("content length", decoder.readU32(), 1, MAX_ENCODED_BYTES);
         Bytes body = decoder.readRaw(decoder.getRemainingLength());
         try {
-            return Decoder.decode(
-                    isCompressed
-                            ? Bytes.wrap(DECOMPRESSORS.apply(context -> context.decompress(body.toByteArray(), length)))
-                            : body,
-                    Entry::readFrom);
+            return isCompressed ? Bytes.wrap(DECOMPRESSORS.apply(context -> context.decompress(body.toByteArray(), length))) : body;
         } catch (ZstdException e) {
             throw new FormatException("the sealed content is not a zstd frame: " + e.getMessage(), e);
         }

@@ -1,5 +1,6 @@
 package org.balvane.auditlog.client.seal;
 
+import org.balvane.auditlog.client.LogEntry;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -30,7 +31,15 @@ public final class Opener {
     }
 
     /** Returns what this reader can see of a stored entry. Any member can append a malformed one, so it never throws. */
-    public EntryView open(Bytes key, Bytes data) {
+    public EntryView open(LogEntry entry) {
+return open(entry.getLeaf().key(), entry.getData(), entry.getAuthor());
+}
+
+/** Opens bytes whose producer is unknown, so it cannot tell an entry from another member's copy of it. */
+public EntryView open(Bytes key, Bytes data) { return open(key, data, null); }
+
+/** An entry that names another author than a non-null {@code appender} is invalid. */
+public EntryView open(Bytes key, Bytes data, @Nullable Author appender) {
         if (!Entry.isSealed(data)) {
             return new EntryView(EntryView.Seal.NONE, key, data);
         }
@@ -40,7 +49,7 @@ public final class Opener {
             if (entryKey == null) {
                 return new EntryView(EntryView.Seal.CLOSED, key, data);
             }
-            Entry original = sealed.open(entryKey);
+            Entry original = sealed.open(entryKey, appender);
             return new EntryView(EntryView.Seal.OPENED, original.key(), original.data());
         } catch (FormatException | VerificationException e) {
             return new EntryView(EntryView.Seal.INVALID, key, data);

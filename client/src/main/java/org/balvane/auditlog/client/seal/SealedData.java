@@ -1,5 +1,6 @@
 package org.balvane.auditlog.client.seal;
 
+import org.jspecify.annotations.Nullable;
 import java.util.List;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.Decoder;
@@ -14,25 +15,33 @@ import org.balvane.auditlog.format.VerificationException;
  * key, so revealing it opens nothing else. AES-GCM alone would let a producer craft a ciphertext that two keys open to
  * different contents, so the header commits to the key.
  *
+ * @param hasAuthor whether the content ends with the identifier of its {@link Author}
  * @param header every byte before the ciphertext
  */
-record SealedData(List<WrappedKey> wrappedKeys, Bytes salt, Bytes commitment, Bytes header, Bytes ciphertext) {
+record SealedData(boolean hasAuthor, List<WrappedKey> wrappedKeys, Bytes salt, Bytes commitment, Bytes header, Bytes ciphertext) {
     static final int MAX_RECIPIENT_COUNT = 16;
     static final int SALT_LENGTH = 16;
+
+private static final int VERSION_WITHOUT_AUTHOR = 1;
+private static final int VERSION_WITH_AUTHOR = 2;
 
     private static final Bytes ENTRY_KEY_INFO = Bytes.fromUtf8("auditlog seal v1 entry key");
     private static final Bytes CIPHER_KEY_INFO = Bytes.fromUtf8("auditlog seal v1 cipher key");
 
     /** Returns the start of the header, which all entries of a session share. */
-    static Bytes encodeSessionHeader(List<WrappedKey> wrappedKeys) {
+    static Bytes encodeSessionHeader(List<WrappedKey> wrappedKeys, boolean hasAuthor) {
         return new Encoder()
                 .writeRaw(Entry.SEALED_PREFIX)
-                .writeU8(Domain.FORMAT_VERSION)
+                .writeU8(hasAuthor ? VERSION_WITH_AUTHOR : VERSION_WITHOUT_AUTHOR)
                 .writeList(wrappedKeys)
                 .toBytes();
     }
 
-    static List<Bytes> listRecipientIds(Bytes sessionHeader) {
+    static boolean namesAuthor(Bytes sessionHeader) {
+return new Decoder(sessionHeader.slice(Entry.SEALED_PREFIX.length(), 1)).readU8() == VERSION_WITH_AUTHOR;
+}
+
+static List<Bytes> listRecipientIds(Bytes sessionHeader) {
         Decoder decoder = new Decoder(sessionHeader);
         decoder.readRaw(Entry.SEALED_PREFIX.length() + 1);
         return decoder.readList(
@@ -57,8 +66,7 @@ record SealedData(List<WrappedKey> wrappedKeys, Bytes salt, Bytes commitment, By
         }
         Decoder decoder = new Decoder(data);
         decoder.readRaw(Entry.SEALED_PREFIX.length());
-        FormatException.checkRange("seal version", decoder.readU8(), Domain.FORMAT_VERSION, Domain.FORMAT_VERSION);
-        return new SealedData(
+        FormatException.checkRange("seal version", decoder.readU8(), VERSION_WITHOUT_AUTHOR, VERSION_WITH_AUTHOR); return new SealedData(namesAuthor(data),
                 decoder.readList("recipient", MAX_RECIPIENT_COUNT, WrappedKey::readFrom),
                 decoder.readRaw(SALT_LENGTH),
                 decoder.readRaw(Primitives.KEY_LENGTH),
@@ -74,8 +82,8 @@ record SealedData(List<WrappedKey> wrappedKeys, Bytes salt, Bytes commitment, By
                 Primitives.KEY_LENGTH);
     }
 
-    /** Returns the original key and data. */
-    Entry open(Bytes entryKey) throws VerificationException {
+    /** Returns the original key and data. Unless {@code appender} is null, an entry that names another author is refused. */
+Entry open(Bytes entryKey, @Nullable Author appender) throws VerificationException {
         FormatException.checkRange("entry key length", entryKey.length(), Primitives.KEY_LENGTH, Primitives.KEY_LENGTH);
         CipherKey key = CipherKey.derive(entryKey);
         if (!key.commitment().equals(commitment)) {
@@ -85,7 +93,14 @@ record SealedData(List<WrappedKey> wrappedKeys, Bytes salt, Bytes commitment, By
         if (plaintext == null) {
             throw new VerificationException("the sealed entry fails authentication");
         }
-        return Compression.decompress(plaintext);
+        Decoder content = new Decoder(Compression.decompress(plaintext));
+Entry entry = Entry.readFrom(content);
+int idLength = hasAuthor ? Author.ID_LENGTH : 0;
+FormatException.checkRange("author length", content.getRemainingLength(), idLength, idLength);
+if (hasAuthor && appender != null && !content.readRaw(idLength).equals(appender.encodeId())) {
+    throw new VerificationException("member " + appender.member() + " appended an entry that was sealed by another member or in another cluster");
+}
+return entry;
     }
 
     private record CipherKey(Bytes aesKey, Bytes commitment) {

@@ -65,7 +65,7 @@ public final class Sealer {
 
     /** Returns the session of {@link SealingSession#exportSecret}, with its original recipients and this sealer's tags. */
     public SealingSession resumeSession(Bytes secret) {
-        return SealingSession.importSecret(secret, tagger);
+        return SealingSession.importSecret(secret, tagger, directory.encodeAuthorId());
     }
 
     synchronized SealingSession loadRecipients() throws IOException {
@@ -75,7 +75,7 @@ public final class Sealer {
         Loaded last = loaded;
         SealingSession session = last != null && last.recipients().equals(recipients)
                 ? last.session()
-                : SealingSession.start(recipients, tagger);
+                : SealingSession.start(recipients, tagger, directory.encodeAuthorId());
         loaded = new Loaded(session, recipients, directoryTime, startNanos);
         return session;
     }

@@ -1,5 +1,6 @@
 package org.balvane.auditlog.client.seal;
 
+import org.jspecify.annotations.Nullable;
 import java.io.IOException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
@@ -18,14 +19,18 @@ import org.bouncycastle.crypto.AsymmetricCipherKeyPair;
 /**
  * A directory of sealing keys. Entries are sealed for every {@code NAME.recipient}, any {@code NAME.identity} opens the
  * entries sealed for its recipient, and {@code tag.secret} turns routing keys into tags.
+ *
+ * @param author the member that appends what is sealed here; with null, a copy that another member appends opens too
  */
-public record SealingDirectory(Path path) {
+public record SealingDirectory(Path path, @Nullable Author author) {
     private static final String RECIPIENT = "recipient";
     private static final String IDENTITY = "identity";
     private static final String SECRET = "secret";
     private static final Pattern NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0,62}");
 
-    /** Gives {@code target} the tag secret and the recipients, with which it can seal but not open. Its own files stay. */
+    public SealingDirectory(Path path) { this(path, null); }
+
+/** Gives {@code target} the tag secret and the recipients, with which it can seal but not open. Its own files stay. */
     public void copySealingKeys(SealingDirectory target) throws IOException {
         Files.createDirectories(target.path());
         for (Path file : Stream.concat(listFiles(RECIPIENT).stream(), listFiles(SECRET).stream())
@@ -74,7 +79,9 @@ public record SealingDirectory(Path path) {
         return sealer;
     }
 
-    List<Bytes> readRecipients() throws IOException {
+    Bytes encodeAuthorId() { return author == null ? Bytes.EMPTY : author.encodeId(); }
+
+List<Bytes> readRecipients() throws IOException {
         List<Bytes> recipients = readKeys(RECIPIENT);
         if (recipients.isEmpty()) {
             throw new FormatException(

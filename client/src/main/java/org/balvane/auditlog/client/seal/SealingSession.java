@@ -14,26 +14,28 @@ public final class SealingSession {
     private final Bytes sessionHeader;
     private final Bytes saltKey;
     private final KeyTagger tagger;
+private final Bytes authorId;
 
-    private SealingSession(Bytes sessionKey, Bytes sessionHeader, KeyTagger tagger) {
+    private SealingSession(Bytes sessionKey, Bytes sessionHeader, KeyTagger tagger, Bytes authorId) {
         this.sessionKey = sessionKey;
         this.sessionHeader = sessionHeader;
         this.saltKey = Primitives.expandKey(sessionKey, SALT_KEY_INFO, Primitives.KEY_LENGTH);
         this.tagger = tagger;
+this.authorId = SealedData.namesAuthor(sessionHeader) ? authorId : Bytes.EMPTY;
     }
 
-    static SealingSession start(List<Bytes> recipients, KeyTagger tagger) {
+    static SealingSession start(List<Bytes> recipients, KeyTagger tagger, Bytes authorId) {
         Bytes sessionKey = Primitives.generateRandom(Primitives.KEY_LENGTH);
         List<WrappedKey> wrappedKeys = recipients.stream()
                 .map(recipient -> WrappedKey.wrap(sessionKey, recipient))
                 .toList();
-        return new SealingSession(sessionKey, SealedData.encodeSessionHeader(wrappedKeys), tagger);
+        return new SealingSession(sessionKey, SealedData.encodeSessionHeader(wrappedKeys, authorId.length() > 0), tagger, authorId);
     }
 
-    static SealingSession importSecret(Bytes secret, KeyTagger tagger) {
+    static SealingSession importSecret(Bytes secret, KeyTagger tagger, Bytes authorId) {
         Decoder decoder = new Decoder(secret);
         return new SealingSession(
-                decoder.readRaw(Primitives.KEY_LENGTH), decoder.readRaw(decoder.getRemainingLength()), tagger);
+                decoder.readRaw(Primitives.KEY_LENGTH), decoder.readRaw(decoder.getRemainingLength()), tagger, authorId);
     }
 
     /**
@@ -42,7 +44,7 @@ public final class SealingSession {
      */
     public Entry seal(Entry entry, long ordinal) {
         Entry.checkLength(entry.data().length());
-        Bytes plaintext = Compression.compress(entry);
+        Bytes plaintext = Compression.compress(entry, authorId);
         Bytes salt = Primitives.computeHmac(
                         saltKey, new Encoder(Long.BYTES).writeI64(ordinal).toBytes(), plaintext)
                 .slice(0, SealedData.SALT_LENGTH);
@@ -57,4 +59,6 @@ public final class SealingSession {
     public boolean hasSameRecipients(SealingSession other) {
         return SealedData.listRecipientIds(sessionHeader).equals(SealedData.listRecipientIds(other.sessionHeader));
     }
+
+public boolean hasSameAuthor(SealingSession other) { return authorId.equals(other.authorId); }
 }

@@ -129,8 +129,8 @@ class SealingTest {
 
         Bytes entryKey = hospital.createOpener().findEntryKey(first);
 
-        assertThat(first.open(entryKey)).isEqualTo(ENTRY);
-        assertThatThrownBy(() -> second.open(entryKey)).hasMessageContaining("commits to");
+        assertThat(first.open(entryKey, null)).isEqualTo(ENTRY);
+        assertThatThrownBy(() -> second.open(entryKey, null)).hasMessageContaining("commits to");
     }
 
     @Test

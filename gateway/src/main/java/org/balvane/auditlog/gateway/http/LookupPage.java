@@ -75,7 +75,7 @@ final class LookupPage {
             if (remainingCount-- == 0 || lines.size() >= MAX_BYTES) {
                 throw new PageEndException(entry.getIndex());
             }
-            EntryFormat.JSON_LINES.writeEntry(entry, opener.open(entry.getLeaf().key(), entry.getData()), lines);
+            EntryFormat.JSON_LINES.writeEntry(entry, opener.open(entry), lines);
         }
         if (System.nanoTime() - deadlineNanos > 0) {
             throw new PageEndException(lookup.getSearchedSize());

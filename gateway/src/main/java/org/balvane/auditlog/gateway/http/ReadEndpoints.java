@@ -114,7 +114,7 @@ public final class ReadEndpoints {
 
     private Bytes fetchContent(Call call) throws InterruptedException {
         LogEntry entry = fetchEntry(call);
-        EntryView view = opener.open(entry.getLeaf().key(), entry.getData());
+        EntryView view = opener.open(entry);
         return switch (view.seal()) {
             case NONE, OPENED -> view.data();
             case CLOSED, INVALID -> throw createSealedError();

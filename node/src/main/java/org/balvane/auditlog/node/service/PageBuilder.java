@@ -83,8 +83,7 @@ public final class PageBuilder {
 
     /** Takes consecutive entries until they exceed a size; always at least one. */
     private static final class RunCollector {
-        /** Bounds the hashing and the heap that a page of tiny entries costs its reader. */
-        private static final int MIN_ENTRY_COST_BYTES = 128;
+        
 
         final List<LogExcerpt.Run> runs = new ArrayList<>();
         long nextIndex;
@@ -126,7 +125,7 @@ public final class PageBuilder {
             int end = start;
             while (end < entries.size() && !isFull()) {
                 remainingBytes -=
-                        Math.max(MIN_ENTRY_COST_BYTES, entries.get(end++).getEncodedLength());
+                        Math.max(LogExcerpt.MIN_ENTRY_COST_BYTES, entries.get(end++).getEncodedLength());
             }
             ProducerState before = start == 0
                     ? bundle.getStart()

@@ -1,5 +1,6 @@
 package org.balvane.auditlog.node.service;
 
+import org.balvane.auditlog.storage.HistoryUnavailableException;
 import java.util.ArrayList;
 import java.util.List;
 import org.balvane.auditlog.format.CertifiedCheckpoint;
@@ -36,11 +37,11 @@ final class ReceiptLookup {
             int matchCount = countMatches(
                     history, leaves, sequence, index, (int) Math.min(endSequence - sequence, treeSize - index));
             if (matchCount == 0) {
-                answers.add(new Response.Conflict(new Receipt(
+                try { answers.add(new Response.Conflict(new Receipt(
                         index,
                         history.readBlockOfLeaf(index).getLeaf(index),
                         MerkleProofs.buildInclusionProof(history, index, treeSize),
-                        certified)));
+                        certified))); } catch (HistoryUnavailableException _) { answers.add(new Response.PrunedConflict(sequence)); }
                 break;
             }
             runs.add(new IncludedRun(

@@ -1,5 +1,7 @@
 package org.balvane.auditlog.transport.api;
 
+import org.balvane.auditlog.format.FormatException;
+import java.util.ArrayList;
 import java.util.List;
 import org.balvane.auditlog.format.CertifiedRange;
 import org.balvane.auditlog.format.Decoder;
@@ -19,18 +21,22 @@ import org.balvane.auditlog.format.merkle.RangeProof;
  * @param headers proves each entry's log time; it starts at a block before the first entry and covers the last
  */
 public record LogExcerpt(List<Run> runs, RangeProof proof, CertifiedRange headers) implements Encodable {
-    private static final int MAX_HEADER_BYTES = 384;
+    /** The least that an entry counts toward the size of a page. It bounds the hashing and the heap that tiny entries cost a reader. */
+public static final int MIN_ENTRY_COST_BYTES = 128;
+
+private static final int MAX_ENTRY_COUNT = (4 << 20) / MIN_ENTRY_COST_BYTES;
+private static final int MAX_HEADER_BYTES = 384;
     private static final int MAX_PROOF_AND_SIGNATURE_BYTES = 14 * 1024;
 
     /** Consecutive entries of one producer, whose state before the first is {@code start}. */
     public record Run(ProducerId producer, ProducerState start, List<Entry> entries) implements Encodable {
         public static final int FIXED_LENGTH = 8 + 8 + Hash.LENGTH + 4;
 
-        static Run readFrom(Decoder decoder) {
+        static Run readFrom(Decoder decoder, int maxEntryCount) {
             return new Run(
                     ProducerId.readFrom(decoder),
                     ProducerState.readFrom(decoder),
-                    decoder.readList("entry", Limits.MAX_BLOCK_ENTRY_COUNT, Entry::readFrom));
+                    decoder.readList("entry", maxEntryCount, Entry::readFrom));
         }
 
         @Override
@@ -40,8 +46,12 @@ public record LogExcerpt(List<Run> runs, RangeProof proof, CertifiedRange header
     }
 
     public static LogExcerpt readFrom(Decoder decoder) {
-        return new LogExcerpt(
-                decoder.readList("run", Integer.MAX_VALUE, Run::readFrom),
+        List<Run> runs = new ArrayList<>();
+int runCount = FormatException.checkRange("run count", decoder.readU32(), 0, MAX_ENTRY_COUNT);
+for (int entryCount = 0; runs.size() < runCount; entryCount += runs.getLast().entries().size()) {
+runs.add(Run.readFrom(decoder, MAX_ENTRY_COUNT - entryCount));
+}
+return new LogExcerpt(List.copyOf(runs),
                 RangeProof.readFrom(decoder),
                 CertifiedRange.readFrom(decoder));
     }
