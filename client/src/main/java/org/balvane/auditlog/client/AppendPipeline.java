@@ -97,11 +97,11 @@ final class AppendPipeline {
     /** Queues {@code entry}, after waiting up to {@code waitMillis} for room in the buffer. */
     CompletableFuture<SavedEntry> submit(Entry entry, long waitMillis) throws AppendException, InterruptedException {
         return enqueueEntry(reserveBuffer(entry, waitMillis));
-}
+    }
 
-/** The caller passes the result to {@link #enqueueEntry} or {@link #releaseBuffer}. */
-PendingEntry reserveBuffer(Entry entry, long waitMillis) throws AppendException, InterruptedException {
-PendingEntry pending = new PendingEntry(entry);
+    /** The caller passes the result to {@link #enqueueEntry} or {@link #releaseBuffer}. */
+    PendingEntry reserveBuffer(Entry entry, long waitMillis) throws AppendException, InterruptedException {
+        PendingEntry pending = new PendingEntry(entry);
         // Receipts free the buffer on this loop, so a completion callback that appends must not wait.
         long allowedMillis = shard.getLoop().inEventLoop() ? 0 : waitMillis;
         if (!bufferBytes.tryAcquire(pending.getBufferedBytes(), allowedMillis, TimeUnit.MILLISECONDS)) {
@@ -113,12 +113,14 @@ PendingEntry pending = new PendingEntry(entry);
                             + link.describeLastProblem());
         }
         return pending;
-}
+    }
 
-void releaseBuffer(PendingEntry pending) { bufferBytes.release(pending.getBufferedBytes()); }
+    void releaseBuffer(PendingEntry pending) {
+        bufferBytes.release(pending.getBufferedBytes());
+    }
 
-CompletableFuture<SavedEntry> enqueueEntry(PendingEntry pending) {
-inbox.add(pending);
+    CompletableFuture<SavedEntry> enqueueEntry(PendingEntry pending) {
+        inbox.add(pending);
         // Either stop() sees the entry in the inbox, or this thread sees the error.
         AppendException error = terminalError;
         if (error != null) {
@@ -273,10 +275,13 @@ inbox.add(pending);
                     sequence.verifyConflict(proof);
                 }
                 case Response.PrunedConflict(long conflictSequence) -> {
-sequence.recordUnprovedConflict(connection.getMember(), conflictSequence, shard.getFaultLimit());
-link.failOver(NodeSelector.Failure.UNREACHABLE, new IOException("member " + connection.getMember() + " reports another, pruned entry at sequence " + conflictSequence));
-}
-case Response.Refusal refusal -> handleRefusal(connection.getMember(), requestId, refusal);
+                    sequence.recordUnprovedConflict(connection.getMember(), conflictSequence, shard.getFaultLimit());
+                    link.failOver(
+                            NodeSelector.Failure.UNREACHABLE,
+                            new IOException("member " + connection.getMember()
+                                    + " reports another, pruned entry at sequence " + conflictSequence));
+                }
+                case Response.Refusal refusal -> handleRefusal(connection.getMember(), requestId, refusal);
                 default ->
                     throw new VerificationException(message.getClass().getSimpleName() + " does not answer an append");
             }

@@ -191,7 +191,12 @@ public final class AuditLogClient implements AutoCloseable {
         SealingDirectory sealing = config.getSealingDirectory();
         List<KeyTagger> taggers = sealing.hasTagSecret() ? List.of(sealing.createTagger(getShardCount())) : List.of();
         KeyMatcher matcher = new KeyMatcher(query.key(), taggers, sealing.createOpener());
-return new KeyLookup(getShard(shard), query, matcher, sealing.author() == null ? List.of() : matcher.getStoredKeys(), fetchCheckpoint(shard));
+        return new KeyLookup(
+                getShard(shard),
+                query,
+                matcher,
+                sealing.author() == null ? List.of() : matcher.getStoredKeys(),
+                fetchCheckpoint(shard));
     }
 
     /** Returns a checkpoint that covers every receipt issued so far. */
@@ -268,14 +273,16 @@ return new KeyLookup(getShard(shard), query, matcher, sealing.author() == null ?
     }
 
     /** Returns the verified chain, up to at least the epoch that f+1 nodes confirm as the current one of {@code shard}. */
-public ConfigurationChain fetchConfigurations(int shard) throws IOException, VerificationException, InterruptedException {
-return fetchConfigurations(shard, Integer.MAX_VALUE);
-}
+    public ConfigurationChain fetchConfigurations(int shard)
+            throws IOException, VerificationException, InterruptedException {
+        return fetchConfigurations(shard, Integer.MAX_VALUE);
+    }
 
-/** Like {@link #fetchConfigurations(int)}, but returns as soon as any node supplies {@code epoch}, even without a quorum. */
-public ConfigurationChain fetchConfigurations(int shard, int epoch) throws IOException, VerificationException, InterruptedException {
-LogEndQuery.fetchEpoch(getShard(shard), epoch);
-return getConfigurations();
+    /** Like {@link #fetchConfigurations(int)}, but returns as soon as any node supplies {@code epoch}, even without a quorum. */
+    public ConfigurationChain fetchConfigurations(int shard, int epoch)
+            throws IOException, VerificationException, InterruptedException {
+        LogEndQuery.fetchEpoch(getShard(shard), epoch);
+        return getConfigurations();
     }
 
     /** Asks every node of {@code shard}. The result never fails: nodes that do not answer are reported as down. */
@@ -348,7 +355,7 @@ return getConfigurations();
             stream.close();
         }
         shards.forEach(ShardContext::failQueries);
-endpoints.forEach(Endpoint::close);
+        endpoints.forEach(Endpoint::close);
         if (ownedRuntime != null) {
             ownedRuntime.close();
         }

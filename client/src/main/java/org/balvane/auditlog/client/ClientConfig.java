@@ -1,6 +1,5 @@
 package org.balvane.auditlog.client;
 
-import org.balvane.auditlog.client.seal.Author;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -10,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Stream;
+import org.balvane.auditlog.client.seal.Author;
 import org.balvane.auditlog.client.seal.SealingDirectory;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.ClientCertificate;
@@ -75,7 +75,7 @@ public final class ClientConfig {
         Settings settings = Toml.read(file, Settings.class, DEFAULTS);
         ConfigurationChain given = GenesisFile.read(file.resolveSibling(settings.genesis()));
         this.file = file;
-        
+
         // Locks and learned epochs belong to one cluster, even if the directory outlives it.
         this.stateDirectory = file.resolveSibling(settings.stateDirectory())
                 .resolve(given.getGenesisHash().toString().substring(0, 16));
@@ -110,8 +110,11 @@ public final class ClientConfig {
                     tlsFile + ": the certificate is a node's; expected a client's, operator's or auditor's");
         }
         this.producerCredential = settings.producerKey().isEmpty() ? null : readProducerCredential(settings);
-this.sealingDirectory = new SealingDirectory(file.resolveSibling(settings.sealingDirectory()),
-identity instanceof Identity.Client || identity instanceof Identity.Operator ? new Author(configurations.getGenesisHash(), getHomeMember()) : null);
+        this.sealingDirectory = new SealingDirectory(
+                file.resolveSibling(settings.sealingDirectory()),
+                identity instanceof Identity.Client || identity instanceof Identity.Operator
+                        ? new Author(configurations.getGenesisHash(), getHomeMember())
+                        : null);
     }
 
     /** Loads {@code file}. A malformed file, or a credential of another cluster, is a {@link FormatException}. */

@@ -1,6 +1,5 @@
 package org.balvane.auditlog.client;
 
-import org.balvane.auditlog.transport.api.LogExcerpt;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -23,6 +22,7 @@ import org.balvane.auditlog.format.CertifiedRange;
 import org.balvane.auditlog.format.Checkpoint;
 import org.balvane.auditlog.format.VerificationException;
 import org.balvane.auditlog.transport.api.Freshness;
+import org.balvane.auditlog.transport.api.LogExcerpt;
 import org.balvane.auditlog.transport.api.Request;
 import org.balvane.auditlog.transport.api.Response;
 import org.jspecify.annotations.Nullable;
@@ -59,12 +59,7 @@ public final class KeyLookup {
     private long searchedSize;
 
     /** {@code homeKeys} are the stored keys that the client's own member may learn; an auditor has none. */
-    KeyLookup(
-            ShardContext shard,
-            KeyQuery query,
-            KeyMatcher matcher,
-            List<Bytes> homeKeys,
-            CertifiedCheckpoint head) {
+    KeyLookup(ShardContext shard, KeyQuery query, KeyMatcher matcher, List<Bytes> homeKeys, CertifiedCheckpoint head) {
         this.matcher = matcher;
         this.homeKeys = homeKeys;
         this.shard = shard;
@@ -79,12 +74,7 @@ public final class KeyLookup {
 
     /** Returns this lookup with the sealing keys of {@code other}, which may be those of several members. */
     public KeyLookup withMatcher(KeyMatcher other) {
-        return new KeyLookup(
-                shard,
-                query,
-                other,
-                homeKeys,
-                head);
+        return new KeyLookup(shard, query, other, homeKeys, head);
     }
 
     /** Makes the next search continue one of the same query and method. Its verdict covers both. */
@@ -107,8 +97,9 @@ public final class KeyLookup {
         RangeStart start = findRangeStart();
         LookupFilter filter = startFilter(start, LookupVerdict.Method.INDEX);
         boolean hasTags = matcher.getTagCount() > 0;
-boolean canUseIndex = !hasTags || homeKeys.containsAll(matcher.getStoredKeys());
-try (QuerySession session = new QuerySession(shard, hasTags ? shard.getSelector().getHome() : null);
+        boolean canUseIndex = !hasTags || homeKeys.containsAll(matcher.getStoredKeys());
+        try (QuerySession session =
+                        new QuerySession(shard, hasTags ? shard.getSelector().getHome() : null);
                 QuerySession anyNode = new QuerySession(shard, null)) {
             for (Step step = new Step(List.of(), start.index()); step.nextIndex() < getTreeSize(); ) {
                 boolean readsPage = !canUseIndex || step.isDense();
@@ -122,9 +113,9 @@ try (QuerySession session = new QuerySession(shard, hasTags ? shard.getSelector(
                         ? filterPage(anyNode, request.firstIndex(), filter)
                         : session.run(connection -> readMatches(session, connection, anyNode, request, filter));
                 searchedSize = step.nextIndex();
-if (!readsPage) {
-    session.recordProgress((searchedSize - request.firstIndex()) * LogExcerpt.MIN_ENTRY_COST_BYTES);
-}
+                if (!readsPage) {
+                    session.recordProgress((searchedSize - request.firstIndex()) * LogExcerpt.MIN_ENTRY_COST_BYTES);
+                }
                 sink.accept(filter.selectMatches(step.entries()));
             }
         }
@@ -168,14 +159,21 @@ if (!readsPage) {
             QuerySession session, NodeConnection connection, long timeMillis)
             throws IOException, VerificationException, InterruptedException {
         Request request = new Request.FindTime(getTreeSize(), timeMillis);
-PageVerifier verifier = shard.createPageVerifier();
-CertifiedRange range = session.await(connection.call(request, Response.TimeBoundary.class)).headers();
-Optional<BlockHeader> header = verifier.verifyTimeBoundary(range, timeMillis, getCheckpoint());
-if (header.isPresent() && RetiredKeyCheck.isForgeable(shard, range.last().toCertifiedCheckpoint())) {
-    RetiredKeyCheck.confirmClaim(shard, "the last header before log time " + timeMillis, request, Response.TimeBoundary.class,
-        other -> verifier.verifyTimeBoundary(other.headers(), timeMillis, getCheckpoint()).equals(header));
-}
-return header;
+        PageVerifier verifier = shard.createPageVerifier();
+        CertifiedRange range = session.await(connection.call(request, Response.TimeBoundary.class))
+                .headers();
+        Optional<BlockHeader> header = verifier.verifyTimeBoundary(range, timeMillis, getCheckpoint());
+        if (header.isPresent()
+                && RetiredKeyCheck.isForgeable(shard, range.last().toCertifiedCheckpoint())) {
+            RetiredKeyCheck.confirmClaim(
+                    shard,
+                    "the last header before log time " + timeMillis,
+                    request,
+                    Response.TimeBoundary.class,
+                    other -> verifier.verifyTimeBoundary(other.headers(), timeMillis, getCheckpoint())
+                            .equals(header));
+        }
+        return header;
     }
 
     /** What the node of {@code connection} lacks is read through {@code anyNode}, which never carries the key. */
@@ -269,7 +267,7 @@ return header;
     private Step filterPage(QuerySession session, long index, LookupFilter filter)
             throws IOException, VerificationException, InterruptedException {
         List<LogEntry> page = session.run(connection -> readPage(session, connection, index, LogReader.MAX_PAGE_BYTES));
-session.recordProgress(page);
+        session.recordProgress(page);
         return new Step(
                 page.stream().filter(filter::isIndexMatch).toList(),
                 page.getLast().getTimeMillis() >= query.untilMillis()
@@ -283,9 +281,9 @@ session.recordProgress(page);
         Response.Page page = session.await(connection.call(
                 new Request.Read(new Freshness(getTreeSize(), false), index, maxBytes, false), Response.Page.class));
         CertifiedCheckpoint pageHead = shard.getVerified().verifyHead(page.head(), shard.getShard(), head);
-List<LogEntry> entries = shard.createPageVerifier().verifyEntries(pageHead, index, page.excerpt());
-RetiredKeyCheck.confirmPage(shard, pageHead, entries);
-return entries;
+        List<LogEntry> entries = shard.createPageVerifier().verifyEntries(pageHead, index, page.excerpt());
+        RetiredKeyCheck.confirmPage(shard, pageHead, entries);
+        return entries;
     }
 
     private long getTreeSize() {

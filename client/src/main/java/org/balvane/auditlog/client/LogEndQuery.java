@@ -18,30 +18,43 @@ final class LogEndQuery {
 
     static CertifiedCheckpoint fetchCheckpoint(ShardContext shard)
             throws IOException, VerificationException, InterruptedException {
-        AgreementQuery.awaitAnswer(shard, new AgreementQuery.Question<>("the end of the log", connection -> fetchCurrentEpoch(shard, connection)));
+        AgreementQuery.awaitAnswer(
+                shard,
+                new AgreementQuery.Question<>(
+                        "the end of the log", connection -> fetchCurrentEpoch(shard, connection)));
         return Objects.requireNonNull(shard.getVerified().getNewestCheckpoint(shard.getShard()));
     }
 
     /** Returns once a node has supplied the configuration of {@code epoch}, or f+1 have confirmed the shard's current one. */
-static void fetchEpoch(ShardContext shard, int epoch) throws IOException, VerificationException, InterruptedException {
-VerifiedState verified = shard.getVerified();
-CompletableFuture<Integer> supplied = new CompletableFuture<>();
-AgreementQuery.Question<Integer> question = new AgreementQuery.Question<>("the current epoch", connection -> connection
-    .call(new Request.WatchConfigurations(verified.getConfigurations().getEpoch()), Response.Accepted.class)
-    .thenCompose(_ -> {
-        if (verified.getConfigurations().getEpoch() >= epoch) { supplied.complete(epoch); }
-        return fetchCurrentEpoch(shard, connection);
-    }));
-CompletableFuture<Integer> query = AgreementQuery.start(shard, question, _ -> {}, () -> false);
-shard.handle(supplied, query::complete, _ -> {});
-Futures.await(query, 2 * shard.getTimeoutMillis());
-}
+    static void fetchEpoch(ShardContext shard, int epoch)
+            throws IOException, VerificationException, InterruptedException {
+        VerifiedState verified = shard.getVerified();
+        CompletableFuture<Integer> supplied = new CompletableFuture<>();
+        AgreementQuery.Question<Integer> question = new AgreementQuery.Question<>(
+                "the current epoch",
+                connection -> connection
+                        .call(
+                                new Request.WatchConfigurations(
+                                        verified.getConfigurations().getEpoch()),
+                                Response.Accepted.class)
+                        .thenCompose(_ -> {
+                            if (verified.getConfigurations().getEpoch() >= epoch) {
+                                supplied.complete(epoch);
+                            }
+                            return fetchCurrentEpoch(shard, connection);
+                        }));
+        CompletableFuture<Integer> query = AgreementQuery.start(shard, question, _ -> {}, () -> false);
+        shard.handle(supplied, query::complete, _ -> {});
+        Futures.await(query, 2 * shard.getTimeoutMillis());
+    }
 
-private static CompletableFuture<Integer> fetchCurrentEpoch(ShardContext shard, NodeConnection connection) {
-return connection.call(new Request.GetCheckpoint(new Freshness(0, true)), Response.Head.class).thenCompose(head -> verifyEpoch(shard, head));
-}
+    private static CompletableFuture<Integer> fetchCurrentEpoch(ShardContext shard, NodeConnection connection) {
+        return connection
+                .call(new Request.GetCheckpoint(new Freshness(0, true)), Response.Head.class)
+                .thenCompose(head -> verifyEpoch(shard, head));
+    }
 
-/** Verifies {@code head}, which makes it the client's newest unless it has a later one, and returns its epoch. */
+    /** Verifies {@code head}, which makes it the client's newest unless it has a later one, and returns its epoch. */
     private static CompletableFuture<Integer> verifyEpoch(ShardContext shard, Response.Head head) {
         try {
             return CompletableFuture.completedFuture(shard.getVerified()

@@ -40,9 +40,13 @@ public final class LogEntry {
     }
 
     /** Returns the member that appended the entry. */
-public Author getAuthor() { return new Author(run.certified().checkpoint().origin().genesisHash(), leaf.producer().member()); }
+    public Author getAuthor() {
+        return new Author(
+                run.certified().checkpoint().origin().genesisHash(),
+                leaf.producer().member());
+    }
 
-public Bytes getData() {
+    public Bytes getData() {
         return data;
     }
 
@@ -59,9 +63,11 @@ public Bytes getData() {
                 .name();
     }
 
-    BlockHeader getHeader() { return header; }
+    BlockHeader getHeader() {
+        return header;
+    }
 
-/** Returns the certified headers that prove the log time. The first is of a block before the entry's. */
+    /** Returns the certified headers that prove the log time. The first is of a block before the entry's. */
     public CertifiedRange getHeaders() {
         return headers;
     }

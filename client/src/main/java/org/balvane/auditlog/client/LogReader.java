@@ -20,8 +20,8 @@ public final class LogReader implements AutoCloseable {
     /** Bounds the time for which one node can withhold new entries from a reader that follows. */
     private static final long CONFIRMATION_INTERVAL_MILLIS = 10_000;
 
-/** Above the time for which a node holds the request of a reader that follows an idle log. */
-private static final long MAX_ENTRY_WAIT_MILLIS = 2_500;
+    /** Above the time for which a node holds the request of a reader that follows an idle log. */
+    private static final long MAX_ENTRY_WAIT_MILLIS = 2_500;
 
     private final ShardContext shard;
     private final QuerySession session;
@@ -32,11 +32,11 @@ private static final long MAX_ENTRY_WAIT_MILLIS = 2_500;
     private boolean confirmFreshness;
 
     /** The tree size up to which the reader needs no quorum. */
-private final long presentedSize;
+    private final long presentedSize;
 
     private boolean isEndUnconfirmed;
     private long confirmedSize;
-private long confirmedBacklog;
+    private long confirmedBacklog;
     private long confirmedMillis = Futures.getTimeMillis();
 
     /** The request for the next page, sent before the current one is verified. */
@@ -56,7 +56,7 @@ private long confirmedBacklog;
         this.nextIndex = options.firstIndex();
         this.confirmFreshness = options.checkpoint() == null;
         this.presentedSize = VerifiedState.getTreeSize(options.checkpoint());
-this.isEndUnconfirmed = options.checkpoint() == null;
+        this.isEndUnconfirmed = options.checkpoint() == null;
     }
 
     /**
@@ -68,15 +68,17 @@ this.isEndUnconfirmed = options.checkpoint() == null;
      */
     public List<LogEntry> readNext() throws IOException, VerificationException, InterruptedException {
         if (isEndUnconfirmed) {
-    // The first page must extend the confirmed checkpoint, so nothing is returned on one node's word.
-    confirmEnd();
-    isEndUnconfirmed = false;
-}
-while (nextIndex < endIndex) {
-    if (follow && nextIndex >= presentedSize && Futures.getTimeMillis() - confirmedMillis >= CONFIRMATION_INTERVAL_MILLIS) {
-        confirmEnd();
-    }
-    List<LogEntry> entries = session.run(this::readPage, follow ? MAX_ENTRY_WAIT_MILLIS : 0);
+            // The first page must extend the confirmed checkpoint, so nothing is returned on one node's word.
+            confirmEnd();
+            isEndUnconfirmed = false;
+        }
+        while (nextIndex < endIndex) {
+            if (follow
+                    && nextIndex >= presentedSize
+                    && Futures.getTimeMillis() - confirmedMillis >= CONFIRMATION_INTERVAL_MILLIS) {
+                confirmEnd();
+            }
+            List<LogEntry> entries = session.run(this::readPage, follow ? MAX_ENTRY_WAIT_MILLIS : 0);
             if (!entries.isEmpty()) {
                 return entries;
             }
@@ -101,17 +103,17 @@ while (nextIndex < endIndex) {
     }
 
     /** Finds a tree size that covers every receipt issued so far. Later pages must come from a node that has reached it. */
-private void confirmEnd() throws IOException, VerificationException, InterruptedException {
+    private void confirmEnd() throws IOException, VerificationException, InterruptedException {
         long previousSize = confirmedSize;
-confirmedSize = LogEndQuery.fetchCheckpoint(shard).checkpoint().treeSize();
+        confirmedSize = LogEndQuery.fetchCheckpoint(shard).checkpoint().treeSize();
         confirmedMillis = Futures.getTimeMillis();
         confirmFreshness = true;
         prefetch = null;
-long backlog = confirmedSize - nextIndex;
-if (nextIndex < previousSize && backlog >= confirmedBacklog) {
-    session.preferOtherNode();
-}
-confirmedBacklog = backlog;
+        long backlog = confirmedSize - nextIndex;
+        if (nextIndex < previousSize && backlog >= confirmedBacklog) {
+            session.preferOtherNode();
+        }
+        confirmedBacklog = backlog;
     }
 
     private List<LogEntry> readPage(NodeConnection connection)
@@ -132,13 +134,17 @@ confirmedBacklog = backlog;
         VerifiedState.requireTreeSize(
                 page.head(), entries.isEmpty() ? VerifiedState.getTreeSize(newest) : confirmedSize);
         RetiredKeyCheck.confirmPage(shard, head, entries);
-if (!follow) {
+        if (!follow) {
             endIndex = known == null ? treeSize : endIndex;
             entries = entries.subList(0, Math.clamp(endIndex - nextIndex, 0, entries.size()));
         }
         known = head;
         nextIndex += entries.size();
-if (nextIndex < treeSize) { session.recordProgress(entries); } else { session.resetProgress(); }
+        if (nextIndex < treeSize) {
+            session.recordProgress(entries);
+        } else {
+            session.resetProgress();
+        }
         // A node without new entries may be cut off; it then fails the confirmation and the reader moves on.
         confirmFreshness = entries.isEmpty();
         return entries;

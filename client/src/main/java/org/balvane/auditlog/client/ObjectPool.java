@@ -37,12 +37,18 @@ public final class ObjectPool<T> {
             instance = Objects.requireNonNullElseGet(stripes.get(stripe).poll(), factory);
         }
         R result;
-try { result = action.apply(instance); } catch (RuntimeException e) {
-    if (instance instanceof AutoCloseable resource) {
-        try { resource.close(); } catch (Exception closeFailure) { e.addSuppressed(closeFailure); }
-    }
-    throw e;
-}
+        try {
+            result = action.apply(instance);
+        } catch (RuntimeException e) {
+            if (instance instanceof AutoCloseable resource) {
+                try {
+                    resource.close();
+                } catch (Exception closeFailure) {
+                    e.addSuppressed(closeFailure);
+                }
+            }
+            throw e;
+        }
         T displaced = tops.getAndSet(stripe * SLOT_STRIDE, instance);
         if (displaced != null) {
             stripes.get(stripe).push(displaced);

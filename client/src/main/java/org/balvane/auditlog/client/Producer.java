@@ -32,22 +32,22 @@ public final class Producer implements AutoCloseable {
      */
     public CompletableFuture<SavedEntry> append(long sequence, Entry entry)
             throws AppendException, InterruptedException {
-        
+
         int entryShard = shard.computeShard(entry.key());
         if (entryShard != shard.getShard()) {
             throw new IllegalArgumentException(
                     "the entry's key routes to shard " + entryShard + "; expected " + shard.getShard());
         }
         // The event loop frees the buffer and may need this monitor in a callback, so the wait must not hold it.
-PendingEntry pending = pipeline.reserveBuffer(entry, shard.getTimeoutMillis());
-synchronized (this) {
-if (sequence != nextSequence) {
-pipeline.releaseBuffer(pending);
-throw new IllegalArgumentException("sequence is " + sequence + "; expected " + nextSequence);
-}
-nextSequence = sequence + 1;
-return pipeline.enqueueEntry(pending);
-}
+        PendingEntry pending = pipeline.reserveBuffer(entry, shard.getTimeoutMillis());
+        synchronized (this) {
+            if (sequence != nextSequence) {
+                pipeline.releaseBuffer(pending);
+                throw new IllegalArgumentException("sequence is " + sequence + "; expected " + nextSequence);
+            }
+            nextSequence = sequence + 1;
+            return pipeline.enqueueEntry(pending);
+        }
     }
 
     /** Returns the latest failure since the last receipt, in parentheses after a space, or an empty string. */

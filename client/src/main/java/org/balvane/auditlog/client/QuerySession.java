@@ -1,13 +1,13 @@
 package org.balvane.auditlog.client;
 
-import org.balvane.auditlog.transport.api.LogExcerpt;
-import java.util.List;
 import java.io.IOException;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.balvane.auditlog.format.FormatException;
 import org.balvane.auditlog.format.MemberSet;
 import org.balvane.auditlog.format.VerificationException;
+import org.balvane.auditlog.transport.api.LogExcerpt;
 import org.balvane.auditlog.transport.api.RefusalReason;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -18,10 +18,10 @@ final class QuerySession implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(QuerySession.class);
     private static final long MAX_RETRY_DELAY_MILLIS = 250;
 
-/** A node that takes longer for one full page of a backlog gives way to another, which may be faster. */
-private static final long MAX_PAGE_WAIT_MILLIS = 3_000;
+    /** A node that takes longer for one full page of a backlog gives way to another, which may be faster. */
+    private static final long MAX_PAGE_WAIT_MILLIS = 3_000;
 
-private static final long REPLACEMENT_TIMEOUT_MILLIS = 2_000;
+    private static final long REPLACEMENT_TIMEOUT_MILLIS = 2_000;
 
     /** One try on one node. */
     interface Attempt<T> {
@@ -32,10 +32,10 @@ private static final long REPLACEMENT_TIMEOUT_MILLIS = 2_000;
     private final @Nullable Integer onlyMember;
     private @Nullable NodeConnection connection;
     private long deadlineMillis;
-private long waitedMillis;
-private long progressBytes;
-private boolean prefersOtherNode;
-private MemberSet slowMembers = MemberSet.EMPTY;
+    private long waitedMillis;
+    private long progressBytes;
+    private boolean prefersOtherNode;
+    private MemberSet slowMembers = MemberSet.EMPTY;
 
     QuerySession(ShardContext shard, @Nullable Integer onlyMember) {
         if (onlyMember != null) {
@@ -48,12 +48,14 @@ private MemberSet slowMembers = MemberSet.EMPTY;
     /** Returns the first result. A false answer is thrown only if the session is limited to one member. */
     <T> T run(Attempt<T> attempt) throws IOException, VerificationException, InterruptedException {
         return run(attempt, 0);
-}
+    }
 
-/** Extends the timeout by {@code holdMillis}, for which a healthy node may hold the request. */
-<T> T run(Attempt<T> attempt, long holdMillis) throws IOException, VerificationException, InterruptedException {
-if (prefersOtherNode) { replaceSlowNode(); }
-deadlineMillis = Futures.getTimeMillis() + shard.getTimeoutMillis() + holdMillis;
+    /** Extends the timeout by {@code holdMillis}, for which a healthy node may hold the request. */
+    <T> T run(Attempt<T> attempt, long holdMillis) throws IOException, VerificationException, InterruptedException {
+        if (prefersOtherNode) {
+            replaceSlowNode();
+        }
+        deadlineMillis = Futures.getTimeMillis() + shard.getTimeoutMillis() + holdMillis;
         Exception problem = null;
         MemberSet rejectingMembers = MemberSet.EMPTY;
         HistorySearch search = new HistorySearch(shard);
@@ -106,26 +108,37 @@ deadlineMillis = Futures.getTimeMillis() + shard.getTimeoutMillis() + holdMillis
     /** Waits for {@code future} within the timeout of the current {@link #run}. */
     <T> T await(CompletableFuture<T> future) throws IOException, VerificationException, InterruptedException {
         long startMillis = Futures.getTimeMillis();
-T result = Futures.await(future, getRemainingMillis());
-waitedMillis += Futures.getTimeMillis() - startMillis;
-return result;
-}
+        T result = Futures.await(future, getRemainingMillis());
+        waitedMillis += Futures.getTimeMillis() - startMillis;
+        return result;
+    }
 
-void recordProgress(List<LogEntry> page) {
-recordProgress(page.stream().mapToLong(entry -> Math.max(LogExcerpt.MIN_ENTRY_COST_BYTES, entry.getData().length())).sum());
-}
+    void recordProgress(List<LogEntry> page) {
+        recordProgress(page.stream()
+                .mapToLong(entry -> Math.max(
+                        LogExcerpt.MIN_ENTRY_COST_BYTES, entry.getData().length()))
+                .sum());
+    }
 
-/** Counts a verified part of a backlog against the time that was spent waiting for it. */
-void recordProgress(long byteCount) {
-progressBytes += byteCount;
-if (waitedMillis >= MAX_PAGE_WAIT_MILLIS) { preferOtherNode(); } else if (progressBytes >= LogReader.MAX_PAGE_BYTES) { resetProgress(); }
-}
+    /** Counts a verified part of a backlog against the time that was spent waiting for it. */
+    void recordProgress(long byteCount) {
+        progressBytes += byteCount;
+        if (waitedMillis >= MAX_PAGE_WAIT_MILLIS) {
+            preferOtherNode();
+        } else if (progressBytes >= LogReader.MAX_PAGE_BYTES) {
+            resetProgress();
+        }
+    }
 
-void resetProgress() { waitedMillis = 0; progressBytes = 0; }
+    void resetProgress() {
+        waitedMillis = 0;
+        progressBytes = 0;
+    }
 
-/** Makes the next {@link #run} start on a node that has not been slow yet, if one accepts a connection. */
-void preferOtherNode() { prefersOtherNode = onlyMember == null; }
-
+    /** Makes the next {@link #run} start on a node that has not been slow yet, if one accepts a connection. */
+    void preferOtherNode() {
+        prefersOtherNode = onlyMember == null;
+    }
 
     @Override
     public void close() {
@@ -136,24 +149,28 @@ void preferOtherNode() { prefersOtherNode = onlyMember == null; }
     }
 
     /** The node may be honest and busy, so the selector, which appends share, is not told. */
-private void replaceSlowNode() throws InterruptedException {
-prefersOtherNode = false;
-resetProgress();
-if (connection == null || shard.getMemberCount() == 1) { return; }
-slowMembers = slowMembers.with(connection.getMember());
-if (slowMembers.size() == shard.getMemberCount()) { slowMembers = MemberSet.EMPTY.with(connection.getMember()); }
-CompletableFuture<NodeConnection> opening = shard.getSelector().connectToOther(slowMembers);
-try {
-    NodeConnection replacement = Futures.await(opening, REPLACEMENT_TIMEOUT_MILLIS);
-    close();
-    connection = replacement;
-} catch (IOException | VerificationException _) {
-    shard.handle(opening, NodeConnection::close, _ -> {});
-    slowMembers = MemberSet.EMPTY;
-}
-}
+    private void replaceSlowNode() throws InterruptedException {
+        prefersOtherNode = false;
+        resetProgress();
+        if (connection == null || shard.getMemberCount() == 1) {
+            return;
+        }
+        slowMembers = slowMembers.with(connection.getMember());
+        if (slowMembers.size() == shard.getMemberCount()) {
+            slowMembers = MemberSet.EMPTY.with(connection.getMember());
+        }
+        CompletableFuture<NodeConnection> opening = shard.getSelector().connectToOther(slowMembers);
+        try {
+            NodeConnection replacement = Futures.await(opening, REPLACEMENT_TIMEOUT_MILLIS);
+            close();
+            connection = replacement;
+        } catch (IOException | VerificationException _) {
+            shard.handle(opening, NodeConnection::close, _ -> {});
+            slowMembers = MemberSet.EMPTY;
+        }
+    }
 
-private static boolean isFinal(RefusalReason reason) {
+    private static boolean isFinal(RefusalReason reason) {
         return !reason.isRetryable() || reason == RefusalReason.NOT_LEADER;
     }
 

@@ -1,10 +1,10 @@
 package org.balvane.auditlog.client;
 
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.Set;
 import io.netty.channel.EventLoop;
 import java.io.IOException;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
@@ -29,8 +29,8 @@ final class ShardContext {
     private final Endpoint endpoint;
     private final NodeSelector selector;
     private final LongAdder hedgeCount = new LongAdder();
-private final Set<CompletableFuture<?>> pendingQueries = ConcurrentHashMap.newKeySet();
-private volatile boolean isClosed;
+    private final Set<CompletableFuture<?>> pendingQueries = ConcurrentHashMap.newKeySet();
+    private volatile boolean isClosed;
 
     /** Supplies the member and shard counts, which never change. */
     private final Configuration genesis;
@@ -113,20 +113,24 @@ private volatile boolean isClosed;
     }
 
     /** Runs {@code start} on the event loop, and returns {@code result}, which fails if the client closes before it completes. */
-<T> CompletableFuture<T> startQuery(CompletableFuture<T> result, Runnable start) {
-pendingQueries.add(result);
-result.whenComplete((_, _) -> pendingQueries.remove(result));
-if (isClosed) { failQueries(); } else { schedule(0, start); }
-return result;
-}
+    <T> CompletableFuture<T> startQuery(CompletableFuture<T> result, Runnable start) {
+        pendingQueries.add(result);
+        result.whenComplete((_, _) -> pendingQueries.remove(result));
+        if (isClosed) {
+            failQueries();
+        } else {
+            schedule(0, start);
+        }
+        return result;
+    }
 
-/** Fails the pending and all later queries, whose timers stop with the client. */
-void failQueries() {
-isClosed = true;
-pendingQueries.forEach(query -> query.completeExceptionally(new UnavailableException("the client is closed")));
-}
+    /** Fails the pending and all later queries, whose timers stop with the client. */
+    void failQueries() {
+        isClosed = true;
+        pendingQueries.forEach(query -> query.completeExceptionally(new UnavailableException("the client is closed")));
+    }
 
-void schedule(long delayMillis, Runnable task) {
+    void schedule(long delayMillis, Runnable task) {
         scheduleNanos(TimeUnit.MILLISECONDS.toNanos(delayMillis), task);
     }
 

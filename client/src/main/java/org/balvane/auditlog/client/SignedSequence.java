@@ -1,11 +1,11 @@
 package org.balvane.auditlog.client;
 
-import java.util.HashMap;
-import java.util.Map;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
@@ -58,7 +58,7 @@ final class SignedSequence {
     private final Signer key;
     private final NavigableMap<Long, SignedBundle> bundlesByFirstSequence = new TreeMap<>();
     private final Map<Integer, Long> unprovedConflictsByMember = new HashMap<>();
-private ProducerState savedEnd;
+    private ProducerState savedEnd;
     private ProducerState signedEnd;
     private long lowestConflictSequence = Long.MAX_VALUE;
 
@@ -203,12 +203,16 @@ private ProducerState savedEnd;
     }
 
     /** Accepts a conflict at or before a sequence number once more than {@code faultLimit} members report one there. */
-void recordUnprovedConflict(int member, long sequence, int faultLimit) {
-unprovedConflictsByMember.merge(member, sequence, Math::min);
-unprovedConflictsByMember.values().stream().sorted().skip(faultLimit).findFirst().ifPresent(confirmed -> lowestConflictSequence = Math.min(lowestConflictSequence, confirmed));
-}
+    void recordUnprovedConflict(int member, long sequence, int faultLimit) {
+        unprovedConflictsByMember.merge(member, sequence, Math::min);
+        unprovedConflictsByMember.values().stream()
+                .sorted()
+                .skip(faultLimit)
+                .findFirst()
+                .ifPresent(confirmed -> lowestConflictSequence = Math.min(lowestConflictSequence, confirmed));
+    }
 
-/** Returns whether it is proven that none of the remaining entries can ever be included. */
+    /** Returns whether it is proven that none of the remaining entries can ever be included. */
     boolean isSuperseded() {
         return lowestConflictSequence <= savedEnd.nextSequence();
     }

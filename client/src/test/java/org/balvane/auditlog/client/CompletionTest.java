@@ -1,14 +1,16 @@
 package org.balvane.auditlog.client;
 
-import org.balvane.auditlog.format.ProducerState;
-import java.util.List;
-import org.balvane.auditlog.transport.api.Response;
-import java.util.concurrent.CompletableFuture;
-import org.balvane.auditlog.format.Entry;
-import org.junit.jupiter.api.Test;
-import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.balvane.auditlog.format.Entry;
+import org.balvane.auditlog.format.ProducerState;
+import org.balvane.auditlog.transport.api.Response;
+import org.junit.jupiter.api.Test;
+
 /** Every call ends. */
 final class CompletionTest extends ClientTestBase {
     @Test
@@ -27,7 +29,8 @@ final class CompletionTest extends ClientTestBase {
     @Test
     void callbackReadsTheSequenceWhileAnAppendWaitsForTheBuffer() throws Exception {
         shard.receiptDelayMillis = 100;
-        ProducerStream stream = shard.openClient(ClientOptions.DEFAULT.withMaxBufferedBytes(1 << 20)).lockFreeStream();
+        ProducerStream stream = shard.openClient(ClientOptions.DEFAULT.withMaxBufferedBytes(1 << 20))
+                .lockFreeStream();
         Producer producer = stream.openProducer(0, stream.fetchState(0).get());
         Entry entry = createEntry("x".repeat(200_000));
         List<CompletableFuture<Long>> sequences = new ArrayList<>();
@@ -49,7 +52,8 @@ final class CompletionTest extends ClientTestBase {
         for (int member = 0; member < MockShard.MEMBER_COUNT; member++) {
             setLie(member, Response.Conflict.class, _ -> new Response.PrunedConflict(0));
         }
-        assertThatThrownBy(stream.openProducer(0, start).append(0, createEntry("b"))::get).cause()
-            .hasFieldOrPropertyWithValue("reason", AppendException.Reason.CONFLICT);
+        assertThatThrownBy(stream.openProducer(0, start).append(0, createEntry("b"))::get)
+                .cause()
+                .hasFieldOrPropertyWithValue("reason", AppendException.Reason.CONFLICT);
     }
 }

@@ -1,15 +1,11 @@
 package org.balvane.auditlog.client;
 
-import org.balvane.auditlog.client.seal.KeyRing;
-import org.balvane.auditlog.client.seal.Disclosure;
-import org.balvane.auditlog.client.seal.Opener;
-import java.io.ByteArrayOutputStream;
-import java.nio.charset.StandardCharsets;
-import org.balvane.auditlog.client.seal.EntryPrinter;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -18,6 +14,10 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 import org.balvane.auditlog.client.lookup.LookupVerdict;
+import org.balvane.auditlog.client.seal.Disclosure;
+import org.balvane.auditlog.client.seal.EntryPrinter;
+import org.balvane.auditlog.client.seal.KeyRing;
+import org.balvane.auditlog.client.seal.Opener;
 import org.balvane.auditlog.client.seal.Sealer;
 import org.balvane.auditlog.client.seal.SealingDirectory;
 import org.balvane.auditlog.format.Bytes;
@@ -168,81 +168,92 @@ final class LookupTest extends ClientTestBase {
     }
 
     @Test
-void copiedTagIsNoMatchAndExcusesNoMember(@TempDir Path directory) throws Exception {
-    client.getConfig().getSealingDirectory().createTagSecret();
-    Bytes tag = client.getConfig().getSealingDirectory().createTagger(1).computeTag(QUERY.key());
-    Entry sealed = createKeys(new SealingDirectory(directory)).createSealer(1).seal(createEntry("g"));
-    shard.addEntries(new ProducerId(3, 0, 0), List.of(sealed, new Entry(tag, Bytes.fromUtf8("x"))));
+    void copiedTagIsNoMatchAndExcusesNoMember(@TempDir Path directory) throws Exception {
+        client.getConfig().getSealingDirectory().createTagSecret();
+        Bytes tag = client.getConfig().getSealingDirectory().createTagger(1).computeTag(QUERY.key());
+        Entry sealed =
+                createKeys(new SealingDirectory(directory)).createSealer(1).seal(createEntry("g"));
+        shard.addEntries(new ProducerId(3, 0, 0), List.of(sealed, new Entry(tag, Bytes.fromUtf8("x"))));
 
-    assertThat(scanRange(new KeyQuery(QUERY.key(), 99_000, KeyQuery.END_OF_TIME_MILLIS)))
-        .contains("entries of member 3 may be missing").startsWith("1 entries");
-}
-
-@Test
-void matchUnderOneTagSecretDoesNotCoverAnotherOfTheSameMemberNumber(@TempDir Path directory) throws Exception {
-    for (SealingDirectory keys : List.of(new SealingDirectory(directory), client.getConfig().getSealingDirectory())) {
-        shard.addEntries(firstProducer, List.of(createKeys(keys).createSealer(1).seal(createEntry("g"))));
+        assertThat(scanRange(new KeyQuery(QUERY.key(), 99_000, KeyQuery.END_OF_TIME_MILLIS)))
+                .contains("entries of member 3 may be missing")
+                .startsWith("1 entries");
     }
 
-    assertThat(scanRange(new KeyQuery(QUERY.key(), 99_000, KeyQuery.END_OF_TIME_MILLIS)))
-        .contains("entries of member 0 may be missing");
-}
+    @Test
+    void matchUnderOneTagSecretDoesNotCoverAnotherOfTheSameMemberNumber(@TempDir Path directory) throws Exception {
+        for (SealingDirectory keys :
+                List.of(new SealingDirectory(directory), client.getConfig().getSealingDirectory())) {
+            shard.addEntries(
+                    firstProducer, List.of(createKeys(keys).createSealer(1).seal(createEntry("g"))));
+        }
 
-@Test
-void noIndexIsAskedForAnotherMembersTag(@TempDir Path directory) throws Exception {
-    Set<Integer> askedMembers = ConcurrentHashMap.newKeySet();
-    for (int member : List.of(0, 1, 2, 3)) {
-        setLie(member, Response.KeyMatches.class, honest -> { askedMembers.add(member); return honest; });
+        assertThat(scanRange(new KeyQuery(QUERY.key(), 99_000, KeyQuery.END_OF_TIME_MILLIS)))
+                .contains("entries of member 0 may be missing");
     }
-    KeyRing keys = new KeyRing(List.of(createKeys(new SealingDirectory(directory))));
 
-    client.openLookup(QUERY).withMatcher(keys.createMatcher(QUERY.key(), 1)).searchIndex(this::collectIndexes);
+    @Test
+    void noIndexIsAskedForAnotherMembersTag(@TempDir Path directory) throws Exception {
+        Set<Integer> askedMembers = ConcurrentHashMap.newKeySet();
+        for (int member : List.of(0, 1, 2, 3)) {
+            setLie(member, Response.KeyMatches.class, honest -> {
+                askedMembers.add(member);
+                return honest;
+            });
+        }
+        KeyRing keys = new KeyRing(List.of(createKeys(new SealingDirectory(directory))));
 
-    assertThat(found).containsExactly(2L, 4L);
-    assertThat(askedMembers).isEmpty();
-}
+        client.openLookup(QUERY).withMatcher(keys.createMatcher(QUERY.key(), 1)).searchIndex(this::collectIndexes);
 
-@Test
-void copyOfAnotherMembersSealedEntryDoesNotOpen() throws Exception {
-    assertCopyDoesNotOpen(createKeys(client.getConfig().getSealingDirectory()));
-}
-
-@Test
-@ExpectedFailure(message = "(?s).*Expecting code to raise a throwable.*")
-void copyOfAnEntryOfSealVersion1DoesNotOpen(@TempDir Path directory) throws Exception {
-    assertCopyDoesNotOpen(createKeys(new SealingDirectory(directory)));
-}
-
-@Test
-@ExpectedFailure(message = "(?s).*matches of the index.*")
-void indexCannotOmitAMatch() throws Exception {
-    setLie(0, Response.KeyMatches.class, honest -> new Response.KeyMatches(honest.startIndex(), List.of(), honest.nextIndex()));
-    client.getConfig().getSealingDirectory().createTagSecret();
-    client.openLookup(QUERY).searchIndex(this::collectIndexes);
-    assertThat(found).as("matches of the index").containsExactly(2L, 4L);
-}
-
-private void assertCopyDoesNotOpen(SealingDirectory keys) throws Exception {
-    List<Entry> sealed = List.of(keys.createSealer(1).seal(createEntry("g")));
-    shard.addEntries(firstProducer, sealed);
-    shard.addEntries(OTHER_PRODUCER, sealed);
-    Opener opener = keys.createOpener();
-    try (LogReader reader = client.read(0, ReadOptions.from(6))) {
-        List<LogEntry> entries = reader.readNext();
-        assertThatThrownBy(() -> Disclosure.format(entries.getLast(), opener, shard.chain)).hasMessageContaining("sealed by another member");
-        ByteArrayOutputStream output = new ByteArrayOutputStream();
-        new EntryPrinter(output, opener).print(entries);
-        assertThat(output.toString(StandardCharsets.UTF_8)).containsSubsequence("opened", "invalid");
+        assertThat(found).containsExactly(2L, 4L);
+        assertThat(askedMembers).isEmpty();
     }
-}
 
-private static SealingDirectory createKeys(SealingDirectory directory) throws IOException {
-    directory.createKeys("member");
-    directory.createTagSecret();
-    return directory;
-}
+    @Test
+    void copyOfAnotherMembersSealedEntryDoesNotOpen() throws Exception {
+        assertCopyDoesNotOpen(createKeys(client.getConfig().getSealingDirectory()));
+    }
 
-private String scanRange(KeyQuery query) throws Exception {
+    @Test
+    @ExpectedFailure(message = "(?s).*Expecting code to raise a throwable.*")
+    void copyOfAnEntryOfSealVersion1DoesNotOpen(@TempDir Path directory) throws Exception {
+        assertCopyDoesNotOpen(createKeys(new SealingDirectory(directory)));
+    }
+
+    @Test
+    @ExpectedFailure(message = "(?s).*matches of the index.*")
+    void indexCannotOmitAMatch() throws Exception {
+        setLie(
+                0,
+                Response.KeyMatches.class,
+                honest -> new Response.KeyMatches(honest.startIndex(), List.of(), honest.nextIndex()));
+        client.getConfig().getSealingDirectory().createTagSecret();
+        client.openLookup(QUERY).searchIndex(this::collectIndexes);
+        assertThat(found).as("matches of the index").containsExactly(2L, 4L);
+    }
+
+    private void assertCopyDoesNotOpen(SealingDirectory keys) throws Exception {
+        List<Entry> sealed = List.of(keys.createSealer(1).seal(createEntry("g")));
+        shard.addEntries(firstProducer, sealed);
+        shard.addEntries(OTHER_PRODUCER, sealed);
+        Opener opener = keys.createOpener();
+        try (LogReader reader = client.read(0, ReadOptions.from(6))) {
+            List<LogEntry> entries = reader.readNext();
+            assertThatThrownBy(() -> Disclosure.format(entries.getLast(), opener, shard.chain))
+                    .hasMessageContaining("sealed by another member");
+            ByteArrayOutputStream output = new ByteArrayOutputStream();
+            new EntryPrinter(output, opener).print(entries);
+            assertThat(output.toString(StandardCharsets.UTF_8)).containsSubsequence("opened", "invalid");
+        }
+    }
+
+    private static SealingDirectory createKeys(SealingDirectory directory) throws IOException {
+        directory.createKeys("member");
+        directory.createTagSecret();
+        return directory;
+    }
+
+    private String scanRange(KeyQuery query) throws Exception {
         return client.openLookup(query).scanRange(_ -> {}).formatLine(String::valueOf);
     }
 

@@ -1,8 +1,5 @@
 package org.balvane.auditlog.client;
 
-import org.balvane.auditlog.format.TestCluster;
-import org.balvane.auditlog.format.Member;
-import org.balvane.auditlog.format.VerificationException;
 import java.io.IOException;
 import java.net.BindException;
 import java.net.InetSocketAddress;
@@ -32,10 +29,13 @@ import org.balvane.auditlog.format.Hash;
 import org.balvane.auditlog.format.Leadership;
 import org.balvane.auditlog.format.Leaf;
 import org.balvane.auditlog.format.LedgerSummary;
+import org.balvane.auditlog.format.Member;
 import org.balvane.auditlog.format.MemberSet;
 import org.balvane.auditlog.format.PayloadDescriptor;
 import org.balvane.auditlog.format.ProducerId;
 import org.balvane.auditlog.format.ProducerState;
+import org.balvane.auditlog.format.TestCluster;
+import org.balvane.auditlog.format.VerificationException;
 import org.balvane.auditlog.format.json.GenesisFile;
 import org.balvane.auditlog.format.merkle.MemoryTree;
 import org.balvane.auditlog.format.merkle.MerkleProofs;
@@ -80,9 +80,10 @@ final class MockShard implements AutoCloseable {
     final List<Entry> entries = new CopyOnWriteArrayList<>();
     volatile ConfigurationChain chain;
     volatile long receiptDelayMillis;
-/** Applies to member 0 only. */
-volatile long pageDelayMillis;
-volatile int pageEntryCount = 2;
+    /** Applies to member 0 only. */
+    volatile long pageDelayMillis;
+
+    volatile int pageEntryCount = 2;
 
     private final Path directory;
     private final int memberCount;
@@ -92,7 +93,7 @@ volatile int pageEntryCount = 2;
     private final List<ServerSocket> unresponsiveSockets = new ArrayList<>();
     private long timeMillis = 1000;
     private long window = 1;
-private TestCluster rotatedKeys;
+    private TestCluster rotatedKeys;
     private MemoryTree tree = new MemoryTree(List.of());
 
     MockShard(Path directory, int memberCount) throws IOException {
@@ -221,19 +222,27 @@ private TestCluster rotatedKeys;
     }
 
     private CertifiedHeader certify() {
-        return certify(headers.getLast()); }
+        return certify(headers.getLast());
+    }
 
-private CertifiedHeader certify(BlockHeader header) { return (rotatedKeys == null || header.epoch() == 0 ? network.keys : rotatedKeys).certify(header); }
+    private CertifiedHeader certify(BlockHeader header) {
+        return (rotatedKeys == null || header.epoch() == 0 ? network.keys : rotatedKeys).certify(header);
+    }
 
-/** Starts epoch 1, in which every signing key of {@link TestNetwork#keys} is retired. */
-synchronized void rotateSigningKeys() throws VerificationException {
-rotatedKeys = new TestCluster(memberCount, 1);
-List<Member> members = new ArrayList<>();
-for (Member member : chain.getNewest().members()) {
-members.add(new Member(member.name(), member.adminKey(), rotatedKeys.signingKeys.get(members.size()).getPublicKey(), member.tlsAuthority(), member.addresses()));
-}
-chain = network.createSuccessor(members, List.of());
-}
+    /** Starts epoch 1, in which every signing key of {@link TestNetwork#keys} is retired. */
+    synchronized void rotateSigningKeys() throws VerificationException {
+        rotatedKeys = new TestCluster(memberCount, 1);
+        List<Member> members = new ArrayList<>();
+        for (Member member : chain.getNewest().members()) {
+            members.add(new Member(
+                    member.name(),
+                    member.adminKey(),
+                    rotatedKeys.signingKeys.get(members.size()).getPublicKey(),
+                    member.tlsAuthority(),
+                    member.addresses()));
+        }
+        chain = network.createSuccessor(members, List.of());
+    }
 
     private ProducerState getProducerState(ProducerId producer) {
         return leaves.reversed().stream()
@@ -253,8 +262,12 @@ chain = network.createSuccessor(members, List.of());
             case Request.Read read ->
                 List.of(new Response.Page(createHead(read.freshness()), createExcerpt((int) read.firstIndex())));
             case Request.GetCheckpoint(Freshness freshness) -> List.of(createHead(freshness));
-            case Request.ProveInclusion(Freshness freshness, long index) -> List.of(new Response.Inclusion(createHead(freshness), leaves.get((int) index).computeHash(), MerkleProofs.buildInclusionProof(tree, index, leaves.size())));
-case Request.FindKey find -> List.of(findMatches(find));
+            case Request.ProveInclusion(Freshness freshness, long index) ->
+                List.of(new Response.Inclusion(
+                        createHead(freshness),
+                        leaves.get((int) index).computeHash(),
+                        MerkleProofs.buildInclusionProof(tree, index, leaves.size())));
+            case Request.FindKey find -> List.of(findMatches(find));
             case Request.FindTime find -> List.of(findTimeBoundary(find.timeMillis()));
             case Request.GetStatus _ ->
                 List.of(new NodeStatus(
@@ -385,8 +398,12 @@ case Request.FindKey find -> List.of(findMatches(find));
                 return;
             }
             Bytes frame = new Envelope<>(requestId, response).encode(Response.CODEC);
-            long delayMillis = switch (response) { case Response.Receipts _ -> receiptDelayMillis; case Response.Page _ when member == 0 -> pageDelayMillis; default -> 0; };
-if (delayMillis > 0) {
+            long delayMillis = switch (response) {
+                case Response.Receipts _ -> receiptDelayMillis;
+                case Response.Page _ when member == 0 -> pageDelayMillis;
+                default -> 0;
+            };
+            if (delayMillis > 0) {
                 var _ = network.getEventLoop()
                         .schedule(() -> connection.send(frame), delayMillis, TimeUnit.MILLISECONDS);
             } else {

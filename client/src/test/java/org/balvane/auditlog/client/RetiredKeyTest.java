@@ -1,24 +1,26 @@
 package org.balvane.auditlog.client;
 
-import org.balvane.auditlog.format.Leaf;
-import org.balvane.auditlog.format.Handover;
-import org.balvane.auditlog.format.CertifiedRange;
-import org.balvane.auditlog.transport.api.LogExcerpt;
-import org.balvane.auditlog.format.Hash;
-import org.junit.jupiter.api.BeforeEach;
-import org.balvane.auditlog.format.BlockHeader;
-import org.balvane.auditlog.format.Leadership;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
-import org.balvane.auditlog.format.MemberSet;
-import org.balvane.auditlog.format.merkle.RangeProof;
-import org.balvane.auditlog.transport.api.Response;
+import org.balvane.auditlog.format.BlockHeader;
+import org.balvane.auditlog.format.CertifiedRange;
+import org.balvane.auditlog.format.Entry;
+import org.balvane.auditlog.format.Handover;
+import org.balvane.auditlog.format.Hash;
+import org.balvane.auditlog.format.Leadership;
+import org.balvane.auditlog.format.Leaf;
 import org.balvane.auditlog.format.LedgerSummary;
+import org.balvane.auditlog.format.MemberSet;
 import org.balvane.auditlog.format.PayloadDescriptor;
 import org.balvane.auditlog.format.ProducerState;
-import org.balvane.auditlog.format.Entry;
+import org.balvane.auditlog.format.merkle.RangeProof;
+import org.balvane.auditlog.transport.api.LogExcerpt;
+import org.balvane.auditlog.transport.api.Response;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
+
 /** Member 0 holds every key of epoch 0. Index 0 was saved in that epoch, and index 1 after all keys were replaced. */
 final class RetiredKeyTest extends ClientTestBase {
     @BeforeEach
@@ -32,9 +34,14 @@ final class RetiredKeyTest extends ClientTestBase {
     @Test
     void forgedLogIsNotReturned() throws Exception {
         Entry entry = createEntry("forged");
-        CertifiedRange range = forgeRange(1, new Leaf(OTHER_PRODUCER, 0, Hash.ZERO, Hash.compute(entry.data()), entry.key()).computeHash(), 1);
-        Response.Page page = new Response.Page(new Response.Head(range.last().toCertifiedCheckpoint(), List.of()),
-            new LogExcerpt(List.of(new LogExcerpt.Run(OTHER_PRODUCER, ProducerState.INITIAL, List.of(entry))), new RangeProof(List.of()), range));
+        CertifiedRange range = forgeRange(
+                1, new Leaf(OTHER_PRODUCER, 0, Hash.ZERO, Hash.compute(entry.data()), entry.key()).computeHash(), 1);
+        Response.Page page = new Response.Page(
+                new Response.Head(range.last().toCertifiedCheckpoint(), List.of()),
+                new LogExcerpt(
+                        List.of(new LogExcerpt.Run(OTHER_PRODUCER, ProducerState.INITIAL, List.of(entry))),
+                        new RangeProof(List.of()),
+                        range));
         setLie(0, Response.Page.class, _ -> page);
 
         assertThat(readEntry(0).getData().toUtf8()).isEqualTo("a");
@@ -42,7 +49,12 @@ final class RetiredKeyTest extends ClientTestBase {
 
     @Test
     void forgedTimeUnderTheTrueHeadIsNotReturned() throws Exception {
-        setLie(0, Response.Page.class, honest -> replaceHeaders(honest, forgeRange(2, honest.head().certified().checkpoint().treeRoot(), 1)));
+        setLie(
+                0,
+                Response.Page.class,
+                honest -> replaceHeaders(
+                        honest,
+                        forgeRange(2, honest.head().certified().checkpoint().treeRoot(), 1)));
 
         assertThat(readEntry(1).getTimeMillis()).isEqualTo(9000);
     }
@@ -50,7 +62,10 @@ final class RetiredKeyTest extends ClientTestBase {
     @Test
     void forgedTimeBoundaryHidesNoEntry() throws Exception {
         AtomicLong timeMillis = new AtomicLong(100);
-        setLie(0, Response.TimeBoundary.class, _ -> new Response.TimeBoundary(forgeRange(2, Hash.ZERO, timeMillis.decrementAndGet())));
+        setLie(
+                0,
+                Response.TimeBoundary.class,
+                _ -> new Response.TimeBoundary(forgeRange(2, Hash.ZERO, timeMillis.decrementAndGet())));
         KeyQuery query = new KeyQuery(createEntry("b").key(), 5000, KeyQuery.END_OF_TIME_MILLIS);
 
         assertThat(client.openLookup(query).scanRange(_ -> {}).matchCount()).isEqualTo(2);
@@ -61,7 +76,8 @@ final class RetiredKeyTest extends ClientTestBase {
         for (int member = 0; member < MockShard.MEMBER_COUNT; member++) {
             setLie(member, Response.Page.class, honest -> {
                 List<BlockHeader> headers = honest.excerpt().headers().ancestors();
-                return replaceHeaders(honest, new CertifiedRange(headers.subList(0, 1), shard.network.keys.certify(headers.get(1))));
+                return replaceHeaders(
+                        honest, new CertifiedRange(headers.subList(0, 1), shard.network.keys.certify(headers.get(1))));
             });
         }
         shard.pageEntryCount = 1;
@@ -76,16 +92,26 @@ final class RetiredKeyTest extends ClientTestBase {
     }
 
     private static Response.Page replaceHeaders(Response.Page page, CertifiedRange headers) {
-        return new Response.Page(page.head(), new LogExcerpt(page.excerpt().runs(), page.excerpt().proof(), headers));
+        return new Response.Page(
+                page.head(),
+                new LogExcerpt(page.excerpt().runs(), page.excerpt().proof(), headers));
     }
 
     private CertifiedRange forgeRange(long treeSize, Hash treeRoot, long timeMillis) {
         BlockHeader parent = createHeader(100, Hash.ZERO, 0, Hash.ZERO, timeMillis);
-        return new CertifiedRange(List.of(parent), shard.network.keys.certify(createHeader(101, parent.computeHash(), treeSize, treeRoot, timeMillis)));
+        return new CertifiedRange(
+                List.of(parent),
+                shard.network.keys.certify(createHeader(101, parent.computeHash(), treeSize, treeRoot, timeMillis)));
     }
 
     private BlockHeader createHeader(long height, Hash parentHash, long treeSize, Hash treeRoot, long timeMillis) {
-        return new BlockHeader(shard.chain.getOrigin(0), new Leadership(0, 1, 0, 1, 1), height, parentHash, new PayloadDescriptor(Hash.ZERO, 0, 0, Hash.ZERO),
-            new LedgerSummary(treeSize, treeRoot, Hash.ZERO, timeMillis, 1, MemberSet.EMPTY, MemberSet.EMPTY), Handover.NONE);
+        return new BlockHeader(
+                shard.chain.getOrigin(0),
+                new Leadership(0, 1, 0, 1, 1),
+                height,
+                parentHash,
+                new PayloadDescriptor(Hash.ZERO, 0, 0, Hash.ZERO),
+                new LedgerSummary(treeSize, treeRoot, Hash.ZERO, timeMillis, 1, MemberSet.EMPTY, MemberSet.EMPTY),
+                Handover.NONE);
     }
 }

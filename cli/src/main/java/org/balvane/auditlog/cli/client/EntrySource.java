@@ -116,15 +116,19 @@ final class EntrySource {
     }
 
     /**
- * Seals the records from {@code firstOrdinal} on for the current recipients, and returns whether that changed a session.
- *
- * @param mayBeSubmitted whether an earlier run may have submitted some of them, so that a session without an author must continue
- */
-boolean updateSession(long firstOrdinal, boolean mayBeSubmitted) throws IOException {
-if (sealer == null) { return false; }
-SealingSession current = sealer.getCurrentSession();
-SealingSession last = sessions.isEmpty() ? null : sessions.lastEntry().getValue();
-if (last != null && last.hasSameRecipients(current) && (mayBeSubmitted || last.hasSameAuthor(current))) { return false; }
+     * Seals the records from {@code firstOrdinal} on for the current recipients, and returns whether that changed a session.
+     *
+     * @param mayBeSubmitted whether an earlier run may have submitted some of them, so that a session without an author must continue
+     */
+    boolean updateSession(long firstOrdinal, boolean mayBeSubmitted) throws IOException {
+        if (sealer == null) {
+            return false;
+        }
+        SealingSession current = sealer.getCurrentSession();
+        SealingSession last = sessions.isEmpty() ? null : sessions.lastEntry().getValue();
+        if (last != null && last.hasSameRecipients(current) && (mayBeSubmitted || last.hasSameAuthor(current))) {
+            return false;
+        }
         NavigableMap<Long, SealingSession> updated = new TreeMap<>(sessions.headMap(firstOrdinal));
         updated.put(firstOrdinal, current);
         sessions = updated;

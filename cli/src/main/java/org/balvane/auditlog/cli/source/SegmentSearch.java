@@ -1,6 +1,5 @@
 package org.balvane.auditlog.cli.source;
 
-import org.balvane.auditlog.client.seal.Author;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.stream.LongStream;
@@ -8,6 +7,7 @@ import org.balvane.auditlog.audit.Audit;
 import org.balvane.auditlog.audit.VerifiedSegment;
 import org.balvane.auditlog.client.lookup.KeyMatcher;
 import org.balvane.auditlog.client.lookup.LookupVerdict;
+import org.balvane.auditlog.client.seal.Author;
 import org.balvane.auditlog.format.Block;
 import org.balvane.auditlog.format.Bundle;
 import org.balvane.auditlog.format.Entry;
@@ -85,7 +85,12 @@ final class SegmentSearch {
             for (Entry entry : bundle.getEntries()) {
                 if (index >= nextIndex && index < endIndex) {
                     nextIndex = index + 1;
-                    classifyEntry(index, new Author(block.header().origin().genesisHash(), bundle.getProducer().member()), entry);
+                    classifyEntry(
+                            index,
+                            new Author(
+                                    block.header().origin().genesisHash(),
+                                    bundle.getProducer().member()),
+                            entry);
                 }
                 index++;
             }

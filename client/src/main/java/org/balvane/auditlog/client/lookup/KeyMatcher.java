@@ -1,10 +1,10 @@
 package org.balvane.auditlog.client.lookup;
 
-import org.balvane.auditlog.client.seal.Author;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.balvane.auditlog.client.seal.Author;
 import org.balvane.auditlog.client.seal.EntryView;
 import org.balvane.auditlog.client.seal.KeyTagger;
 import org.balvane.auditlog.client.seal.Opener;
@@ -54,8 +54,8 @@ public final class KeyMatcher {
     }
 
     public Result classifyEntry(Bytes storedKey, Bytes data, Author appender) {
-EntryView view = opener.open(storedKey, data, appender);
-// Anybody can copy a tag from the log, so it decides only if the original key is unreadable.
+        EntryView view = opener.open(storedKey, data, appender);
+        // Anybody can copy a tag from the log, so it decides only if the original key is unreadable.
         return switch (view.seal()) {
             case NONE, OPENED -> view.key().equals(key) ? Result.MATCH : Result.MISMATCH;
             case CLOSED, INVALID -> storedKeySet.contains(storedKey) ? Result.MATCH : Result.UNKNOWN;

@@ -7,12 +7,7 @@ import org.balvane.auditlog.format.MemberSet;
 
 /** Where an unfinished lookup continues, with the counts of {@link LookupVerdict} for the entries before {@code nextIndex}. */
 public record LookupCursor(
-        long nextIndex,
-        long matchCount,
-        long earlyMatchCount,
-        
-        long unopenedCount,
-        MemberSet unopenedMembers)
+        long nextIndex, long matchCount, long earlyMatchCount, long unopenedCount, MemberSet unopenedMembers)
         implements Encodable {
     public static final LookupCursor START = new LookupCursor(0, 0, 0, 0, MemberSet.EMPTY);
 
@@ -21,7 +16,6 @@ public record LookupCursor(
                 decoder.readU64(),
                 decoder.readU64(),
                 decoder.readU64(),
-                
                 decoder.readU64(),
                 MemberSet.readFrom(decoder));
     }
@@ -31,7 +25,6 @@ public record LookupCursor(
         encoder.writeI64(nextIndex)
                 .writeI64(matchCount)
                 .writeI64(earlyMatchCount)
-                
                 .writeI64(unopenedCount)
                 .write(unopenedMembers);
     }

@@ -21,7 +21,7 @@ public final class LookupFilter {
     private long matchCount;
     private long earlyMatchCount;
     private long unopenedCount;
-    
+
     private MemberSet unopenedMembers = MemberSet.EMPTY;
 
     public LookupFilter(
@@ -58,7 +58,6 @@ public final class LookupFilter {
                     matches.add(entry);
                     matchCount++;
                     earlyMatchCount += entry.getTimeMillis() < query.sinceMillis() ? 1 : 0;
-                    
                 }
                 case UNKNOWN -> addUnopened(1, MemberSet.EMPTY.with(member));
                 case MISMATCH -> {}
@@ -76,29 +75,21 @@ public final class LookupFilter {
     /** {@code index} is that of a match in the last result of {@link #selectMatches}, or follows every entry passed so far. */
     public LookupCursor getCursor(long index) {
         return cursorsByMatchIndex.getOrDefault(
-                index,
-                new LookupCursor(index, matchCount, earlyMatchCount,  unopenedCount, unopenedMembers));
+                index, new LookupCursor(index, matchCount, earlyMatchCount, unopenedCount, unopenedMembers));
     }
 
     /** Starts from the counts of an earlier part of the same lookup. */
     public void restoreCounts(LookupCursor cursor) {
         matchCount = cursor.matchCount();
         earlyMatchCount = cursor.earlyMatchCount();
-        
+
         unopenedCount = cursor.unopenedCount();
         unopenedMembers = cursor.unopenedMembers();
     }
 
     public LookupVerdict getVerdict() {
         return new LookupVerdict(
-                checkpoint,
-                method,
-                matchCount,
-                earlyMatchCount,
-                matcher.getTagCount(),
-                
-                unopenedCount,
-                unopenedMembers);
+                checkpoint, method, matchCount, earlyMatchCount, matcher.getTagCount(), unopenedCount, unopenedMembers);
     }
 
     private boolean isInRange(LogEntry entry) {

@@ -20,7 +20,7 @@ public record LookupVerdict(
         long matchCount,
         long earlyMatchCount,
         int tagCount,
-        
+
         long unopenedCount,
         MemberSet unopenedMembers) {
     public enum Method {
@@ -59,10 +59,11 @@ public record LookupVerdict(
         if (isComplete()) {
             return coversRange ? "provably complete" : "searched every entry in a part of the time range";
         }
-        // Nothing shows which secret tagged an unopened entry: tags can be copied, and a member number can have several.
+        // Nothing shows which secret tagged an unopened entry: tags can be copied, and a member number can have
+        // several.
         return "searched every plaintext entry and every sealed entry that was opened; did not open " + unopenedCount
                 + " sealed entries; entries of " + formatMembers(unopenedMembers, formatMember) + " may be missing"
-+ (tagCount == 0 ? "" : ", unless they were tagged with a tag secret that this reader holds");
+                + (tagCount == 0 ? "" : ", unless they were tagged with a tag secret that this reader holds");
     }
 
     private String formatIndexScope(IntFunction<String> formatMember) {
@@ -71,7 +72,6 @@ public record LookupVerdict(
                         ? "not searched without a tag secret"
                         : "searched only under " + tagCount
                                 + (tagCount == 1 ? " member's tag secret" : " members' tag secrets"))
-                
                 + "; --complete examines every entry";
     }
 

@@ -24,7 +24,11 @@ final class Compression {
     private Compression() {}
 
     static Bytes compress(Entry entry, Bytes authorId) {
-byte[] encoded = new Encoder(entry.getEncodedLength() + authorId.length()).write(entry).writeRaw(authorId).toBytes().array();
+        byte[] encoded = new Encoder(entry.getEncodedLength() + authorId.length())
+                .write(entry)
+                .writeRaw(authorId)
+                .toBytes()
+                .array();
         Bytes frame = Bytes.wrap(COMPRESSORS.apply(context -> context.compress(encoded)));
         boolean isCompressed = frame.length() < encoded.length;
         Bytes body = isCompressed ? frame : Bytes.wrap(encoded);
@@ -41,7 +45,9 @@ byte[] encoded = new Encoder(entry.getEncodedLength() + authorId.length()).write
         int length = FormatException.checkRange("content length", decoder.readU32(), 1, MAX_ENCODED_BYTES);
         Bytes body = decoder.readRaw(decoder.getRemainingLength());
         try {
-            return isCompressed ? Bytes.wrap(DECOMPRESSORS.apply(context -> context.decompress(body.toByteArray(), length))) : body;
+            return isCompressed
+                    ? Bytes.wrap(DECOMPRESSORS.apply(context -> context.decompress(body.toByteArray(), length)))
+                    : body;
         } catch (ZstdException e) {
             throw new FormatException("the sealed content is not a zstd frame: " + e.getMessage(), e);
         }

@@ -116,7 +116,12 @@ public record Disclosure(
             throw new VerificationException("the stored entry's SHA-256 is not the one in the receipt's leaf");
         }
         Entry entry = Entry.isSealed(storedData)
-                ? SealedData.parse(storedData).open(entryKey, new Author(chain.getGenesisHash(), receipt.leaf().producer().member()))
+                ? SealedData.parse(storedData)
+                        .open(
+                                entryKey,
+                                new Author(
+                                        chain.getGenesisHash(),
+                                        receipt.leaf().producer().member()))
                 : new Entry(receipt.leaf().key(), storedData);
         // Nodes see only the tag of a sealed entry. A complete lookup reads only the shard of the key.
         int keyShard = Entry.computeShard(entry.key(), chain.getNewest().shardCount());

@@ -1,11 +1,11 @@
 package org.balvane.auditlog.client.seal;
 
-import org.balvane.auditlog.client.LogEntry;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import org.balvane.auditlog.client.LogEntry;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.Entry;
 import org.balvane.auditlog.format.FormatException;
@@ -32,14 +32,16 @@ public final class Opener {
 
     /** Returns what this reader can see of a stored entry. Any member can append a malformed one, so it never throws. */
     public EntryView open(LogEntry entry) {
-return open(entry.getLeaf().key(), entry.getData(), entry.getAuthor());
-}
+        return open(entry.getLeaf().key(), entry.getData(), entry.getAuthor());
+    }
 
-/** Opens bytes whose producer is unknown, so it cannot tell an entry from another member's copy of it. */
-public EntryView open(Bytes key, Bytes data) { return open(key, data, null); }
+    /** Opens bytes whose producer is unknown, so it cannot tell an entry from another member's copy of it. */
+    public EntryView open(Bytes key, Bytes data) {
+        return open(key, data, null);
+    }
 
-/** An entry that names another author than a non-null {@code appender} is invalid. */
-public EntryView open(Bytes key, Bytes data, @Nullable Author appender) {
+    /** An entry that names another author than a non-null {@code appender} is invalid. */
+    public EntryView open(Bytes key, Bytes data, @Nullable Author appender) {
         if (!Entry.isSealed(data)) {
             return new EntryView(EntryView.Seal.NONE, key, data);
         }

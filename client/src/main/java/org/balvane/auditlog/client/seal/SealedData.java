@@ -1,14 +1,13 @@
 package org.balvane.auditlog.client.seal;
 
-import org.jspecify.annotations.Nullable;
 import java.util.List;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.Decoder;
-import org.balvane.auditlog.format.Domain;
 import org.balvane.auditlog.format.Encoder;
 import org.balvane.auditlog.format.Entry;
 import org.balvane.auditlog.format.FormatException;
 import org.balvane.auditlog.format.VerificationException;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The data of a sealed entry; docs/privacy.md gives the layout. Each entry has its own key, derived from the session
@@ -18,12 +17,13 @@ import org.balvane.auditlog.format.VerificationException;
  * @param hasAuthor whether the content ends with the identifier of its {@link Author}
  * @param header every byte before the ciphertext
  */
-record SealedData(boolean hasAuthor, List<WrappedKey> wrappedKeys, Bytes salt, Bytes commitment, Bytes header, Bytes ciphertext) {
+record SealedData(
+        boolean hasAuthor, List<WrappedKey> wrappedKeys, Bytes salt, Bytes commitment, Bytes header, Bytes ciphertext) {
     static final int MAX_RECIPIENT_COUNT = 16;
     static final int SALT_LENGTH = 16;
 
-private static final int VERSION_WITHOUT_AUTHOR = 1;
-private static final int VERSION_WITH_AUTHOR = 2;
+    private static final int VERSION_WITHOUT_AUTHOR = 1;
+    private static final int VERSION_WITH_AUTHOR = 2;
 
     private static final Bytes ENTRY_KEY_INFO = Bytes.fromUtf8("auditlog seal v1 entry key");
     private static final Bytes CIPHER_KEY_INFO = Bytes.fromUtf8("auditlog seal v1 cipher key");
@@ -38,10 +38,10 @@ private static final int VERSION_WITH_AUTHOR = 2;
     }
 
     static boolean namesAuthor(Bytes sessionHeader) {
-return new Decoder(sessionHeader.slice(Entry.SEALED_PREFIX.length(), 1)).readU8() == VERSION_WITH_AUTHOR;
-}
+        return new Decoder(sessionHeader.slice(Entry.SEALED_PREFIX.length(), 1)).readU8() == VERSION_WITH_AUTHOR;
+    }
 
-static List<Bytes> listRecipientIds(Bytes sessionHeader) {
+    static List<Bytes> listRecipientIds(Bytes sessionHeader) {
         Decoder decoder = new Decoder(sessionHeader);
         decoder.readRaw(Entry.SEALED_PREFIX.length() + 1);
         return decoder.readList(
@@ -66,7 +66,9 @@ static List<Bytes> listRecipientIds(Bytes sessionHeader) {
         }
         Decoder decoder = new Decoder(data);
         decoder.readRaw(Entry.SEALED_PREFIX.length());
-        FormatException.checkRange("seal version", decoder.readU8(), VERSION_WITHOUT_AUTHOR, VERSION_WITH_AUTHOR); return new SealedData(namesAuthor(data),
+        FormatException.checkRange("seal version", decoder.readU8(), VERSION_WITHOUT_AUTHOR, VERSION_WITH_AUTHOR);
+        return new SealedData(
+                namesAuthor(data),
                 decoder.readList("recipient", MAX_RECIPIENT_COUNT, WrappedKey::readFrom),
                 decoder.readRaw(SALT_LENGTH),
                 decoder.readRaw(Primitives.KEY_LENGTH),
@@ -83,7 +85,7 @@ static List<Bytes> listRecipientIds(Bytes sessionHeader) {
     }
 
     /** Returns the original key and data. Unless {@code appender} is null, an entry that names another author is refused. */
-Entry open(Bytes entryKey, @Nullable Author appender) throws VerificationException {
+    Entry open(Bytes entryKey, @Nullable Author appender) throws VerificationException {
         FormatException.checkRange("entry key length", entryKey.length(), Primitives.KEY_LENGTH, Primitives.KEY_LENGTH);
         CipherKey key = CipherKey.derive(entryKey);
         if (!key.commitment().equals(commitment)) {
@@ -94,13 +96,14 @@ Entry open(Bytes entryKey, @Nullable Author appender) throws VerificationExcepti
             throw new VerificationException("the sealed entry fails authentication");
         }
         Decoder content = new Decoder(Compression.decompress(plaintext));
-Entry entry = Entry.readFrom(content);
-int idLength = hasAuthor ? Author.ID_LENGTH : 0;
-FormatException.checkRange("author length", content.getRemainingLength(), idLength, idLength);
-if (hasAuthor && appender != null && !content.readRaw(idLength).equals(appender.encodeId())) {
-    throw new VerificationException("member " + appender.member() + " appended an entry that was sealed by another member or in another cluster");
-}
-return entry;
+        Entry entry = Entry.readFrom(content);
+        int idLength = hasAuthor ? Author.ID_LENGTH : 0;
+        FormatException.checkRange("author length", content.getRemainingLength(), idLength, idLength);
+        if (hasAuthor && appender != null && !content.readRaw(idLength).equals(appender.encodeId())) {
+            throw new VerificationException("member " + appender.member()
+                    + " appended an entry that was sealed by another member or in another cluster");
+        }
+        return entry;
     }
 
     private record CipherKey(Bytes aesKey, Bytes commitment) {

@@ -1,6 +1,5 @@
 package org.balvane.auditlog.client.seal;
 
-import org.jspecify.annotations.Nullable;
 import java.io.IOException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
@@ -15,6 +14,7 @@ import org.balvane.auditlog.format.FormatException;
 import org.balvane.auditlog.format.json.AtomicFiles;
 import org.balvane.auditlog.format.json.TextFiles;
 import org.bouncycastle.crypto.AsymmetricCipherKeyPair;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A directory of sealing keys. Entries are sealed for every {@code NAME.recipient}, any {@code NAME.identity} opens the
@@ -28,9 +28,11 @@ public record SealingDirectory(Path path, @Nullable Author author) {
     private static final String SECRET = "secret";
     private static final Pattern NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0,62}");
 
-    public SealingDirectory(Path path) { this(path, null); }
+    public SealingDirectory(Path path) {
+        this(path, null);
+    }
 
-/** Gives {@code target} the tag secret and the recipients, with which it can seal but not open. Its own files stay. */
+    /** Gives {@code target} the tag secret and the recipients, with which it can seal but not open. Its own files stay. */
     public void copySealingKeys(SealingDirectory target) throws IOException {
         Files.createDirectories(target.path());
         for (Path file : Stream.concat(listFiles(RECIPIENT).stream(), listFiles(SECRET).stream())
@@ -79,9 +81,11 @@ public record SealingDirectory(Path path, @Nullable Author author) {
         return sealer;
     }
 
-    Bytes encodeAuthorId() { return author == null ? Bytes.EMPTY : author.encodeId(); }
+    Bytes encodeAuthorId() {
+        return author == null ? Bytes.EMPTY : author.encodeId();
+    }
 
-List<Bytes> readRecipients() throws IOException {
+    List<Bytes> readRecipients() throws IOException {
         List<Bytes> recipients = readKeys(RECIPIENT);
         if (recipients.isEmpty()) {
             throw new FormatException(

@@ -14,14 +14,14 @@ public final class SealingSession {
     private final Bytes sessionHeader;
     private final Bytes saltKey;
     private final KeyTagger tagger;
-private final Bytes authorId;
+    private final Bytes authorId;
 
     private SealingSession(Bytes sessionKey, Bytes sessionHeader, KeyTagger tagger, Bytes authorId) {
         this.sessionKey = sessionKey;
         this.sessionHeader = sessionHeader;
         this.saltKey = Primitives.expandKey(sessionKey, SALT_KEY_INFO, Primitives.KEY_LENGTH);
         this.tagger = tagger;
-this.authorId = SealedData.namesAuthor(sessionHeader) ? authorId : Bytes.EMPTY;
+        this.authorId = SealedData.namesAuthor(sessionHeader) ? authorId : Bytes.EMPTY;
     }
 
     static SealingSession start(List<Bytes> recipients, KeyTagger tagger, Bytes authorId) {
@@ -29,13 +29,17 @@ this.authorId = SealedData.namesAuthor(sessionHeader) ? authorId : Bytes.EMPTY;
         List<WrappedKey> wrappedKeys = recipients.stream()
                 .map(recipient -> WrappedKey.wrap(sessionKey, recipient))
                 .toList();
-        return new SealingSession(sessionKey, SealedData.encodeSessionHeader(wrappedKeys, authorId.length() > 0), tagger, authorId);
+        return new SealingSession(
+                sessionKey, SealedData.encodeSessionHeader(wrappedKeys, authorId.length() > 0), tagger, authorId);
     }
 
     static SealingSession importSecret(Bytes secret, KeyTagger tagger, Bytes authorId) {
         Decoder decoder = new Decoder(secret);
         return new SealingSession(
-                decoder.readRaw(Primitives.KEY_LENGTH), decoder.readRaw(decoder.getRemainingLength()), tagger, authorId);
+                decoder.readRaw(Primitives.KEY_LENGTH),
+                decoder.readRaw(decoder.getRemainingLength()),
+                tagger,
+                authorId);
     }
 
     /**
@@ -60,5 +64,7 @@ this.authorId = SealedData.namesAuthor(sessionHeader) ? authorId : Bytes.EMPTY;
         return SealedData.listRecipientIds(sessionHeader).equals(SealedData.listRecipientIds(other.sessionHeader));
     }
 
-public boolean hasSameAuthor(SealingSession other) { return authorId.equals(other.authorId); }
+    public boolean hasSameAuthor(SealingSession other) {
+        return authorId.equals(other.authorId);
+    }
 }

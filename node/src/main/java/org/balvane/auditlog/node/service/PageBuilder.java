@@ -83,7 +83,6 @@ public final class PageBuilder {
 
     /** Takes consecutive entries until they exceed a size; always at least one. */
     private static final class RunCollector {
-        
 
         final List<LogExcerpt.Run> runs = new ArrayList<>();
         long nextIndex;
@@ -124,8 +123,8 @@ public final class PageBuilder {
             List<Entry> entries = bundle.getEntries();
             int end = start;
             while (end < entries.size() && !isFull()) {
-                remainingBytes -=
-                        Math.max(LogExcerpt.MIN_ENTRY_COST_BYTES, entries.get(end++).getEncodedLength());
+                remainingBytes -= Math.max(
+                        LogExcerpt.MIN_ENTRY_COST_BYTES, entries.get(end++).getEncodedLength());
             }
             ProducerState before = start == 0
                     ? bundle.getStart()

@@ -1,6 +1,5 @@
 package org.balvane.auditlog.node.service;
 
-import org.balvane.auditlog.storage.HistoryUnavailableException;
 import java.util.ArrayList;
 import java.util.List;
 import org.balvane.auditlog.format.CertifiedCheckpoint;
@@ -9,6 +8,7 @@ import org.balvane.auditlog.format.merkle.MerkleProofs;
 import org.balvane.auditlog.format.merkle.RangeProof;
 import org.balvane.auditlog.format.merkle.SubtreeSource;
 import org.balvane.auditlog.format.receipt.Receipt;
+import org.balvane.auditlog.storage.HistoryUnavailableException;
 import org.balvane.auditlog.storage.LogHistory;
 import org.balvane.auditlog.transport.api.IncludedRun;
 import org.balvane.auditlog.transport.api.RefusalReason;
@@ -37,11 +37,15 @@ final class ReceiptLookup {
             int matchCount = countMatches(
                     history, leaves, sequence, index, (int) Math.min(endSequence - sequence, treeSize - index));
             if (matchCount == 0) {
-                try { answers.add(new Response.Conflict(new Receipt(
-                        index,
-                        history.readBlockOfLeaf(index).getLeaf(index),
-                        MerkleProofs.buildInclusionProof(history, index, treeSize),
-                        certified))); } catch (HistoryUnavailableException _) { answers.add(new Response.PrunedConflict(sequence)); }
+                try {
+                    answers.add(new Response.Conflict(new Receipt(
+                            index,
+                            history.readBlockOfLeaf(index).getLeaf(index),
+                            MerkleProofs.buildInclusionProof(history, index, treeSize),
+                            certified)));
+                } catch (HistoryUnavailableException _) {
+                    answers.add(new Response.PrunedConflict(sequence));
+                }
                 break;
             }
             runs.add(new IncludedRun(

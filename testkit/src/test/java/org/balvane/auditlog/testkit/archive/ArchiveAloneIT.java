@@ -65,7 +65,9 @@ final class ArchiveAloneIT {
         assertThat(scanned.errors()).endsWith("provably complete\n");
         Auditlog.Result byTag = runCommand("lookup --complete --tags-only --key " + PATIENT, source.toArray());
         assertThat(decodeEntries(byTag)).isEqualTo(expectedEntries);
-        assertThat(byTag.errors()).contains("may be missing, unless they were tagged").doesNotContain("provably");
+        assertThat(byTag.errors())
+                .contains("may be missing, unless they were tagged")
+                .doesNotContain("provably");
         checkProofs(source.toArray());
 
         source.removeLast();

@@ -1,6 +1,5 @@
 package org.balvane.auditlog.transport.api;
 
-import org.balvane.auditlog.format.FormatException;
 import java.util.ArrayList;
 import java.util.List;
 import org.balvane.auditlog.format.CertifiedRange;
@@ -8,8 +7,8 @@ import org.balvane.auditlog.format.Decoder;
 import org.balvane.auditlog.format.Encodable;
 import org.balvane.auditlog.format.Encoder;
 import org.balvane.auditlog.format.Entry;
+import org.balvane.auditlog.format.FormatException;
 import org.balvane.auditlog.format.Hash;
-import org.balvane.auditlog.format.Limits;
 import org.balvane.auditlog.format.ProducerId;
 import org.balvane.auditlog.format.ProducerState;
 import org.balvane.auditlog.format.merkle.RangeProof;
@@ -22,10 +21,10 @@ import org.balvane.auditlog.format.merkle.RangeProof;
  */
 public record LogExcerpt(List<Run> runs, RangeProof proof, CertifiedRange headers) implements Encodable {
     /** The least that an entry counts toward the size of a page. It bounds the hashing and the heap that tiny entries cost a reader. */
-public static final int MIN_ENTRY_COST_BYTES = 128;
+    public static final int MIN_ENTRY_COST_BYTES = 128;
 
-private static final int MAX_ENTRY_COUNT = (4 << 20) / MIN_ENTRY_COST_BYTES;
-private static final int MAX_HEADER_BYTES = 384;
+    private static final int MAX_ENTRY_COUNT = (4 << 20) / MIN_ENTRY_COST_BYTES;
+    private static final int MAX_HEADER_BYTES = 384;
     private static final int MAX_PROOF_AND_SIGNATURE_BYTES = 14 * 1024;
 
     /** Consecutive entries of one producer, whose state before the first is {@code start}. */
@@ -47,13 +46,13 @@ private static final int MAX_HEADER_BYTES = 384;
 
     public static LogExcerpt readFrom(Decoder decoder) {
         List<Run> runs = new ArrayList<>();
-int runCount = FormatException.checkRange("run count", decoder.readU32(), 0, MAX_ENTRY_COUNT);
-for (int entryCount = 0; runs.size() < runCount; entryCount += runs.getLast().entries().size()) {
-runs.add(Run.readFrom(decoder, MAX_ENTRY_COUNT - entryCount));
-}
-return new LogExcerpt(List.copyOf(runs),
-                RangeProof.readFrom(decoder),
-                CertifiedRange.readFrom(decoder));
+        int runCount = FormatException.checkRange("run count", decoder.readU32(), 0, MAX_ENTRY_COUNT);
+        for (int entryCount = 0;
+                runs.size() < runCount;
+                entryCount += runs.getLast().entries().size()) {
+            runs.add(Run.readFrom(decoder, MAX_ENTRY_COUNT - entryCount));
+        }
+        return new LogExcerpt(List.copyOf(runs), RangeProof.readFrom(decoder), CertifiedRange.readFrom(decoder));
     }
 
     public int getEntryCount() {

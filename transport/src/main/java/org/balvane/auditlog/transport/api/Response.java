@@ -29,7 +29,8 @@ public sealed interface Response extends Encodable
                 Response.EvidenceList,
                 Response.KeyMatches,
                 Response.TimeBoundary,
-                Response.LeafIndex, Response.PrunedConflict,
+                Response.LeafIndex,
+                Response.PrunedConflict,
                 NodeStatus {
     int MAX_TEXT_BYTES = 4096;
 
@@ -63,7 +64,7 @@ public sealed interface Response extends Encodable
             .register(11, KeyMatches.class, KeyMatches::readFrom)
             .register(12, TimeBoundary.class, decoder -> new TimeBoundary(CertifiedRange.readFrom(decoder)))
             .register(13, LeafIndex.class, decoder -> new LeafIndex(decoder.readU64()))
-.register(14, PrunedConflict.class, decoder -> new PrunedConflict(decoder.readU64()));
+            .register(14, PrunedConflict.class, decoder -> new PrunedConflict(decoder.readU64()));
 
     /** Reads a node's free text, and replaces the control characters with which it could forge terminal or log output. */
     static String readText(Decoder decoder) {
@@ -174,11 +175,14 @@ public sealed interface Response extends Encodable
     }
 
     /** The log holds another leaf at the session's {@code sequence}, but the node lacks the block with which to prove it. */
-record PrunedConflict(long sequence) implements Response {
-@Override public void writeTo(Encoder encoder) { encoder.writeI64(sequence); }
-}
+    record PrunedConflict(long sequence) implements Response {
+        @Override
+        public void writeTo(Encoder encoder) {
+            encoder.writeI64(sequence);
+        }
+    }
 
-/** An index's unproved answer: the time range starts at {@code startIndex}, and the search continues at {@code nextIndex}. */
+    /** An index's unproved answer: the time range starts at {@code startIndex}, and the search continues at {@code nextIndex}. */
     record KeyMatches(long startIndex, List<Long> indexes, long nextIndex) implements Response {
         public static final int MAX_INDEX_COUNT = 128;
 
