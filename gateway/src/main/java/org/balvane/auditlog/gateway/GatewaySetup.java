@@ -3,8 +3,10 @@ package org.balvane.auditlog.gateway;
 import java.io.IOException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.balvane.auditlog.format.Bytes;
@@ -25,29 +27,34 @@ public final class GatewaySetup {
     private GatewaySetup() {}
 
     /**
-     * Fills {@code directory}. For a loopback {@code host}, HTTP is plain; any other host gets HTTPS on all interfaces.
+     * Fills {@code directory}, or writes nothing if one of the files exists. For a loopback {@code host}, HTTP is plain; any other host gets HTTPS on all interfaces.
      *
      * @param host the name or address under which callers reach the gateway
      */
     public static void create(Path directory, Path clientFile, String host, int httpPort, int syslogPort)
             throws IOException {
-        Path settingsFile = Files.createDirectories(directory).resolve(SETTINGS_FILE_NAME);
-        if (Files.exists(settingsFile)) {
-            throw new FileAlreadyExistsException(settingsFile.toString());
+        Path settingsFile = resolveNewFile(directory, SETTINGS_FILE_NAME);
+        Path serverFile = resolveNewFile(directory, "gateway.pem");
+        Path senderFile = resolveNewFile(directory, "sender.pem");
+        Path authorityKeyFile = resolveNewFile(directory, "authority.pem");
+        Path authorityCertificateFile = resolveNewFile(directory, "authority.crt");
+        List<Path> tokenFiles = new ArrayList<>();
+        for (String caller : List.of("shipper", "reader", "monitor")) {
+            tokenFiles.add(resolveNewFile(directory, caller + ".token"));
         }
         FormatException.checkRange("HTTP port", httpPort, 1, 65535);
         FormatException.checkRange("syslog port", syslogPort, 0, 65535);
         boolean isLoopback = Member.isLoopbackHost(host);
+        AtomicFiles.createDirectories(directory);
         CertificateAuthority authority = CertificateAuthority.create("gateway");
-        authority.issueServer(List.of(host, "localhost")).write(directory.resolve("gateway.pem"));
-        authority.issueClient(0).write(directory.resolve("sender.pem"));
-        authority.write(directory.resolve("authority.pem"));
-        AtomicFiles.write(directory.resolve("authority.crt"), authority.formatCertificate());
-        for (String caller : List.of("shipper", "reader", "monitor")) {
+        authority.issueServer(List.of(host, "localhost")).write(serverFile);
+        authority.issueClient(0).write(senderFile);
+        authority.write(authorityKeyFile);
+        AtomicFiles.write(authorityCertificateFile, authority.formatCertificate());
+        for (Path tokenFile : tokenFiles) {
             byte[] token = new byte[TOKEN_BYTES];
             RANDOM.nextBytes(token);
-            AtomicFiles.writePrivate(
-                    directory.resolve(caller + ".token"), Bytes.wrap(token).toHex() + "\n");
+            AtomicFiles.writePrivate(tokenFile, Bytes.wrap(token).toHex() + "\n");
         }
         String clientPath = directory
                 .toAbsolutePath()
@@ -93,5 +100,13 @@ public final class GatewaySetup {
                         httpPort,
                         !isLoopback,
                         syslogPort));
+    }
+
+    private static Path resolveNewFile(Path directory, String name) throws FileAlreadyExistsException {
+        Path file = directory.resolve(name);
+        if (Files.exists(file, LinkOption.NOFOLLOW_LINKS)) {
+            throw new FileAlreadyExistsException(file.toString());
+        }
+        return file;
     }
 }

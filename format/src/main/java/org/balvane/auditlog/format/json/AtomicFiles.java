@@ -26,6 +26,16 @@ public final class AtomicFiles {
         replace(file, text, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
     }
 
+    /** Like {@link Files#createDirectories}, but the new directories survive a power loss. */
+    public static void createDirectories(Path directory, FileAttribute<?>... attributes) throws IOException {
+        Path parent = directory.toAbsolutePath().getParent();
+        if (parent != null && !Files.isDirectory(directory)) {
+            createDirectories(parent, attributes);
+            Files.createDirectories(directory, attributes);
+            syncDirectory(parent);
+        }
+    }
+
     /** Makes the creation, renaming or deletion of the files in {@code directory} durable. */
     public static void syncDirectory(Path directory) throws IOException {
         try (FileChannel channel = FileChannel.open(directory)) {
