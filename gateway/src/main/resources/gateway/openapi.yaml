@@ -251,7 +251,7 @@ paths:
   /ready:
     get:
       operationId: showReadiness
-      summary: Fails while the gateway stops, or spooled entries have had no receipt for 10 s.
+      summary: Fails while the gateway stops, or its disk or spooled entries have made no progress for 10 s.
       security: []
       responses:
         "200":

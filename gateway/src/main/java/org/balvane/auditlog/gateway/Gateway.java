@@ -1,19 +1,23 @@
 package org.balvane.auditlog.gateway;
 
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
+import java.util.Set;
 import java.util.concurrent.ExecutionException;
 import org.balvane.auditlog.client.AuditLogClient;
 import org.balvane.auditlog.client.ClientOptions;
 import org.balvane.auditlog.client.ClientRuntime;
+import org.balvane.auditlog.client.ProducerStream;
 import org.balvane.auditlog.format.Bytes;
+import org.balvane.auditlog.format.ConfigurationChain;
 import org.balvane.auditlog.format.Entry;
+import org.balvane.auditlog.format.json.AtomicFiles;
 import org.balvane.auditlog.gateway.http.AppendEndpoints;
 import org.balvane.auditlog.gateway.http.Appender;
 import org.balvane.auditlog.gateway.http.HttpListener;
@@ -25,6 +29,7 @@ import org.balvane.auditlog.gateway.http.StatusPage;
 import org.balvane.auditlog.gateway.source.Sources;
 import org.balvane.auditlog.gateway.store.Database;
 import org.balvane.auditlog.gateway.store.EarlierProducers;
+import org.balvane.auditlog.gateway.store.ForeignEntrySearch;
 import org.balvane.auditlog.gateway.store.ReceiptStore;
 import org.balvane.auditlog.gateway.store.Spool;
 import org.slf4j.Logger;
@@ -48,7 +53,7 @@ public final class Gateway {
 
     private Gateway(GatewayFiles files) throws IOException, InterruptedException {
         GatewaySettings settings = files.settings();
-        Files.createDirectories(
+        AtomicFiles.createDirectories(
                 files.getDataDirectory(),
                 PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
         database = new Database(
@@ -63,19 +68,25 @@ public final class Gateway {
                 runtime);
         AuditLogClient statusClient =
                 AuditLogClient.open(files.client(), ClientOptions.DEFAULT.withTimeout(STATUS_TIMEOUT), runtime);
+        // The spools outlast a request, and need the time to replace a silent node however short the HTTP timeout is.
+        AuditLogClient spoolClient = AuditLogClient.open(files.client(), ClientOptions.DEFAULT, runtime);
         var _ = client.prepareAppends();
         // Loads the native compressor, for which the first requests would otherwise wait.
         var _ = files.sealing().apply(new Entry(Bytes.EMPTY, Bytes.fromUtf8("preload")));
         ReceiptStore receipts = new ReceiptStore(database, supervisor);
         int shardCount = client.getShardCount();
-        EarlierProducers earlierProducers =
-                new EarlierProducers(files.getDataDirectory().resolve("credentials"), client);
+        ProducerStream requestStream = spoolClient.lockStream(settings.stream() + REQUEST_SPOOL);
+        ProducerStream sourceStream = spoolClient.lockStream(settings.stream() + SOURCE_SPOOL);
+        EarlierProducers earlierProducers = new EarlierProducers(
+                files.getDataDirectory().resolve("credentials"),
+                spoolClient,
+                Set.of(requestStream.getId(), sourceStream.getId()));
         Spool requestSpool = new Spool(
                 database,
                 receipts,
                 REQUEST_SPOOL,
-                client,
-                client.lockStream(settings.stream() + REQUEST_SPOOL),
+                spoolClient,
+                requestStream,
                 earlierProducers,
                 shardCount,
                 Math.min(REQUEST_SPOOL_BYTES, settings.spoolBytes()),
@@ -84,8 +95,8 @@ public final class Gateway {
                 database,
                 receipts,
                 SOURCE_SPOOL,
-                client,
-                client.lockStream(settings.stream() + SOURCE_SPOOL),
+                spoolClient,
+                sourceStream,
                 earlierProducers,
                 shardCount,
                 settings.spoolBytes(),
@@ -93,15 +104,24 @@ public final class Gateway {
         earlierProducers.deleteUnusedCredentials();
         GatewayMetrics metrics =
                 new GatewayMetrics(files, receipts, Map.of("http", requestSpool, "sources", sourceSpool));
-        metrics.addCounter("hedges", "Times that late bundles were sent to a second node", client::getHedgeCount);
-        sources = new Sources(files, sourceSpool, metrics, supervisor);
+        metrics.addCounter(
+                "hedges",
+                "Times that late bundles were sent to a second node",
+                () -> client.getHedgeCount() + spoolClient.getHedgeCount());
+        sources = new Sources(
+                files,
+                sourceSpool,
+                new ForeignEntrySearch(spoolClient, receipts, earlierProducers),
+                metrics,
+                supervisor);
         supervisor.start("discontinuity", () -> {
-            CompletableFuture.anyOf(requestSpool.awaitDiscontinuity(), sourceSpool.awaitDiscontinuity())
-                    .join();
+            database.waitForDiscontinuity();
             sources.reportLostStore();
         });
 
-        ReceiptWriter receiptWriter = new ReceiptWriter(client::getConfigurations);
+        ReceiptWriter receiptWriter = new ReceiptWriter(() -> Collections.max(
+                List.of(client.getConfigurations(), spoolClient.getConfigurations()),
+                Comparator.comparingLong(ConfigurationChain::getEpoch)));
         Router router = new Router(
                 files.callers(),
                 new AppendEndpoints(new Appender(files, client, requestSpool, receipts), receiptWriter),
@@ -113,7 +133,8 @@ public final class Gateway {
                         new StatusPage(statusClient)));
         httpListener = new HttpListener(settings.http(), files.httpTls(), router, metrics);
         supervisor.start(
-                "certificates", new CertificateReloader(files, List.of(client, statusClient), metrics)::reloadForever);
+                "certificates",
+                new CertificateReloader(files, List.of(client, spoolClient, statusClient), metrics)::reloadForever);
         LOG.info(
                 "Serving {}://{}:{} for {} shards; {} bytes are spooled",
                 settings.http().useTls() ? "https" : "http",

@@ -2,6 +2,7 @@ package org.balvane.auditlog.gateway.http;
 
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Iterator;
@@ -11,6 +12,8 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.balvane.auditlog.client.AppendException;
 import org.balvane.auditlog.client.AuditLogClient;
@@ -33,6 +36,8 @@ public final class Appender {
     static final String IDEMPOTENCY_KEY = "Idempotency-Key";
 
     private static final int MAX_IDEMPOTENCY_KEY_LENGTH = 256;
+    private static final String UNSAFE_RETRY_ADVICE =
+            "A retry appends them again, because the request has no " + IDEMPOTENCY_KEY;
 
     /** Bounds the work of sealing one request, whose records are copied for each routing key. */
     private static final long MAX_COPIED_BYTES = 256 << 20;
@@ -56,14 +61,9 @@ public final class Appender {
     CompletableFuture<List<Receipt>> appendRecord(Call call, KeyedRecord record) {
         Idempotency idempotency = computeIdempotency(call, List.of(record));
         // Nothing about a single entry without a key has to survive a restart, so it skips the spool's disk sync.
-        return convertFailure(
-                idempotency == null && record.entries().size() == 1
-                        ? appendDirectly(files.sealing().apply(record.entries().getFirst()))
-                                .thenCompose(receipts::store)
-                                .thenApply(List::of)
-                        : spoolRecords(call, List.of(record), idempotency)
-                                .thenCompose(positions -> limitWait(awaitReceipts(positions))),
-                idempotency);
+        return idempotency == null && record.entries().size() == 1
+                ? appendUnspooled(record.entries().getFirst()).thenApply(List::of)
+                : appendSpooled(call, List.of(record), idempotency, this::awaitReceipts);
     }
 
     /**
@@ -71,14 +71,63 @@ public final class Appender {
      * disk as they are iterated.
      */
     CompletableFuture<Iterator<Receipt>> appendBatch(Call call, List<KeyedRecord> records) {
-        Idempotency idempotency = computeIdempotency(call, records);
+        return appendSpooled(
+                        call,
+                        records,
+                        computeIdempotency(call, records),
+                        positions -> spool.awaitSaved(positions).thenApply(_ -> positions))
+                .thenApply(positions -> selectFirstPositions(records, positions).stream()
+                        .map(spool::getReceipt)
+                        .iterator());
+    }
+
+    private CompletableFuture<Receipt> appendUnspooled(Entry entry) {
+        long deadlineNanos = admitRequest();
         return convertFailure(
-                spoolRecords(call, records, idempotency)
-                        .thenCompose(positions -> limitWait(spool.awaitSaved(positions))
-                                .thenApply(_ -> selectFirstPositions(records, positions).stream()
-                                        .map(spool::getReceipt)
-                                        .iterator())),
-                idempotency);
+                appendDirectly(sealEntry(entry))
+                        .thenCompose(saved -> limitWait(
+                                receipts.store(saved),
+                                deadlineNanos,
+                                () -> "the entry is in the log, but the gateway's disk has not stored its receipt")),
+                UNSAFE_RETRY_ADVICE);
+    }
+
+    private <T> CompletableFuture<T> appendSpooled(
+            Call call,
+            List<KeyedRecord> records,
+            @Nullable Idempotency idempotency,
+            Function<List<Position>, CompletableFuture<T>> awaitResult) {
+        long deadlineNanos = admitRequest();
+        return convertFailure(
+                limitWait(
+                                spoolRecords(call, records, idempotency),
+                                deadlineNanos,
+                                () -> "the entries still wait for the gateway's disk")
+                        .thenCompose(positions -> limitWait(
+                                awaitResult.apply(positions),
+                                deadlineNanos,
+                                () -> "the entries stay spooled, and the gateway keeps sending them"
+                                        + spool.describeLastProblem(positions))),
+                describeRetry(records, idempotency));
+    }
+
+    /** Returns the deadline of a new request. Refuses it while the disk is stalled, since its writes would pile up. */
+    private long admitRequest() {
+        spool.findDiskStall().ifPresent(stall -> {
+            throw new HttpError(HttpResponseStatus.SERVICE_UNAVAILABLE, stall + "; nothing was appended");
+        });
+        return System.nanoTime()
+                + TimeUnit.SECONDS.toNanos(files.settings().http().timeoutSeconds());
+    }
+
+    private Entry sealEntry(Entry entry) {
+        try {
+            return files.sealing().apply(entry);
+        } catch (UncheckedIOException e) {
+            throw new HttpError(
+                    HttpResponseStatus.SERVICE_UNAVAILABLE,
+                    "cannot seal the entries: " + e.getMessage() + "; nothing was appended");
+        }
     }
 
     private static List<Position> selectFirstPositions(List<KeyedRecord> records, List<Position> positions) {
@@ -131,7 +180,7 @@ public final class Appender {
     }
 
     private Spool.Group sealGroup(Stream<Entry> entries, @Nullable Idempotency idempotency) {
-        return new Spool.Group(entries.map(files.sealing()).toList(), idempotency);
+        return new Spool.Group(entries.map(this::sealEntry).toList(), idempotency);
     }
 
     private CompletableFuture<SavedEntry> appendDirectly(Entry sealed) {
@@ -143,8 +192,15 @@ public final class Appender {
     }
 
     /** Retries of one request share {@code result}, so the timeout applies to a copy. */
-    private <T> CompletableFuture<T> limitWait(CompletableFuture<T> result) {
-        return result.copy().orTimeout(files.settings().http().timeoutSeconds(), TimeUnit.SECONDS);
+    private <T> CompletableFuture<T> limitWait(
+            CompletableFuture<T> result, long deadlineNanos, Supplier<String> cause) {
+        return result.copy()
+                .orTimeout(deadlineNanos - System.nanoTime(), TimeUnit.NANOSECONDS)
+                .exceptionallyCompose(failure -> CompletableFuture.failedFuture(
+                        failure instanceof TimeoutException
+                                ? new TimeoutException("no receipt within "
+                                        + files.settings().http().timeoutSeconds() + " s; " + cause.get())
+                                : failure));
     }
 
     private static @Nullable Idempotency computeIdempotency(Call call, List<KeyedRecord> records) {
@@ -163,7 +219,7 @@ public final class Appender {
                 routingKeys.toBytes());
     }
 
-    private <T> CompletableFuture<T> convertFailure(CompletableFuture<T> result, @Nullable Idempotency idempotency) {
+    private <T> CompletableFuture<T> convertFailure(CompletableFuture<T> result, String retryAdvice) {
         return result.exceptionally(failure -> {
             throw switch (HttpError.unwrap(failure)) {
                 case SpoolRefusal e ->
@@ -186,21 +242,23 @@ public final class Appender {
                     createSpooledError(
                             e.getMessage()
                                     + "; the entries stay spooled, and cannot be saved until an operator removes the cause",
-                            idempotency);
-                case TimeoutException _ ->
-                    createSpooledError(
-                            "no receipt within " + files.settings().http().timeoutSeconds()
-                                    + " s; the entries stay spooled, and the gateway keeps sending them",
-                            idempotency);
+                            retryAdvice);
+                case TimeoutException e -> createSpooledError(String.valueOf(e.getMessage()), retryAdvice);
                 case Throwable other -> new CompletionException(other);
             };
         });
     }
 
-    private static HttpError createSpooledError(String detail, @Nullable Idempotency idempotency) {
-        String retryAdvice = idempotency == null
-                ? "A retry appends them again, because the request has no " + IDEMPOTENCY_KEY
-                : "Retry with the same " + IDEMPOTENCY_KEY + " to get their receipts";
+    private static String describeRetry(List<KeyedRecord> records, @Nullable Idempotency idempotency) {
+        if (idempotency != null) {
+            return "Retry with the same " + IDEMPOTENCY_KEY + " to get their receipts";
+        }
+        return records.stream().anyMatch(record -> record.identity() != null)
+                ? "Retry with id_pointer to get the receipts of the records that have an id"
+                : UNSAFE_RETRY_ADVICE;
+    }
+
+    private static HttpError createSpooledError(String detail, String retryAdvice) {
         return new HttpError(HttpResponseStatus.SERVICE_UNAVAILABLE, detail + ". " + retryAdvice, true);
     }
 }

@@ -78,10 +78,6 @@ public final class MonitoringEndpoints {
     }
 
     private Optional<String> findStallProblem() {
-        return spools.stream()
-                .map(Spool::getStallTime)
-                .filter(stallTime -> stallTime.compareTo(Spool.STALL_LIMIT) > 0)
-                .map(stallTime -> "spooled entries have had no receipt for " + stallTime.toSeconds() + " s")
-                .findFirst();
+        return spools.stream().flatMap(spool -> spool.findStall().stream()).findFirst();
     }
 }

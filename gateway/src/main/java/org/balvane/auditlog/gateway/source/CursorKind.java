@@ -18,7 +18,9 @@ enum CursorKind {
     WATCH,
     LAST_GAP,
     /** See {@link ExcerptDetector}. */
-    RECORD_HASH;
+    RECORD_HASH,
+    /** See {@link ContinuityCheck}. */
+    CONTINUITY;
 
     /** Starts the name of a row of {@code owner}: a source or a sender. */
     Encoder startName(String owner) {

@@ -212,7 +212,9 @@ final class RecordSpooler {
             file.addGap(batch, Cause.RECORD_TORN, "line " + record.line());
         }
         Bytes key = Bytes.fromUtf8(source.name());
-        parts.forEach(part -> batch.addRecord(key, part));
+        for (Bytes part : parts) {
+            batch.addRecord(key, part);
+        }
         return parts.size();
     }
 

@@ -5,17 +5,19 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.charset.StandardCharsets;
+import java.util.concurrent.CompletableFuture;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.Encoder;
 import org.balvane.auditlog.format.Entry;
 import org.balvane.auditlog.gateway.store.Idempotency;
+import org.balvane.auditlog.gateway.store.Position;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The server side of one RELP session. A frame is {@code NUMBER COMMAND LENGTH[ DATA]} and a newline. A message is acknowledged
- * once it is durable in the spool, and the messages that arrive together share one disk sync.
+ * once it has a receipt.
  *
  * <p>Transaction numbers start again in each session, so they cannot identify a repeated message. A message whose data starts
  * with {@code id=ID} and a space is saved once, without that prefix. See journal/source-losses.md.
@@ -27,13 +29,12 @@ final class RelpReceiver {
     private static final Pattern HEADER = Pattern.compile("(\\d{1,9}) ([a-zA-Z]{1,32}) (\\d{1,9})");
     private static final Pattern SESSION_START = Pattern.compile("\\d{1,9} open \\d");
     private static final Pattern ID_PREFIX = Pattern.compile("id=[!-~]{1,128} ");
-    private static final int MAX_PENDING_RESPONSE_BYTES = 8 * 1024;
+    private static final int MAX_OFFER_BYTES = 8 * 1024;
     private static final String SUCCESS = "200 OK";
 
     private final SyslogConnection connection;
     private final InputStream input;
     private final SourceContext context;
-    private final StringBuilder pendingResponses = new StringBuilder();
     private boolean hasMessageWithoutId;
 
     RelpReceiver(SyslogConnection connection, SourceContext context) {
@@ -49,14 +50,15 @@ final class RelpReceiver {
 
     void receiveMessages() throws InterruptedException {
         String problem = connection.getSubject() + " ended its RELP session without a close command";
-        try {
+        try (RelpResponder responder = new RelpResponder(connection, context.spool())) {
             for (Matcher header = readHeader(); header != null; header = readHeader()) {
-                if (handleFrame(header.group(1), header.group(2), Integer.parseInt(header.group(3)))) {
-                    sendResponses();
-                    return;
-                }
-                if (pendingResponses.length() > MAX_PENDING_RESPONSE_BYTES || !connection.hasInput()) {
-                    sendResponses();
+                if (handleFrame(responder, header.group(1), header.group(2), Integer.parseInt(header.group(3)))) {
+                    waitUntilClosed();
+                    if (responder.hasAcknowledgedAll()) {
+                        return;
+                    }
+                    problem = connection.getSubject() + " closed its RELP session with unacknowledged messages";
+                    break;
                 }
             }
         } catch (IOException e) {
@@ -68,45 +70,44 @@ final class RelpReceiver {
         }
     }
 
-    private void sendResponses() {
-        context.spool().flush();
+    private void waitUntilClosed() {
         try {
-            connection.writeText(pendingResponses.toString());
+            input.transferTo(OutputStream.nullOutputStream());
         } catch (IOException _) {
-            // A stopping gateway has closed its output, and reads on. After any other failure, the next read fails too.
+            // The responder or the sender has closed the connection.
         }
-        pendingResponses.setLength(0);
     }
 
-    private void receiveMessage(InputStream data) throws IOException, InterruptedException {
+    /** Returns the message's position in the spool, or null for an empty message. */
+    private @Nullable CompletableFuture<Position> receiveMessage(InputStream data)
+            throws IOException, InterruptedException {
         Bytes id = Bytes.wrap(data.readNBytes(SyslogFrames.matchPrefix(data, ID_PREFIX)));
         SyslogConnection.Message message = connection.readMessage(data);
         readTrailer();
         if (message.data().length() == 0) {
-            return;
+            return null;
         }
-        if (id.length() == 0) {
-            hasMessageWithoutId = true;
-            connection.submitMessage(message);
-            return;
-        }
+        hasMessageWithoutId |= id.length() == 0;
         Bytes identity = new Encoder().write(id).write(message.hash()).toBytes();
-        context.spool()
+        CompletableFuture<Position> position = context.spool()
                 .putOnce(
-                        context.sealing().apply(new Entry(connection.getKey(), message.data())),
-                        Idempotency.computeForRecord(connection.getSubject(), identity));
+                        context.sealEntry(SyslogListener.SOURCE, new Entry(connection.getKey(), message.data())),
+                        id.length() == 0 ? null : Idempotency.computeForRecord(connection.getSubject(), identity));
         context.metrics().recordSourceRecords(SyslogListener.SOURCE, 1);
+        return position;
     }
 
     /** Returns whether the frame closes the session. */
-    private boolean handleFrame(String number, String command, int length) throws IOException, InterruptedException {
+    private boolean handleFrame(RelpResponder responder, String number, String command, int length)
+            throws IOException, InterruptedException {
         InputStream data = new BoundedStream(input, length);
+        CompletableFuture<Position> message = null;
         String response;
         if (command.equals("syslog")) {
-            receiveMessage(new BufferedInputStream(data, SyslogFrames.MAX_PREFIX_LENGTH));
+            message = receiveMessage(new BufferedInputStream(data, SyslogFrames.MAX_PREFIX_LENGTH));
             response = SUCCESS;
         } else {
-            String offers = new String(data.readNBytes(MAX_PENDING_RESPONSE_BYTES), StandardCharsets.ISO_8859_1);
+            String offers = new String(data.readNBytes(MAX_OFFER_BYTES), StandardCharsets.ISO_8859_1);
             data.transferTo(OutputStream.nullOutputStream());
             readTrailer();
             response = switch (command) {
@@ -118,7 +119,8 @@ final class RelpReceiver {
                 default -> "500 unknown command";
             };
         }
-        pendingResponses.append(number + " rsp " + response.length() + " " + response + "\n");
+        responder.addResponse(
+                number + " rsp " + response.length() + " " + response + "\n", message, command.equals("close"));
         return command.equals("close");
     }
 

@@ -28,8 +28,8 @@ final class SourceBatch {
         this.source = source;
     }
 
-    SourceBatch addRecord(Bytes key, Bytes data) {
-        entries.add(context.sealing().apply(new Entry(key, data)));
+    SourceBatch addRecord(Bytes key, Bytes data) throws InterruptedException {
+        entries.add(context.sealEntry(source, new Entry(key, data)));
         return this;
     }
 

@@ -2,7 +2,9 @@ package org.balvane.auditlog.gateway.source;
 
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.util.Set;
 import java.util.function.UnaryOperator;
 import org.balvane.auditlog.client.input.RecordReader;
 import org.balvane.auditlog.format.Bytes;
@@ -24,11 +26,28 @@ record SourceContext(
         InodeWatcher inodeWatcher,
         Duration newlineTimeout) {
     private static final Logger LOG = LoggerFactory.getLogger(SourceContext.class);
+    private static final Duration SEALING_RETRY_DELAY = Duration.ofSeconds(1);
 
     /** Logs and counts {@code problem}, which must not quote the input. */
     void reportProblem(String source, String problem) {
         metrics.recordSourceProblem(source);
         LOG.error("{}: {}", source, problem);
+    }
+
+    /** Seals {@code entry}. While the sealing directory has no usable recipient, it waits, as a lasting problem of {@code source}. */
+    Entry sealEntry(String source, Entry entry) throws InterruptedException {
+        for (boolean hasFailed = false; ; hasFailed = true) {
+            try {
+                Entry sealed = sealing.apply(entry);
+                if (hasFailed) {
+                    problems.setProblems(source, "sealing", Set.of());
+                }
+                return sealed;
+            } catch (UncheckedIOException e) {
+                problems.setProblems(source, "sealing", Set.of("cannot seal records: " + e.getMessage()));
+                Thread.sleep(SEALING_RETRY_DELAY);
+            }
+        }
     }
 
     /** Quarantines a record that is over the entry limit, and returns the notice to append in its place. */

@@ -2,6 +2,7 @@ package org.balvane.auditlog.gateway.source;
 
 import java.io.IOException;
 import java.time.Duration;
+import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.json.GapNotice;
 import org.balvane.auditlog.format.json.GapNotice.Cause;
 import org.balvane.auditlog.format.json.Json;
@@ -10,6 +11,8 @@ import org.balvane.auditlog.gateway.GatewayMetrics;
 import org.balvane.auditlog.gateway.GatewaySettings;
 import org.balvane.auditlog.gateway.GatewaySettings.FileSource;
 import org.balvane.auditlog.gateway.Supervisor;
+import org.balvane.auditlog.gateway.store.Database;
+import org.balvane.auditlog.gateway.store.ForeignEntrySearch;
 import org.balvane.auditlog.gateway.store.Spool;
 import org.jspecify.annotations.Nullable;
 
@@ -19,7 +22,12 @@ public final class Sources {
     private final SourceContext context;
     private final @Nullable SyslogListener syslogListener;
 
-    public Sources(GatewayFiles files, Spool spool, GatewayMetrics metrics, Supervisor supervisor)
+    public Sources(
+            GatewayFiles files,
+            Spool spool,
+            ForeignEntrySearch foreignEntries,
+            GatewayMetrics metrics,
+            Supervisor supervisor)
             throws IOException, InterruptedException {
         GatewaySettings settings = files.settings();
         context = new SourceContext(
@@ -36,10 +44,13 @@ public final class Sources {
                 spool,
                 (_, value) ->
                         metrics.setLastGap(Json.parse(value.readRaw(value.getRemainingLength()), GapNotice.class)));
+        ContinuityCheck continuity = new ContinuityCheck(context, foreignEntries);
+        supervisor.start("continuity", continuity::checkForever);
         syslogListener = files.syslogTls() == null
                 ? null
-                : new SyslogListener(settings.syslog(), files.syslogTls(), context, supervisor);
+                : new SyslogListener(settings.syslog(), files.syslogTls(), context, continuity, supervisor);
         for (FileSource source : settings.files()) {
+            continuity.addKey(source.name(), Bytes.fromUtf8(source.name()));
             supervisor.start(
                     "files-" + source.name(),
                     new FileFollower(files.file(), source, context, directoryWatcher)::followForever);
@@ -57,6 +68,7 @@ public final class Sources {
     public void reportLostStore() throws InterruptedException {
         new SourceBatch(context, "gateway")
                 .addGap(Cause.STORE_LOST, 0, "spooled entries may be lost, and saved records may be saved again")
+                .deleteCursor(Database.DISCONTINUITY_CURSOR)
                 .submit();
     }
 

@@ -55,9 +55,11 @@ final class SyslogConnection {
         return messageNumber > 1;
     }
 
-    /** Returns whether unread bytes have arrived, decrypted or not. */
-    boolean hasInput() throws IOException {
-        return input.available() > 0 || transport.getInputStream().available() > 0;
+    /** Sends close_notify, and ends a read that another thread has in progress. */
+    void close() throws IOException {
+        try (transport) {
+            socket.shutdownOutput();
+        }
     }
 
     void writeText(String text) throws IOException {

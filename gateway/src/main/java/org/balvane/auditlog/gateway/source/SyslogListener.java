@@ -42,12 +42,19 @@ final class SyslogListener {
     private final Set<SSLSocket> senders = ConcurrentHashMap.newKeySet();
     private final Map<String, Long> expirySecondsBySubject = new ConcurrentHashMap<>();
     private final SourceWatch watch;
+    private final ContinuityCheck continuity;
     private final RefusedSenders refusedSenders;
 
-    SyslogListener(GatewaySettings.Syslog settings, ServerTls tls, SourceContext context, Supervisor supervisor)
+    SyslogListener(
+            GatewaySettings.Syslog settings,
+            ServerTls tls,
+            SourceContext context,
+            ContinuityCheck continuity,
+            Supervisor supervisor)
             throws IOException {
         this.tls = tls;
         this.context = context;
+        this.continuity = continuity;
         watch = new SourceWatch(context, SOURCE, SOURCE);
         refusedSenders = new RefusedSenders(tls, context);
         try {
@@ -159,6 +166,7 @@ final class SyslogListener {
                 connection.getSubject(), certificate.getNotAfter().toInstant().getEpochSecond(), Math::max);
         refusedSenders.recordSuccess(socket.getInetAddress(), connection.getSubject());
         watch.recordWatching();
+        continuity.addKey(SOURCE, connection.getKey());
         try {
             if (RelpReceiver.isSessionStart(connection.getInput())) {
                 new RelpReceiver(connection, context).receiveMessages();

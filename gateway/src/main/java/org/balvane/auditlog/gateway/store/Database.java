@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.EnumMap;
@@ -12,14 +13,20 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Properties;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.balvane.auditlog.format.Bytes;
+import org.balvane.auditlog.format.Decoder;
 import org.balvane.auditlog.format.Domain;
 import org.balvane.auditlog.format.Encodable;
 import org.balvane.auditlog.format.Encoder;
 import org.balvane.auditlog.format.FormatException;
 import org.balvane.auditlog.format.Hash;
+import org.balvane.auditlog.format.json.AtomicFiles;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
@@ -31,17 +38,25 @@ import org.rocksdb.DBOptions;
 import org.rocksdb.InfoLogLevel;
 import org.rocksdb.LRUCache;
 import org.rocksdb.NativeLibraryLoader;
+import org.rocksdb.Options;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
+import org.rocksdb.WALRecoveryMode;
 import org.rocksdb.WriteBatch;
 import org.rocksdb.WriteOptions;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The gateway's RocksDB database. A batch is atomic across tables, and batches survive a crash in the order in which
- * they were written. It is never closed, because recovery is the only start-up path. Thread-safe.
+ * they were written. The gateway never closes it, because recovery is the only start-up path. Thread-safe.
  */
-public final class Database {
+public final class Database implements AutoCloseable {
+    /** The cursor that exists from {@link #recordDiscontinuity} until the gap entry is spooled. */
+    public static final Bytes DISCONTINUITY_CURSOR = Bytes.fromUtf8("discontinuity");
+
+    private static final Logger LOG = LoggerFactory.getLogger(Database.class);
     private static final long WRITE_BUFFER_BYTES = 32 << 20;
     private static final long MAX_LOG_BYTES = 256 << 20;
     private static final long BLOCK_CACHE_BYTES = 64 << 20;
@@ -49,10 +64,11 @@ public final class Database {
     private static final int MAX_OPEN_FILE_COUNT = 512;
     private static final int BLOOM_BITS_PER_KEY = 10;
     private static final Bytes IDENTITY_KEY = Bytes.fromUtf8("identity");
+    private static final Bytes SYNC_COUNT_KEY = Bytes.fromUtf8("sync-count");
 
     /** A position is a spool, a shard and a number; see {@link Position}. */
     enum Table {
-        /** The format version, the cluster, and the progress of each {@link ShardQueue}. */
+        /** The format version, the cluster, the sync count, and the progress of each {@link ShardQueue}. */
         DEFAULT,
         /** By position: sealed entries without a receipt. */
         SPOOL,
@@ -92,22 +108,46 @@ public final class Database {
     }
 
     private interface Operation {
-        void run() throws RocksDBException;
+        void run() throws RocksDBException, IOException;
     }
 
     private final Path directory;
     private final RocksDB rocks;
     private final Map<Table, ColumnFamilyHandle> handles = new EnumMap<>(Table.class);
     private final WriteOptions writeOptions;
+    private final SyncCountFile syncCountFile;
+    private final CompletableFuture<Void> discontinuity = new CompletableFuture<>();
+    private final Map<Thread, Long> startNanosByThread = new ConcurrentHashMap<>();
+    private long syncCount;
 
-    /** Opens or creates the database, which belongs to the cluster of {@code genesisHash} from then on. */
+    /**
+     * Opens or creates the database, which belongs to the cluster of {@code genesisHash} from then on.
+     *
+     * @throws IOException if it has lost a write that {@link #sync} confirmed; its files are then unchanged
+     */
     public Database(Path directory, Hash genesisHash) throws IOException {
-        this.directory = Files.createDirectories(directory);
+        this.directory = directory;
+        AtomicFiles.createDirectories(directory);
         // The default is a new temporary file for each start, which a killed process leaves behind.
         NativeLibraryLoader.getInstance().loadLibrary(directory.toAbsolutePath().toString());
         RocksDB.loadLibrary();
         writeOptions = new WriteOptions();
-        rocks = openTables();
+        Path countFile = directory.resolve(SyncCountFile.FILE_NAME);
+        // A crash during the first start can leave a manifest alone.
+        boolean isNew = Files.notExists(countFile)
+                && listDataFiles().stream()
+                        .allMatch(file -> String.valueOf(file.getFileName()).startsWith("MANIFEST-"));
+        boolean isIntact = isNew || checkIntegrity(countFile);
+        if (!isIntact) {
+            retainDataFiles();
+        }
+        rocks = openTables(isNew);
+        if (!isIntact || find(Table.CURSORS, DISCONTINUITY_CURSOR) != null) {
+            recordDiscontinuity();
+        }
+        // The recovery has flushed what it replayed, so this count is durable.
+        run(() -> syncCount = readSyncCount(rocks));
+        syncCountFile = new SyncCountFile(countFile, syncCount);
         Bytes identity =
                 new Encoder().writeU8(Domain.FORMAT_VERSION).write(genesisHash).toBytes();
         Bytes stored = find(Table.DEFAULT, IDENTITY_KEY);
@@ -160,16 +200,155 @@ public final class Database {
             Batch batch = new Batch(changes);
             builder.accept(batch);
             batch.lastValues.forEach((key, value) -> batch.put(Table.DEFAULT, key, value.encode()));
-            run(() -> rocks.write(writeOptions, changes));
+            runTimed(() -> rocks.write(writeOptions, changes));
         }
     }
 
     /** Makes all earlier writes durable, without blocking other writers. */
     void sync() {
-        run(rocks::syncWal);
+        runTimed(() -> {
+            long count = incrementSyncCount();
+            rocks.syncWal();
+            syncCountFile.advanceTo(count);
+        });
     }
 
-    private RocksDB openTables() throws IOException {
+    /** Returns how long the oldest write or sync in progress has waited for the disk. */
+    Duration getStallTime() {
+        return Duration.ofNanos(startNanosByThread.values().stream()
+                .mapToLong(startNanos -> System.nanoTime() - startNanos)
+                .max()
+                .orElse(0));
+    }
+
+    /** Durably notes that the log holds, or may yet commit, entries that this database does not know. One per process suffices. */
+    void recordDiscontinuity() {
+        synchronized (discontinuity) {
+            if (!discontinuity.isDone()) {
+                write(batch -> batch.put(Table.CURSORS, DISCONTINUITY_CURSOR, Bytes.EMPTY));
+                run(rocks::syncWal);
+                discontinuity.complete(null);
+            }
+        }
+    }
+
+    /** Blocks until a discontinuity needs its gap entry, with which the caller deletes {@link #DISCONTINUITY_CURSOR}. */
+    public void waitForDiscontinuity() {
+        discontinuity.join();
+    }
+
+    @Override
+    public void close() throws IOException {
+        handles.values().forEach(ColumnFamilyHandle::close);
+        rocks.close();
+        syncCountFile.close();
+    }
+
+    private synchronized long incrementSyncCount() throws RocksDBException {
+        rocks.put(
+                writeOptions,
+                SYNC_COUNT_KEY.toByteArray(),
+                new Encoder(Long.BYTES).writeI64(++syncCount).toBytes().toByteArray());
+        return syncCount;
+    }
+
+    private static long readSyncCount(RocksDB database) throws RocksDBException {
+        byte[] value = database.get(SYNC_COUNT_KEY.toByteArray());
+        return value == null ? 0 : Decoder.decode(Bytes.wrap(value), Decoder::readU64);
+    }
+
+    /**
+     * Checks the existing files without changing them, and throws if they lack a confirmed write. Returns false if they may lack one,
+     * but there is no {@code countFile}: an operator has deleted it to accept the loss, or an earlier release wrote the files.
+     */
+    private boolean checkIntegrity(Path countFile) throws IOException {
+        try {
+            if (Files.notExists(countFile)) {
+                return replayReadOnly(WALRecoveryMode.PointInTimeRecovery) == 0 && !hasDamagedLogRecord();
+            }
+            long expectedCount = SyncCountFile.readCount(countFile);
+            long count = replayReadOnly(WALRecoveryMode.PointInTimeRecovery);
+            if (count < expectedCount) {
+                throw new IOException(directory + " is damaged: its write-ahead log ends at sync " + count + " of "
+                        + expectedCount + ". Nothing was changed. Restore its files, or delete " + countFile
+                        + " to continue without the later writes and with a store_lost gap entry");
+            }
+            return true;
+        } catch (RocksDBException e) {
+            throw new IOException(
+                    directory + " is damaged or unreadable, and nothing was changed: " + e.getMessage(), e);
+        }
+    }
+
+    private boolean hasDamagedLogRecord() {
+        try {
+            var _ = replayReadOnly(WALRecoveryMode.TolerateCorruptedTailRecords);
+            return false;
+        } catch (RocksDBException _) {
+            return true;
+        }
+    }
+
+    /** Returns the sync count that a recovery in {@code mode} reaches. */
+    private long replayReadOnly(WALRecoveryMode mode) throws RocksDBException {
+        try (Options listingOptions = new Options();
+                ColumnFamilyOptions tableOptions = new ColumnFamilyOptions();
+                DBOptions options = createOptions().setWalRecoveryMode(mode)) {
+            List<ColumnFamilyDescriptor> descriptors =
+                    RocksDB.listColumnFamilies(listingOptions, directory.toString()).stream()
+                            .map(name -> new ColumnFamilyDescriptor(name, tableOptions))
+                            .toList();
+            if (descriptors.isEmpty()) {
+                throw new RocksDBException("cannot read the file CURRENT or the manifest that it names");
+            }
+            try (RocksDB database =
+                    RocksDB.openReadOnly(options, directory.toString(), descriptors, new ArrayList<>())) {
+                // A crash during the first start can leave fewer tables, but then there is no identity.
+                if (descriptors.size() < Table.values().length && database.get(IDENTITY_KEY.toByteArray()) != null) {
+                    throw new RocksDBException(
+                            "the manifest has " + descriptors.size() + " tables; expected " + Table.values().length);
+                }
+                return readSyncCount(database);
+            }
+        }
+    }
+
+    /** Returns the write-ahead logs, table files and manifests. */
+    private List<Path> listDataFiles() throws IOException {
+        try (Stream<Path> files = Files.list(directory)) {
+            return files.filter(file -> String.valueOf(file.getFileName()).matches("\\d+\\.(log|sst)|MANIFEST-\\d+"))
+                    .toList();
+        }
+    }
+
+    /** Keeps the data files under a second name, because a recovery deletes those that it cannot use. */
+    private void retainDataFiles() throws IOException {
+        Path target = directory.resolveSibling("damaged-" + System.currentTimeMillis());
+        AtomicFiles.createDirectories(target);
+        for (Path file : listDataFiles()) {
+            Files.createLink(target.resolve(file.getFileName()), file);
+        }
+        AtomicFiles.syncDirectory(target);
+        LOG.error("{} may lack confirmed writes; its present files are kept in {}", directory, target);
+    }
+
+    private static DBOptions createOptions() {
+        Properties properties = new Properties();
+        // The sync count covers the end of the newest write-ahead log, and this option the earlier ones.
+        properties.setProperty("track_and_verify_wals_in_manifest", "true");
+        return DBOptions.getDBOptionsFromProps(properties)
+                // Otherwise the sync count could reach a table file before the writes that it covers.
+                .setAtomicFlush(true)
+                .setMaxOpenFiles(MAX_OPEN_FILE_COUNT)
+                .setMaxTotalWalSize(MAX_LOG_BYTES)
+                // Otherwise a flush syncs tens of megabytes at once, and every other sync on the disk waits for it.
+                .setBytesPerSync(WRITE_BACK_BYTES)
+                .setWalBytesPerSync(WRITE_BACK_BYTES)
+                .setKeepLogFileNum(3)
+                .setInfoLogLevel(InfoLogLevel.WARN_LEVEL);
+    }
+
+    private RocksDB openTables(boolean isNew) throws IOException {
         ColumnFamilyOptions tableOptions = new ColumnFamilyOptions()
                 .setWriteBufferSize(WRITE_BUFFER_BYTES)
                 .setMaxWriteBufferNumber(4)
@@ -181,16 +360,7 @@ public final class Database {
                         .setBlockSize(32 * 1024)
                         .setBlockCache(new LRUCache(BLOCK_CACHE_BYTES))
                         .setFilterPolicy(new BloomFilter(BLOOM_BITS_PER_KEY)));
-        DBOptions options = new DBOptions()
-                .setCreateIfMissing(true)
-                .setCreateMissingColumnFamilies(true)
-                .setMaxOpenFiles(MAX_OPEN_FILE_COUNT)
-                .setMaxTotalWalSize(MAX_LOG_BYTES)
-                // Otherwise a flush syncs tens of megabytes at once, and every other sync on the disk waits for it.
-                .setBytesPerSync(WRITE_BACK_BYTES)
-                .setWalBytesPerSync(WRITE_BACK_BYTES)
-                .setKeepLogFileNum(3)
-                .setInfoLogLevel(InfoLogLevel.WARN_LEVEL);
+        DBOptions options = createOptions().setCreateIfMissing(isNew).setCreateMissingColumnFamilies(true);
         List<ColumnFamilyDescriptor> descriptors = Arrays.stream(Table.values())
                 .map(table -> new ColumnFamilyDescriptor(
                         Bytes.fromUtf8(table.name().toLowerCase(Locale.ROOT)).toByteArray(), tableOptions))
@@ -215,12 +385,21 @@ public final class Database {
     private void run(Operation operation) {
         try {
             operation.run();
-        } catch (RocksDBException e) {
+        } catch (RocksDBException | IOException e) {
             throw convert(e);
         }
     }
 
-    private UncheckedIOException convert(RocksDBException error) {
+    private void runTimed(Operation operation) {
+        startNanosByThread.put(Thread.currentThread(), System.nanoTime());
+        try {
+            run(operation);
+        } finally {
+            startNanosByThread.remove(Thread.currentThread());
+        }
+    }
+
+    private UncheckedIOException convert(Exception error) {
         return new UncheckedIOException(new IOException(directory + ": " + error.getMessage(), error));
     }
 }

@@ -4,11 +4,17 @@ import java.io.IOException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.apache.commons.io.file.PathUtils;
 import org.balvane.auditlog.client.AuditLogClient;
+import org.balvane.auditlog.client.ClientConfig;
+import org.balvane.auditlog.client.ClientOptions;
+import org.balvane.auditlog.client.ProducerStream;
 import org.balvane.auditlog.format.ClientId;
+import org.balvane.auditlog.format.ProducerId;
 import org.balvane.auditlog.format.json.AtomicFiles;
 import org.balvane.auditlog.format.json.GenesisFile;
 
@@ -22,14 +28,18 @@ public final class EarlierProducers {
     private final Path directory;
     private final AuditLogClient client;
     private final Set<Path> retainedDirectories = ConcurrentHashMap.newKeySet();
+    private final Set<ProducerId> currentProducers;
+    private final Map<ProducerId, ProducerStream> openStreams = new HashMap<>();
 
     /** Copies the credential of {@code client} into {@code directory}. */
-    public EarlierProducers(Path directory, AuditLogClient client) throws IOException {
+    public EarlierProducers(Path directory, AuditLogClient client, Set<ProducerId> currentProducers)
+            throws IOException {
+        this.currentProducers = currentProducers;
         this.directory = directory;
         this.client = client;
-        Path copy = Files.createDirectories(getDirectory(client.getClientId()));
+        Path copy = getDirectory(client.getClientId());
+        AtomicFiles.createDirectories(copy);
         client.getConfig().copyCredential(copy.resolve(CLIENT_FILE_NAME), client.getConfigurations());
-        AtomicFiles.syncDirectory(directory);
         retainedDirectories.add(copy);
     }
 
@@ -48,11 +58,25 @@ public final class EarlierProducers {
         }
     }
 
-    /** Throws if there is no copy, or if the newest known configuration no longer accepts it. */
-    synchronized AuditLogClient openClient(ClientId clientId) throws IOException {
-        Path copy = getDirectory(clientId);
+    /** Returns whether one of the spools now appends as {@code producer}. */
+    boolean isCurrent(ProducerId producer) {
+        return currentProducers.contains(producer);
+    }
+
+    /**
+     * Returns the stream of {@code producer}, which all shards share, and which stays open. Throws if there is no copy of its
+     * credential, or if the newest known configuration no longer accepts that.
+     */
+    synchronized ProducerStream openStream(ProducerId producer) throws IOException {
+        Path copy = getDirectory(producer.getClientId());
         GenesisFile.write(copy.resolve("genesis.json"), client.getConfigurations());
-        return AuditLogClient.open(copy.resolve(CLIENT_FILE_NAME));
+        ClientConfig config = ClientConfig.read(copy.resolve(CLIENT_FILE_NAME));
+        ProducerStream stream = openStreams.get(producer);
+        if (stream == null) {
+            stream = AuditLogClient.open(config, ClientOptions.DEFAULT).lockStream(producer.stream());
+            openStreams.put(producer, stream);
+        }
+        return stream;
     }
 
     private Path getDirectory(ClientId clientId) {

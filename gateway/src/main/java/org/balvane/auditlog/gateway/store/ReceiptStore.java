@@ -50,7 +50,7 @@ public final class ReceiptStore {
         return store(saved.getShard(), saved::getReceipt, _ -> {});
     }
 
-    /** Stores the receipt atomically with {@code changes}. The results of a shard complete in call order. */
+    /** Stores the receipt atomically with {@code changes}. The results of a shard complete in call order, once they are durable. */
     CompletableFuture<Receipt> store(int shard, Supplier<Receipt> receipt, Consumer<Database.Batch> changes) {
         Item item = new Item(receipt, changes, new CompletableFuture<>());
         queues.get(shard % WRITER_COUNT).add(item);
@@ -88,6 +88,7 @@ public final class ReceiptStore {
             receipts.forEach(receipt -> putReceipt(batch, receipt));
             items.forEach(item -> item.changes().accept(batch));
         });
+        database.sync();
         storedCount.add(items.size());
         for (int i = 0; i < items.size(); i++) {
             items.get(i).result().complete(receipts.get(i));

@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.atomic.LongAdder;
@@ -60,7 +61,6 @@ final class ShardQueue {
     private final int shard;
     private final IntConsumer onBytesFreed;
     private final long recoveredByteCount;
-    private final CompletableFuture<Void> discontinuity = new CompletableFuture<>();
 
     /**
      * The end of the entries that an earlier process may have sent. Later ones get a new session nonce, because a copy of
@@ -76,6 +76,8 @@ final class ShardQueue {
 
     /** Used by the delivery thread only: completes once the result of every sent entry is handled. */
     private CompletableFuture<Void> lastQueued = CompletableFuture.completedFuture(null);
+
+    private volatile Supplier<String> problemDescription = () -> "";
 
     // Guarded by this.
     private final Map<Long, CompletableFuture<Receipt>> waitersByNumber = new HashMap<>();
@@ -138,10 +140,6 @@ final class ShardQueue {
         return assignedEnd;
     }
 
-    CompletableFuture<Void> awaitDiscontinuity() {
-        return discontinuity;
-    }
-
     long getRecoveredByteCount() {
         return recoveredByteCount;
     }
@@ -175,6 +173,19 @@ final class ShardQueue {
     /** Returns how long entries have waited without any receipt. */
     synchronized Duration getStallTime() {
         return savedEnd == durableEnd ? Duration.ZERO : Duration.ofNanos(System.nanoTime() - progressNanos);
+    }
+
+    /** Returns why entries are waiting, in parentheses after a space, or an empty string. */
+    synchronized String describeLastProblem() {
+        return savedEnd == durableEnd ? "" : problemDescription.get();
+    }
+
+    /** Describes a stall that is longer than {@link Spool#STALL_LIMIT}. */
+    Optional<String> findStall() {
+        return Optional.of(getStallTime())
+                .filter(time -> time.compareTo(Spool.STALL_LIMIT) > 0)
+                .map(time -> "shard " + shard + " has given no receipt for " + time.toSeconds() + " s"
+                        + describeLastProblem());
     }
 
     /** Returns the shard's rejection, if there was one since the last receipt. */
@@ -214,6 +225,8 @@ final class ShardQueue {
             if (problem instanceof AppendException error && error.getReason() == AppendException.Reason.REJECTED) {
                 recordRejection(new DeliveryRejection(shard, error.getDetail()));
             }
+            String description = " (" + problem.getMessage() + ")";
+            problemDescription = () -> description;
             if (!lastProblem.equals(problem.getMessage())) {
                 lastProblem = String.valueOf(problem.getMessage());
                 LOG.warn("Shard {}: producer {} keeps its entries and retries: {}", shard, stream.getId(), lastProblem);
@@ -263,14 +276,13 @@ final class ShardQueue {
             throw new ExecutionException(e);
         }
         Throwable problem;
-        try (AuditLogClient earlier =
-                earlierProducers.openClient(stored.producer().getClientId())) {
-            problem = deliverRange(earlier.lockStream(stored.producer().stream()), stored, recoveredEnd);
+        try {
+            problem = deliverRange(earlierProducers.openStream(stored.producer()), stored, recoveredEnd);
         } catch (IOException | FormatException e) {
             LOG.warn("Shard {}: cannot append as the earlier producer {}: {}", shard, stored.producer(), e.toString());
             // Without a rejection by the shard, a node may still hold these entries and commit them later.
             awaitExpiry(stored);
-            discontinuity.complete(null);
+            database.recordDiscontinuity();
             return false;
         }
         if (problem == null || hasReason(problem, AppendException.Reason.CONFLICT)) {
@@ -325,7 +337,7 @@ final class ShardQueue {
                     shard,
                     stored.producer(),
                     e.getMessage());
-            discontinuity.complete(null);
+            database.recordDiscontinuity();
         }
     }
 
@@ -377,14 +389,11 @@ final class ShardQueue {
 
     private Progress startNumbering() throws ExecutionException, InterruptedException {
         ProducerState state = stream.fetchState(shard).get();
+        if (!continuesLog(getProgress(), state)) {
+            database.recordDiscontinuity();
+        }
         Progress start;
         synchronized (this) {
-            if (progress == null
-                    ? state.nextSequence() > 0
-                    : progress.producer().equals(stream.getId())
-                            && !progress.state().equalsIgnoringNonce(state)) {
-                discontinuity.complete(null);
-            }
             start = new Progress(getPosition(savedEnd), stream.getId(), state);
             progress = start;
         }
@@ -397,6 +406,22 @@ final class ShardQueue {
         return start;
     }
 
+    /** Returns whether the entries of {@code stored}'s producer end in the log where they do in this store. */
+    private boolean continuesLog(@Nullable Progress stored, ProducerState currentState)
+            throws ExecutionException, InterruptedException {
+        if (stored == null) {
+            return currentState.nextSequence() == 0;
+        }
+        if (stored.producer().equals(stream.getId())) {
+            return stored.state().equalsIgnoringNonce(currentState);
+        }
+        // After a change of the stream by 1, the other spool continues the stored producer.
+        return earlierProducers.isCurrent(stored.producer())
+                || stored.state()
+                        .equalsIgnoringNonce(
+                                stream.fetchState(shard, stored.producer()).get());
+    }
+
     /**
      * Returns null once the entries before {@code endNumber} are saved. Otherwise returns the failure that stopped the
      * producer, once every entry that it took has failed or is stored.
@@ -404,6 +429,7 @@ final class ShardQueue {
     private @Nullable Throwable deliverRange(ProducerStream source, Progress start, long endNumber)
             throws InterruptedException {
         try (Producer producer = source.openProducer(shard, start.state())) {
+            problemDescription = producer::describeLastProblem;
             for (long number = start.next().number(); number < endNumber && awaitSendable(number); number++) {
                 send(producer, getPosition(number));
             }

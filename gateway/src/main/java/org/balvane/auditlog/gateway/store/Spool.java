@@ -8,13 +8,16 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiPredicate;
-import java.util.function.Consumer;
+import java.util.function.BinaryOperator;
 import org.balvane.auditlog.client.AuditLogClient;
 import org.balvane.auditlog.client.ProducerStream;
 import org.balvane.auditlog.format.Bytes;
@@ -27,13 +30,19 @@ import org.balvane.auditlog.format.receipt.Receipt;
 import org.balvane.auditlog.gateway.Supervisor;
 import org.balvane.auditlog.gateway.store.Database.Table;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** A bounded, durable queue of sealed entries. Concurrent submissions share one disk sync. Thread-safe. */
 public final class Spool {
     /** Longer than a change of leader. A caller that waits for receipts is then refused, so that retries do not pile up. */
     public static final Duration STALL_LIMIT = Duration.ofSeconds(10);
 
+    private static final Logger LOG = LoggerFactory.getLogger(Spool.class);
+    private static final Duration POLL_INTERVAL = Duration.ofSeconds(1);
     private static final int MAX_UNWRITTEN_BYTES = 16 << 20;
+    private static final long MAX_OFFERED_BYTES = 128 << 20;
+    private static final long OFFERED_ENTRY_OVERHEAD_BYTES = 512;
 
     /** Entries that {@link #offer} takes only once if they have an {@code idempotency}. */
     public record Group(List<Entry> entries, @Nullable Idempotency idempotency) {}
@@ -64,6 +73,7 @@ public final class Spool {
     private final BlockingQueue<Runnable> unsynced = new LinkedBlockingQueue<>();
 
     private final Semaphore unwrittenBytes = new Semaphore(MAX_UNWRITTEN_BYTES);
+    private final AtomicLong offeredBytes = new AtomicLong();
     /** The requests of the batch being built. The database does not have the new ones yet. */
     private final Map<Hash, StoredRequest> batchRequests = new HashMap<>();
 
@@ -93,6 +103,7 @@ public final class Spool {
         }
         supervisor.startDraining("spool-" + spool, submissions, this::writeSubmissions);
         supervisor.startDraining("spool-" + spool + "-sync", unsynced, this::syncBatches);
+        supervisor.start("spool-" + spool + "-stalls", this::logStallsForever);
     }
 
     public synchronized long getByteCount() {
@@ -103,25 +114,54 @@ public final class Spool {
         return maxBytes;
     }
 
-    /** Completes once the log turns out to hold, or may yet commit, entries of this spool that the database does not know. */
-    public CompletableFuture<?> awaitDiscontinuity() {
-        return CompletableFuture.anyOf(
-                shards.stream().map(ShardQueue::awaitDiscontinuity).toArray(CompletableFuture[]::new));
-    }
-
-    /** Returns the longest time for which a shard with waiting entries has given no receipt. */
+    /** Returns the longest time for which the disk has blocked a write, or a shard with waiting entries has given no receipt. */
     public Duration getStallTime() {
         return shards.stream()
                 .map(ShardQueue::getStallTime)
-                .max(Comparator.naturalOrder())
-                .orElseThrow();
+                .reduce(database.getStallTime(), BinaryOperator.maxBy(Comparator.naturalOrder()));
+    }
+
+    /** Describes a stall of the disk that is longer than {@link #STALL_LIMIT}. */
+    public Optional<String> findDiskStall() {
+        return Optional.of(database.getStallTime())
+                .filter(time -> time.compareTo(STALL_LIMIT) > 0)
+                .map(time -> "a write to the gateway's disk has been blocked for " + time.toSeconds() + " s");
+    }
+
+    /** Describes a stall of the disk or of a shard that is longer than {@link #STALL_LIMIT}. */
+    public Optional<String> findStall() {
+        return findDiskStall()
+                .or(() -> shards.stream()
+                        .flatMap(shard -> shard.findStall().stream())
+                        .findFirst());
+    }
+
+    /** Returns why a shard of {@code positions} gives no receipts, in parentheses after a space, or an empty string. */
+    public String describeLastProblem(List<Position> positions) {
+        return positions.stream()
+                .map(Position::shard)
+                .distinct()
+                .map(shard -> shards.get(shard).describeLastProblem())
+                .filter(problem -> !problem.isEmpty())
+                .findFirst()
+                .orElse("");
     }
 
     /**
      * Takes all entries of {@code groups} or, failing with a {@link SpoolRefusal}, none. A repeated group gets its
-     * original positions. The caller bounds the memory of its pending requests.
+     * original positions.
      */
     public CompletableFuture<List<Position>> offer(List<Group> groups) {
+        // A caller's timeout releases its memory reservation, but its submission stays queued.
+        if (offeredBytes.get() > MAX_OFFERED_BYTES) {
+            return CompletableFuture.failedFuture(new SpoolRefusal(
+                    SpoolRefusal.Reason.FULL, "over " + MAX_OFFERED_BYTES + " bytes wait for the gateway's disk"));
+        }
+        long length = groups.stream()
+                .mapToLong(group -> computeLength(group.entries())
+                        + OFFERED_ENTRY_OVERHEAD_BYTES * group.entries().size())
+                .sum();
+        offeredBytes.addAndGet(length);
         CompletableFuture<List<Position>> result = new CompletableFuture<>();
         submissions.add(batch -> {
             try {
@@ -131,7 +171,7 @@ public final class Spool {
                 return () -> result.completeExceptionally(e);
             }
         });
-        return result;
+        return result.whenComplete((_, _) -> offeredBytes.addAndGet(-length));
     }
 
     /**
@@ -148,19 +188,38 @@ public final class Spool {
                     batch.put(Table.CURSORS, name, cursor);
                 }
             });
+            return () -> {};
         });
     }
 
-    /** Like {@link #put}, but drops {@code entry} if one with the same {@code idempotency} key was taken before. */
-    public void putOnce(Entry entry, Idempotency idempotency) throws InterruptedException {
-        Hash keyHash = idempotency.keyHash();
+    /**
+     * Like {@link #put}, for one entry whose position the result has once it is durable. If one with the same {@code idempotency} key
+     * was taken before, it drops {@code entry}, and the result has the original position.
+     */
+    public CompletableFuture<Position> putOnce(Entry entry, @Nullable Idempotency idempotency)
+            throws InterruptedException {
+        CompletableFuture<Position> result = new CompletableFuture<>();
         submitWhenRoom(entry.getEncodedLength(), batch -> {
-            if (batchRequests.containsKey(keyHash) || database.find(Table.REQUESTS, keyHash.toBytes()) != null) {
+            if (idempotency != null && findRequest(idempotency) != null) {
                 releaseBytes(entry.getEncodedLength());
-            } else {
-                addGroup(batch, new Group(List.of(entry), idempotency));
             }
+            Position position =
+                    addGroup(batch, new Group(List.of(entry), idempotency)).getFirst();
+            return () -> result.complete(position);
         });
+        return result;
+    }
+
+    /** Blocks until the receipt of {@code position} is stored, also while the shard rejects the spool's producer. */
+    public void waitUntilSaved(Position position) throws InterruptedException {
+        while (true) {
+            try {
+                awaitSaved(List.of(position)).get();
+                return;
+            } catch (ExecutionException _) {
+                Thread.sleep(POLL_INTERVAL);
+            }
+        }
     }
 
     /** Passes the names and cursors from {@code firstName} on to {@code visitor}, until it returns false. */
@@ -203,7 +262,7 @@ public final class Spool {
         return Objects.requireNonNull(receipts.find(position.shard(), index));
     }
 
-    private void submitWhenRoom(int length, Consumer<Database.Batch> changes) throws InterruptedException {
+    private void submitWhenRoom(int length, Submission submission) throws InterruptedException {
         synchronized (this) {
             while (!tryReserveBytes(length)) {
                 wait();
@@ -211,9 +270,24 @@ public final class Spool {
         }
         unwrittenBytes.acquire(length);
         submissions.add(batch -> {
-            changes.accept(batch);
-            return () -> unwrittenBytes.release(length);
+            Runnable completion = submission.write(batch);
+            return () -> {
+                unwrittenBytes.release(length);
+                completion.run();
+            };
         });
+    }
+
+    private void logStallsForever() throws InterruptedException {
+        boolean wasStalled = false;
+        while (true) {
+            Thread.sleep(POLL_INTERVAL);
+            Optional<String> stall = findStall();
+            if (!wasStalled) {
+                stall.ifPresent(description -> LOG.warn("Entries stay spooled: {}", description));
+            }
+            wasStalled = stall.isPresent();
+        }
     }
 
     private void writeSubmissions(List<Submission> pending) {
@@ -248,13 +322,17 @@ public final class Spool {
         return positions;
     }
 
-    /** Returns whether the request was taken before, in which case {@link #batchRequests} now has it. */
-    private boolean loadRequest(Idempotency idempotency) throws SpoolRefusal {
+    private @Nullable StoredRequest findRequest(Idempotency idempotency) {
         Bytes stored = database.find(Table.REQUESTS, idempotency.keyHash().toBytes());
         if (stored != null) {
             batchRequests.put(idempotency.keyHash(), Decoder.decode(stored, StoredRequest::readFrom));
         }
-        StoredRequest request = batchRequests.get(idempotency.keyHash());
+        return batchRequests.get(idempotency.keyHash());
+    }
+
+    /** Returns whether the request was taken before, in which case {@link #batchRequests} now has it. */
+    private boolean loadRequest(Idempotency idempotency) throws SpoolRefusal {
+        StoredRequest request = findRequest(idempotency);
         if (request != null && !idempotency.hasContentHash(request.contentHash())) {
             throw new SpoolRefusal(
                     SpoolRefusal.Reason.KEY_REUSED, "the Idempotency-Key was used for other entries or routing keys");
@@ -293,12 +371,9 @@ public final class Spool {
             if (rejection != null) {
                 throw new SpoolRefusal(SpoolRefusal.Reason.STALLED, String.valueOf(rejection.getMessage()));
             }
-            Duration stallTime = target.getStallTime();
-            if (stallTime.compareTo(STALL_LIMIT) > 0) {
-                throw new SpoolRefusal(
-                        SpoolRefusal.Reason.STALLED,
-                        "shard " + shards.indexOf(target) + " has given no receipt for " + stallTime.toSeconds()
-                                + " s");
+            Optional<String> stall = target.findStall();
+            if (stall.isPresent()) {
+                throw new SpoolRefusal(SpoolRefusal.Reason.STALLED, stall.get());
             }
         }
         if (!tryReserveBytes(length)) {

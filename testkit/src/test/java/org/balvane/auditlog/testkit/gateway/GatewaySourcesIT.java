@@ -11,6 +11,7 @@ import java.io.OutputStream;
 import java.math.BigInteger;
 import java.net.InetAddress;
 import java.net.Socket;
+import java.net.SocketTimeoutException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -255,6 +256,29 @@ class GatewaySourcesIT {
             GatewayProcess.waitUntil(
                     "the gap entry", () -> gateway.readGapCauses("syslog").contains("connection_broken"));
             assertThat(gateway.readGapCauses("syslog")).containsOnlyOnce("connection_broken");
+        }
+    }
+
+    @Test
+    void acknowledgesARelpMessageOnlyAfterItsReceipt() throws Exception {
+        List<NodeId> half = cluster.selectNodes(node -> node.member() < 2);
+        try (GatewayProcess gateway = new GatewayProcess(cluster, 3, "files = []").start();
+                SSLSocket socket = openRelp(gateway, issueSender(gateway, 10))) {
+            cluster.kill(half);
+            try {
+                socket.getOutputStream()
+                        .write("2 syslog 10 id=1 <13>a\n3 syslog 5 <13>b\n4 close 0\n"
+                                .getBytes(StandardCharsets.UTF_8));
+                socket.setSoTimeout(1000);
+                assertThatThrownBy(() -> socket.getInputStream().read()).isInstanceOf(SocketTimeoutException.class);
+            } finally {
+                cluster.start(half);
+                cluster.waitUntilReady(cluster.getNodes(), Duration.ofMinutes(2));
+            }
+            socket.setSoTimeout(120_000);
+
+            assertThat(socket.getInputStream()).hasContent("2 rsp 6 200 OK\n3 rsp 6 200 OK\n4 rsp 6 200 OK\n");
+            assertThat(gateway.readOwnEntries("CN=client-10,O=gateway")).containsExactly("<13>a", "<13>b");
         }
     }
 

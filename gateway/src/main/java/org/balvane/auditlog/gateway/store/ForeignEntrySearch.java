@@ -1,0 +1,68 @@
+package org.balvane.auditlog.gateway.store;
+
+import java.io.IOException;
+import java.time.Instant;
+import org.balvane.auditlog.client.AuditLogClient;
+import org.balvane.auditlog.client.KeyQuery;
+import org.balvane.auditlog.client.LogEntry;
+import org.balvane.auditlog.client.LogReader;
+import org.balvane.auditlog.client.ProducerStream;
+import org.balvane.auditlog.client.PrunedException;
+import org.balvane.auditlog.client.ReadOptions;
+import org.balvane.auditlog.format.Bytes;
+import org.balvane.auditlog.format.ProducerId;
+import org.balvane.auditlog.format.VerificationException;
+import org.balvane.auditlog.format.receipt.Receipt;
+
+/**
+ * Finds entries that this member spooled in another data directory. A producer's sequence number reveals a lost directory only if its
+ * replacement has the same credential and stream.
+ */
+public record ForeignEntrySearch(AuditLogClient client, ReceiptStore receipts, EarlierProducers producers) {
+    private static final class MatchException extends IOException {
+        private static final long serialVersionUID = 1;
+
+        final long index;
+
+        MatchException(long index) {
+            this.index = index;
+        }
+    }
+
+    /** Returns whether the first entry under {@code key} of an earlier spool producer has no receipt in this store, or is pruned and older than this store. */
+    public boolean hasForeignEntry(Bytes key) throws IOException, VerificationException, InterruptedException {
+        try {
+            var _ = client.openLookup(KeyQuery.create(key, Instant.EPOCH, Instant.MAX))
+                    .searchIndex(entries -> {
+                        for (LogEntry entry : entries) {
+                            if (isEarlierSpool(entry.getLeaf().producer())) {
+                                throw new MatchException(entry.getIndex());
+                            }
+                        }
+                    });
+            return false;
+        } catch (MatchException e) {
+            return receipts.find(client.computeShard(key), e.index) == null;
+        } catch (PrunedException _) {
+            return !hasPrunedReceipt(client.computeShard(key));
+        }
+    }
+
+    /** Returns whether this store is old enough to have saved pruned entries of {@code shard} itself. */
+    private boolean hasPrunedReceipt(int shard) throws IOException, VerificationException, InterruptedException {
+        for (Receipt first : receipts.list(shard, 0, 1)) {
+            try (LogReader reader = client.read(shard, ReadOptions.from(first.index()))) {
+                var _ = reader.readSingleEntry();
+            } catch (PrunedException _) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private boolean isEarlierSpool(ProducerId producer) {
+        return producer.member() == client.getClientId().member()
+                && producer.stream() >= ProducerStream.FIRST_RESERVED_STREAM
+                && !producers.isCurrent(producer);
+    }
+}

@@ -1,0 +1,127 @@
+package org.balvane.auditlog.testkit.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.balvane.auditlog.testkit.gateway.GatewayProcess.waitUntil;
+
+import java.io.IOException;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.balvane.auditlog.launcher.LaunchHooks;
+import org.balvane.auditlog.launcher.LocalCluster;
+import org.balvane.auditlog.launcher.NodeId;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The gateway's data directory keeps what the gateway confirmed, and a gap entry appears exactly if it did not. */
+final class GatewayStoreIT {
+    @TempDir
+    private static Path root;
+
+    private static LocalCluster cluster;
+
+    @BeforeAll
+    static void startCluster() throws Exception {
+        cluster = LocalCluster.startNew(root.resolve("cluster"), 4, 2, LaunchHooks.NONE);
+    }
+
+    @AfterAll
+    static void stopCluster() throws IOException {
+        cluster.close();
+    }
+
+    @Test
+    void syncsTheReceiptOfAnUnspooledEntryBeforeItResponds() throws Exception {
+        try (GatewayProcess gateway = new GatewayProcess(cluster, 0, "http.timeout_seconds = 60").start()) {
+            saveBatch(gateway, "first");
+            Path countFile = gateway.getFile("gateway-data/database/sync-count");
+            String initialCount = Files.readString(countFile);
+
+            assertThat(gateway.post("/v1/entries", "unspooled").statusCode()).isEqualTo(201);
+
+            assertThat(Files.readString(countFile)).isGreaterThan(initialCount);
+        }
+    }
+
+    @Test
+    void reportsALostStoreWhoseReplacementIsAnotherProducer() throws Exception {
+        Path logs = Files.createDirectory(root.resolve("logs"));
+        Files.writeString(logs.resolve("a.log"), "one\n");
+        String source = "files = [" + GatewayProcess.formatFileSource(logs, "*.log", "lines") + "]";
+        try (GatewayProcess gateway = new GatewayProcess(cluster, 1, source).start()) {
+            gateway.expectEntries("lines", List.of("one"));
+            assertThat(gateway.readGapCauses("lines")).isEmpty();
+        }
+
+        try (GatewayProcess rebuilt =
+                new GatewayProcess(cluster, 1, "data_directory = 'empty'", "stream = 2000").start()) {
+            waitUntil("the gap entry", () -> rebuilt.readGapCauses("lines").contains("store_lost"));
+        }
+    }
+
+    @Test
+    void reportsARestoredStoreThatContinuesAsAnotherProducer() throws Exception {
+        try (GatewayProcess gateway = new GatewayProcess(cluster, 2).start()) {
+            saveBatch(gateway, "before-backup");
+            gateway.kill();
+            Commands.runSuccessfully(gateway.getFile(""), "cp", "-a", "gateway-data", "backup");
+            saveBatch(gateway.start(), "after-backup");
+        }
+
+        try (GatewayProcess restored =
+                new GatewayProcess(cluster, 2, "data_directory = 'backup'", "stream = 2000").start()) {
+            waitUntil("the gap entry", () -> restored.readGapCauses("gateway").contains("store_lost"));
+        }
+    }
+
+    @Test
+    void deliversTheEntriesOfEveryShardAsTheEarlierProducer() throws Exception {
+        List<NodeId> half = cluster.selectNodes(node -> node.member() < 2);
+        try (GatewayProcess gateway = new GatewayProcess(cluster, 3, "http.timeout_seconds = 1").start()) {
+            saveBatch(gateway, "first");
+            cluster.pause(half);
+            try (GatewayProcess changed =
+                    new GatewayProcess(cluster, 3, "stream = 2000", "http.timeout_seconds = 60")) {
+                try {
+                    waitUntil(
+                            "the batch is spooled",
+                            () -> postBatch(gateway, "second").body().contains("stay spooled"));
+                    gateway.kill();
+                    changed.start();
+                } finally {
+                    cluster.resume(half);
+                    cluster.waitUntilReady(cluster.getNodes(), Duration.ofMinutes(2));
+                }
+                saveBatch(changed, "second");
+                saveBatch(changed, "third");
+
+                assertThat(changed.readLog()).doesNotContain("cannot append as the earlier producer", "store_lost");
+            }
+        }
+    }
+
+    private static void saveBatch(GatewayProcess gateway, String idempotencyKey) throws Exception {
+        waitUntil(
+                idempotencyKey + " is saved",
+                () -> postBatch(gateway, idempotencyKey).statusCode() == 200);
+    }
+
+    /** The batch has entries for both shards. */
+    private static HttpResponse<String> postBatch(GatewayProcess gateway, String idempotencyKey) throws Exception {
+        return gateway.post(
+                "/v1/batches?key_pointer=/key",
+                IntStream.range(0, 16)
+                        .mapToObj(key -> "{\"key\":" + key + "}\n")
+                        .collect(Collectors.joining()),
+                "Content-Type",
+                "application/x-ndjson",
+                "Idempotency-Key",
+                idempotencyKey);
+    }
+}
