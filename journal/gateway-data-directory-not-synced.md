@@ -6,7 +6,7 @@
 
 **Cause.** `Files.createDirectories` syncs nothing.
 
-**Fix.** `AtomicFiles.createDirectories` syncs the parent of each directory that it creates. The data directory, `database`, `credentials` and `gateway init` use it.
+**Fix.** `AtomicFiles.createDirectories` syncs the parent of each directory that it creates. The data directory, `database`, `credentials`, `rejected` and `gateway init` use it.
 
 **Test.** None, since no available file system shows the loss.
 

@@ -30,7 +30,8 @@ public final class Quarantine {
     private final long maxBytes;
 
     public Quarantine(Path directory, long maxBytes) throws IOException {
-        this.directory = Files.createDirectories(directory);
+        this.directory = directory;
+AtomicFiles.createDirectories(directory);
         this.maxBytes = maxBytes;
         try (DirectoryStream<Path> leftovers = Files.newDirectoryStream(directory, "*.tmp")) {
             for (Path file : leftovers) {
