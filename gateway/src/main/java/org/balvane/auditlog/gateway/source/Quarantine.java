@@ -31,7 +31,7 @@ public final class Quarantine {
 
     public Quarantine(Path directory, long maxBytes) throws IOException {
         this.directory = directory;
-AtomicFiles.createDirectories(directory);
+        AtomicFiles.createDirectories(directory);
         this.maxBytes = maxBytes;
         try (DirectoryStream<Path> leftovers = Files.newDirectoryStream(directory, "*.tmp")) {
             for (Path file : leftovers) {

@@ -121,9 +121,12 @@ final class ShardQueue {
             return true;
         });
         // A sealed entry opens only under the member for which it was sealed.
-        if (progress != null && savedEnd < assignedEnd && progress.producer().member() != stream.getId().member()) {
-            throw new FormatException("the spool holds entries of member " + progress.producer().member()
-                    + ", but client is a credential of member " + stream.getId().member());
+        if (progress != null
+                && savedEnd < assignedEnd
+                && progress.producer().member() != stream.getId().member()) {
+            throw new FormatException("the spool holds entries of member "
+                    + progress.producer().member() + ", but client is a credential of member "
+                    + stream.getId().member());
         }
         durableEnd = assignedEnd;
         recoveredEnd = progress == null ? assignedEnd : endStoredNumbering();
