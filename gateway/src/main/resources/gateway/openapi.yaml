@@ -53,7 +53,7 @@ paths:
         - name: on_invalid
           in: query
           description: >-
-            With save, invalid records are stored under the request's key, in parts if they exceed 256 KiB,
+            With save, invalid records are stored under their usable keys or the request's key, in parts if they exceed 256 KiB,
             and the response header Record-Problems has the count and the first cause.
           schema: {type: string, enum: [refuse, save], default: refuse}
       requestBody:

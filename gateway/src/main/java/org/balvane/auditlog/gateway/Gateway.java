@@ -125,7 +125,7 @@ public final class Gateway {
         Router router = new Router(
                 files.callers(),
                 new AppendEndpoints(new Appender(files, client, requestSpool, receipts), receiptWriter),
-                new ReadEndpoints(client, files.opener(), receipts, receiptWriter),
+                new ReadEndpoints(client, receipts, receiptWriter),
                 new MonitoringEndpoints(
                         List.of(requestSpool, sourceSpool),
                         sources.getProblems(),

@@ -11,7 +11,6 @@ import java.util.function.UnaryOperator;
 import java.util.regex.PatternSyntaxException;
 import java.util.stream.Stream;
 import org.balvane.auditlog.client.ClientConfig;
-import org.balvane.auditlog.client.seal.Opener;
 import org.balvane.auditlog.format.Entry;
 import org.balvane.auditlog.format.FormatException;
 import org.balvane.auditlog.gateway.http.Callers;
@@ -28,7 +27,6 @@ public record GatewayFiles(
         GatewaySettings settings,
         ClientConfig client,
         UnaryOperator<Entry> sealing,
-        Opener opener,
         Callers callers,
         @Nullable ServerTls httpTls,
         @Nullable ServerTls syslogTls) {
@@ -53,6 +51,8 @@ public record GatewayFiles(
         }
         ClientConfig client = ClientConfig.read(file.resolveSibling(settings.client()));
         int shardCount = client.getConfigurations().getNewest().shardCount();
+        // Reports an invalid identity at the start, instead of at the first read.
+        var _ = client.getSealingDirectory().createOpener();
         return new GatewayFiles(
                 file,
                 settings,
@@ -60,7 +60,6 @@ public record GatewayFiles(
                 settings.plaintext()
                         ? GatewayFiles::checkPlaintext
                         : client.getSealingDirectory().createSealer(shardCount)::seal,
-                client.getSealingDirectory().createOpener(),
                 new Callers(file, settings.callers()),
                 http.useTls() ? ServerTls.createForHttp(file, settings.tls()) : null,
                 settings.syslog().port() == 0 ? null : ServerTls.createForSyslog(file, settings.tls()));

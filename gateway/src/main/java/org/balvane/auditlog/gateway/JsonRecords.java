@@ -79,6 +79,19 @@ public final class JsonRecords {
         return values;
     }
 
+    /** Returns the number of tokens in {@code text}, which bounds the size of its tree. */
+    public static long countTokens(Bytes text) {
+        try (JsonParser parser = createParser(text)) {
+            long count = 0;
+            while (parser.nextToken() != null) {
+                count++;
+            }
+            return count;
+        } catch (JacksonException e) {
+            throw convertError(e);
+        }
+    }
+
     /** Returns the non-null values at {@code pointer}. An array that the pointer does not index stands for each element. */
     public static List<JsonNode> selectValues(JsonNode root, JsonPointer pointer) {
         List<JsonNode> values = new ArrayList<>(1);

@@ -99,7 +99,7 @@ final class SegmentSearch {
 
     private void classifyEntry(long index, Author author, Entry entry) {
         switch (matcher.classifyEntry(entry.key(), entry.data(), author)) {
-            case MATCH -> addCandidate(index);
+            case MATCH, UNKEYED_NOTICE -> addCandidate(index);
             case UNKNOWN -> {
                 unopenedCount++;
                 unopenedMembers = unopenedMembers.with(author.member());

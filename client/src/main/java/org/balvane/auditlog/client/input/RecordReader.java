@@ -3,9 +3,6 @@ package org.balvane.auditlog.client.input;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.Arrays;
-import java.util.HexFormat;
-import java.util.Map;
-import java.util.Optional;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.FormatException;
 import org.balvane.auditlog.format.Limits;
@@ -17,14 +14,6 @@ import org.jspecify.annotations.Nullable;
  * CRLF, skips empty lines, and keeps every other byte. The input may grow after its end was reached. Not thread-safe.
  */
 public final class RecordReader {
-    /** By their first bytes, the inputs that a split at newline bytes would turn into unreadable entries. */
-    private static final Map<Bytes, String> UNSPLITTABLE_INPUTS = Map.of(
-            parseHex("fffe"), "UTF-16; convert it to UTF-8",
-            parseHex("feff"), "UTF-16; convert it to UTF-8",
-            parseHex("1f8b"), "compressed with gzip; decompress it",
-            parseHex("28b52ffd"), "compressed with zstd; decompress it",
-            parseHex("504b0304"), "a ZIP archive or a spreadsheet; extract or export it as text");
-
     private static final int INITIAL_BUFFER_BYTES = 16 * 1024;
     private static final int MAX_BUFFER_BYTES = 2 * Limits.MAX_ENTRY_BYTES;
 
@@ -119,8 +108,8 @@ public final class RecordReader {
         long length = discardedLength + end - start;
         String problem = csv == null ? null : csv.finishRecord();
         if (!isWhole && offset == 0 && discardedLength == 0) {
-            problem =
-                    describeUnsplittable(Bytes.wrap(buffer, start, end - start)).orElse(problem);
+            problem = UnsplittableInputs.findProblem(Bytes.wrap(buffer, start, limit - start))
+                    .orElse(problem);
         }
         InputRecord record = null;
         if (length > Limits.MAX_ENTRY_BYTES) {
@@ -181,16 +170,5 @@ public final class RecordReader {
             }
         }
         return position < limit || fillBuffer();
-    }
-
-    private static Optional<String> describeUnsplittable(Bytes firstRecord) {
-        return UNSPLITTABLE_INPUTS.entrySet().stream()
-                .filter(input -> firstRecord.startsWith(input.getKey()))
-                .map(input -> "the input is " + input.getValue())
-                .findFirst();
-    }
-
-    private static Bytes parseHex(String text) {
-        return Bytes.wrap(HexFormat.of().parseHex(text));
     }
 }

@@ -9,6 +9,8 @@ import org.balvane.auditlog.client.seal.EntryView;
 import org.balvane.auditlog.client.seal.KeyTagger;
 import org.balvane.auditlog.client.seal.Opener;
 import org.balvane.auditlog.format.Bytes;
+import org.balvane.auditlog.format.Entry;
+import org.balvane.auditlog.format.json.UnkeyedNotice;
 
 /**
  * Decides whether an entry has a routing key. A sealed entry carries only its member's tag of the key, so the reader
@@ -19,7 +21,9 @@ public final class KeyMatcher {
         MATCH,
         MISMATCH,
         /** The entry is sealed, has none of the reader's tags, and no identity of the reader opens it. */
-        UNKNOWN
+        UNKNOWN,
+        /** The entry is an {@link UnkeyedNotice}. */
+        UNKEYED_NOTICE
     }
 
     private final Bytes key;
@@ -54,6 +58,9 @@ public final class KeyMatcher {
     }
 
     public Result classifyEntry(Bytes storedKey, Bytes data, Author appender) {
+        if (UnkeyedNotice.isNoticeKey(storedKey) && !storedKey.equals(key) && !Entry.isSealed(data)) {
+            return Result.UNKEYED_NOTICE;
+        }
         EntryView view = opener.open(storedKey, data, appender);
         // Anybody can copy a tag from the log, so it decides only if the original key is unreadable.
         return switch (view.seal()) {

@@ -7,9 +7,14 @@ import org.balvane.auditlog.format.MemberSet;
 
 /** Where an unfinished lookup continues, with the counts of {@link LookupVerdict} for the entries before {@code nextIndex}. */
 public record LookupCursor(
-        long nextIndex, long matchCount, long earlyMatchCount, long unopenedCount, MemberSet unopenedMembers)
+        long nextIndex,
+        long matchCount,
+        long earlyMatchCount,
+        long unopenedCount,
+        MemberSet unopenedMembers,
+        MemberSet unkeyedMembers)
         implements Encodable {
-    public static final LookupCursor START = new LookupCursor(0, 0, 0, 0, MemberSet.EMPTY);
+    public static final LookupCursor START = new LookupCursor(0, 0, 0, 0, MemberSet.EMPTY, MemberSet.EMPTY);
 
     public static LookupCursor readFrom(Decoder decoder) {
         return new LookupCursor(
@@ -17,6 +22,7 @@ public record LookupCursor(
                 decoder.readU64(),
                 decoder.readU64(),
                 decoder.readU64(),
+                MemberSet.readFrom(decoder),
                 MemberSet.readFrom(decoder));
     }
 
@@ -26,6 +32,7 @@ public record LookupCursor(
                 .writeI64(matchCount)
                 .writeI64(earlyMatchCount)
                 .writeI64(unopenedCount)
-                .write(unopenedMembers);
+                .write(unopenedMembers)
+                .write(unkeyedMembers);
     }
 }

@@ -23,6 +23,7 @@ public final class LookupFilter {
     private long unopenedCount;
 
     private MemberSet unopenedMembers = MemberSet.EMPTY;
+    private MemberSet unkeyedMembers = MemberSet.EMPTY;
 
     public LookupFilter(
             KeyQuery query, KeyMatcher matcher, RangeStart start, Checkpoint checkpoint, LookupVerdict.Method method) {
@@ -60,6 +61,7 @@ public final class LookupFilter {
                     earlyMatchCount += entry.getTimeMillis() < query.sinceMillis() ? 1 : 0;
                 }
                 case UNKNOWN -> addUnopened(1, MemberSet.EMPTY.with(member));
+                case UNKEYED_NOTICE -> unkeyedMembers = unkeyedMembers.with(member);
                 case MISMATCH -> {}
             }
         }
@@ -75,7 +77,8 @@ public final class LookupFilter {
     /** {@code index} is that of a match in the last result of {@link #selectMatches}, or follows every entry passed so far. */
     public LookupCursor getCursor(long index) {
         return cursorsByMatchIndex.getOrDefault(
-                index, new LookupCursor(index, matchCount, earlyMatchCount, unopenedCount, unopenedMembers));
+                index,
+                new LookupCursor(index, matchCount, earlyMatchCount, unopenedCount, unopenedMembers, unkeyedMembers));
     }
 
     /** Starts from the counts of an earlier part of the same lookup. */
@@ -85,11 +88,19 @@ public final class LookupFilter {
 
         unopenedCount = cursor.unopenedCount();
         unopenedMembers = cursor.unopenedMembers();
+        unkeyedMembers = cursor.unkeyedMembers();
     }
 
     public LookupVerdict getVerdict() {
         return new LookupVerdict(
-                checkpoint, method, matchCount, earlyMatchCount, matcher.getTagCount(), unopenedCount, unopenedMembers);
+                checkpoint,
+                method,
+                matchCount,
+                earlyMatchCount,
+                matcher.getTagCount(),
+                unopenedCount,
+                unopenedMembers,
+                unkeyedMembers);
     }
 
     private boolean isInRange(LogEntry entry) {

@@ -13,6 +13,7 @@ import org.balvane.auditlog.format.MemberSet;
  * @param tagCount the number of tag secrets that the reader holds
  * @param unopenedCount the entries of a {@link Method#SCAN} that are {@link KeyMatcher.Result#UNKNOWN}
  * @param unopenedMembers the members that appended those entries
+ * @param unkeyedMembers the members whose gateways state that they saved records without their routing keys
  */
 public record LookupVerdict(
         Checkpoint checkpoint,
@@ -22,7 +23,8 @@ public record LookupVerdict(
         int tagCount,
 
         long unopenedCount,
-        MemberSet unopenedMembers) {
+        MemberSet unopenedMembers,
+        MemberSet unkeyedMembers) {
     public enum Method {
         /** An unverified index named the candidates. */
         INDEX,
@@ -32,7 +34,7 @@ public record LookupVerdict(
 
     /** Returns whether no member has another entry with the key in the time range, up to {@link #checkpoint}. */
     public boolean isComplete() {
-        return method == Method.SCAN && unopenedCount == 0;
+        return method == Method.SCAN && unopenedCount == 0 && unkeyedMembers.isEmpty();
     }
 
     /** Returns the verdict as one line, with each member as {@code formatMember} names it. */
@@ -52,12 +54,19 @@ public record LookupVerdict(
                 + (method == Method.SCAN
                         ? formatScanScope(formatMember, omissions.isEmpty())
                         : formatIndexScope(formatMember))
+                + (unkeyedMembers.isEmpty()
+                        ? ""
+                        : "; invalid records of " + formatMembers(unkeyedMembers, formatMember)
+                                + " were saved without their routing keys, and may be missing")
                 + omissions;
     }
 
     private String formatScanScope(IntFunction<String> formatMember, boolean coversRange) {
         if (isComplete()) {
             return coversRange ? "provably complete" : "searched every entry in a part of the time range";
+        }
+        if (unopenedCount == 0) {
+            return "searched the keys of every entry" + (coversRange ? "" : " in a part of the time range");
         }
         // Nothing shows which secret tagged an unopened entry: tags can be copied, and a member number can have
         // several.

@@ -88,7 +88,18 @@ class RecordReaderTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"fffe61000a00, UTF-16", "feff0061000a, UTF-16", "1f8b080a00, gzip", "504b03040a00, ZIP"})
+    @CsvSource({
+        "fffe61000a00, UTF-16",
+        "feff0061000a, UTF-16",
+        "1f8b080a00, gzip",
+        "504b03040a00, ZIP",
+        "502a4d18040a, zstd",
+        "fd377a585a000a, xz",
+        "425a68393141592653590a, bzip2",
+        "04224d180a, LZ4",
+        "0000feff0000000a, UTF-32",
+        "180432040a00, UTF-16"
+    })
     void splitsNeitherUtf16NorAnArchive(String hex, String expectedName) throws IOException {
         byte[] content = HexFormat.of().parseHex(hex);
 

@@ -27,8 +27,12 @@ public final class AppendEndpoints {
     }
 
     CompletableFuture<Reply> appendEntry(Call call) {
+        return appender.appendOrReplay(call, version -> appendEntry(call, version));
+    }
+
+    private CompletableFuture<Reply> appendEntry(Call call, ParserVersion version) {
         Bytes data = checkEntryLength(call.decodeBody());
-        return appender.appendRecord(call, KeyedRecord.create(data, List.of(), call.getDefaultKey(), null))
+        return appender.appendRecord(call, KeyedRecord.create(data, List.of(), call.getDefaultKey(), null), version)
                 .thenApply(List::getFirst)
                 .thenApply(receipt -> receiptWriter
                         .createReply(HttpResponseStatus.CREATED, receipt)
@@ -38,9 +42,13 @@ public final class AppendEndpoints {
     }
 
     CompletableFuture<Reply> appendAuditEvent(Call call) {
-        KeyedRecord record = readAuditEvent(call);
+        return appender.appendOrReplay(call, version -> appendAuditEvent(call, version));
+    }
+
+    private CompletableFuture<Reply> appendAuditEvent(Call call, ParserVersion version) {
+        KeyedRecord record = readAuditEvent(call, version);
         call.reservation().add((record.entries().size() - 1L) * FHIR_RECEIPT_BYTES);
-        return appender.appendRecord(call, record).thenApply(receipts -> {
+        return appender.appendRecord(call, record, version).thenApply(receipts -> {
             Receipt first = receipts.getFirst();
             return Fhir.createSuccess(receipts, receiptWriter)
                     .withHeader(HttpHeaderNames.LOCATION, "/fhir/AuditEvent/" + first.getShard() + "-" + first.index());
@@ -48,8 +56,12 @@ public final class AppendEndpoints {
     }
 
     CompletableFuture<Reply> appendBatch(Call call) {
-        BatchParser.Batch batch = BatchParser.parse(call);
-        return appender.appendBatch(call, batch.records()).thenApply(receipts -> {
+        return appender.appendOrReplay(call, version -> appendBatch(call, version));
+    }
+
+    private CompletableFuture<Reply> appendBatch(Call call, ParserVersion version) {
+        BatchParser.Batch batch = BatchParser.parse(call, version, appender.getStorageLimits());
+        return appender.appendBatch(call, batch, version).thenApply(receipts -> {
             Reply reply = receiptWriter.createListReply(receipts);
             return batch.problemCount() == 0
                     ? reply
@@ -59,14 +71,14 @@ public final class AppendEndpoints {
         });
     }
 
-    private static KeyedRecord readAuditEvent(Call call) {
+    private static KeyedRecord readAuditEvent(Call call, ParserVersion version) {
         if (call.headers().contains("If-None-Exist")) {
             throw new FormatException("If-None-Exist is not supported, because it needs a FHIR search; send "
                     + Appender.IDEMPOTENCY_KEY + " to make a retry safe");
         }
         Bytes data = checkEntryLength(call.decodeText());
         JsonNode event = Fhir.parseAuditEvent(data);
-        List<Bytes> keys = new ArrayList<>(FhirPatients.findKeys(event).stream()
+        List<Bytes> keys = new ArrayList<>(FhirPatients.findKeys(event, version).stream()
                 .map(JsonRecords::encodeKey)
                 .toList());
         Bytes hashedKey = call.findRoutingKey();

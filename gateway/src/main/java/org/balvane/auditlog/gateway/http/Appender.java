@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
@@ -21,6 +22,7 @@ import org.balvane.auditlog.client.SavedEntry;
 import org.balvane.auditlog.format.Encoder;
 import org.balvane.auditlog.format.Entry;
 import org.balvane.auditlog.format.FormatException;
+import org.balvane.auditlog.format.json.UnkeyedNotice;
 import org.balvane.auditlog.format.receipt.Receipt;
 import org.balvane.auditlog.gateway.GatewayFiles;
 import org.balvane.auditlog.gateway.store.DeliveryRejection;
@@ -34,6 +36,8 @@ import org.jspecify.annotations.Nullable;
 /** Seals and appends the entries of one request. It never blocks; a result fails with an {@link HttpError}. */
 public final class Appender {
     static final String IDEMPOTENCY_KEY = "Idempotency-Key";
+    static final String SEALED_PREFIX_PROBLEM =
+            "a plaintext entry starts with the bytes " + Entry.SEALED_PREFIX.toHex() + ", which mark a sealed entry";
 
     private static final int MAX_IDEMPOTENCY_KEY_LENGTH = 256;
     private static final String UNSAFE_RETRY_ADVICE =
@@ -57,28 +61,87 @@ public final class Appender {
         this.receipts = receipts;
     }
 
+    BatchParser.StorageLimits getStorageLimits() {
+        return new BatchParser.StorageLimits(
+                Math.min(MAX_COPIED_BYTES, spool.getMaxBytes()),
+                files.settings().plaintext());
+    }
+
     /** Returns the receipt of each of the record's entries. */
-    CompletableFuture<List<Receipt>> appendRecord(Call call, KeyedRecord record) {
+    CompletableFuture<List<Receipt>> appendRecord(Call call, KeyedRecord record, ParserVersion version) {
         Idempotency idempotency = computeIdempotency(call, List.of(record));
         // Nothing about a single entry without a key has to survive a restart, so it skips the spool's disk sync.
         return idempotency == null && record.entries().size() == 1
                 ? appendUnspooled(record.entries().getFirst()).thenApply(List::of)
-                : appendSpooled(call, List.of(record), idempotency, this::awaitReceipts);
+                : appendSpooled(call, List.of(record), List.of(), idempotency, version, this::awaitReceipts);
     }
 
     /**
      * Completes once every entry is saved, with the receipt of each record's first entry. The receipts are read from the
      * disk as they are iterated.
      */
-    CompletableFuture<Iterator<Receipt>> appendBatch(Call call, List<KeyedRecord> records) {
+    CompletableFuture<Iterator<Receipt>> appendBatch(Call call, BatchParser.Batch batch, ParserVersion version) {
+        Idempotency idempotency = computeIdempotency(call, batch.records());
+        List<Spool.Group> notices =
+                version == ParserVersion.CURRENT ? createNotices(batch.unkeyedRecords(), idempotency) : List.of();
         return appendSpooled(
                         call,
-                        records,
-                        computeIdempotency(call, records),
-                        positions -> spool.awaitSaved(positions).thenApply(_ -> positions))
-                .thenApply(positions -> selectFirstPositions(records, positions).stream()
+                        batch.records(),
+                        notices,
+                        idempotency,
+                        version,
+                        positions -> spool.awaitSaved(positions)
+                                .thenApply(_ -> positions.subList(0, positions.size() - notices.size())))
+                .thenApply(positions -> selectFirstPositions(batch.records(), positions).stream()
                         .map(spool::getReceipt)
                         .iterator());
+    }
+
+    /**
+     * Runs {@code append} with the current parser. If that refuses a request whose idempotency key is stored, it may be the retry
+     * of one that an earlier parser accepted, so those are tried too.
+     */
+    CompletableFuture<Reply> appendOrReplay(Call call, Function<ParserVersion, CompletableFuture<Reply>> append) {
+        CompletableFuture<Reply> result =
+                CompletableFuture.completedFuture(ParserVersion.CURRENT).thenCompose(append);
+        if (!call.headers().contains(IDEMPOTENCY_KEY)) {
+            return result;
+        }
+        for (ParserVersion version : List.of(ParserVersion.MULTIPLE_KEYS, ParserVersion.SINGLE_KEY)) {
+            result = result.exceptionallyComposeAsync(
+                    refusal -> isTemporary(refusal)
+                                    || !spool.hasRequest(Objects.requireNonNull(computeIdempotency(call, List.of())))
+                            ? CompletableFuture.failedFuture(refusal)
+                            : CompletableFuture.completedFuture(version)
+                                    .thenCompose(append)
+                                    .exceptionallyCompose(failure ->
+                                            CompletableFuture.failedFuture(isTemporary(failure) ? failure : refusal)),
+                    Thread::startVirtualThread);
+        }
+        return result;
+    }
+
+    private static boolean isTemporary(Throwable failure) {
+        return HttpError.unwrap(failure) instanceof HttpError error && error.isTemporary();
+    }
+
+    /** Returns the entries that qualify a lookup's verdict. A retry that repeats none of {@code unkeyedRecords} does not repeat them. */
+    private List<Spool.Group> createNotices(List<KeyedRecord> unkeyedRecords, @Nullable Idempotency idempotency) {
+        if (unkeyedRecords.isEmpty()) {
+            return List.of();
+        }
+        // Either all records of a batch have an identity, or none.
+        Idempotency identity = idempotency != null
+                ? idempotency
+                : unkeyedRecords.stream()
+                        .flatMap(record -> Stream.ofNullable(record.identity()))
+                        .reduce((first, second) ->
+                                first.computeSuccessor(second.keyHash().toBytes()))
+                        .orElse(null);
+        return UnkeyedNotice.createEntries(client.getShardCount()).stream()
+                .map(entry ->
+                        new Spool.Group(List.of(entry), identity == null ? null : identity.computeForKey(entry.key())))
+                .toList();
     }
 
     private CompletableFuture<Receipt> appendUnspooled(Entry entry) {
@@ -95,12 +158,16 @@ public final class Appender {
     private <T> CompletableFuture<T> appendSpooled(
             Call call,
             List<KeyedRecord> records,
+            List<Spool.Group> notices,
             @Nullable Idempotency idempotency,
+            ParserVersion version,
             Function<List<Position>, CompletableFuture<T>> awaitResult) {
         long deadlineNanos = admitRequest();
         return convertFailure(
                 limitWait(
-                                spoolRecords(call, records, idempotency),
+                                version == ParserVersion.CURRENT
+                                        ? spoolRecords(call, records, notices, idempotency)
+                                        : findStoredPositions(Objects.requireNonNull(idempotency)),
                                 deadlineNanos,
                                 () -> "the entries still wait for the gateway's disk")
                         .thenCompose(positions -> limitWait(
@@ -121,6 +188,9 @@ public final class Appender {
     }
 
     private Entry sealEntry(Entry entry) {
+        if (files.settings().plaintext() && Entry.isSealed(entry.data())) {
+            throw new FormatException(SEALED_PREFIX_PROBLEM);
+        }
         try {
             return files.sealing().apply(entry);
         } catch (UncheckedIOException e) {
@@ -151,9 +221,17 @@ public final class Appender {
                 .thenApply(_ -> results.stream().map(CompletableFuture::join).toList());
     }
 
-    /** Writes all entries of {@code records} to the spool atomically. */
+    private CompletableFuture<List<Position>> findStoredPositions(Idempotency idempotency) {
+        List<Position> positions = spool.findPositions(idempotency);
+        if (positions == null) {
+            throw new HttpError(HttpResponseStatus.UNPROCESSABLE_ENTITY, "the stored request has other entries");
+        }
+        return CompletableFuture.completedFuture(positions);
+    }
+
+    /** Writes all entries of {@code records} and {@code notices} to the spool atomically. */
     private CompletableFuture<List<Position>> spoolRecords(
-            Call call, List<KeyedRecord> records, @Nullable Idempotency idempotency) {
+            Call call, List<KeyedRecord> records, List<Spool.Group> notices, @Nullable Idempotency idempotency) {
         long copiedBytes = records.stream()
                 .mapToLong(record -> (record.entries().size() - 1L)
                         * record.hashedEntry().data().length())
@@ -167,7 +245,8 @@ public final class Appender {
         call.reservation().add(copiedBytes);
         Executor executor = copiedBytes > MAX_INLINE_COPIED_BYTES ? Thread::startVirtualThread : Runnable::run;
         return CompletableFuture.supplyAsync(() -> sealRecords(records, idempotency), executor)
-                .thenCompose(spool::offer);
+                .thenCompose(groups -> spool.offer(
+                        Stream.concat(groups.stream(), notices.stream()).toList()));
     }
 
     private List<Spool.Group> sealRecords(List<KeyedRecord> records, @Nullable Idempotency idempotency) {

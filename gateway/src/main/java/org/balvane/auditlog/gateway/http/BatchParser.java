@@ -5,14 +5,17 @@ import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import org.balvane.auditlog.client.input.InputRecord;
 import org.balvane.auditlog.client.input.RecordFormat;
 import org.balvane.auditlog.client.input.RecordReader;
 import org.balvane.auditlog.format.Bytes;
+import org.balvane.auditlog.format.Entry;
 import org.balvane.auditlog.format.FormatException;
 import org.balvane.auditlog.format.Limits;
+import org.balvane.auditlog.format.json.TextFiles;
 import org.balvane.auditlog.gateway.JsonRecords;
 import org.balvane.auditlog.gateway.store.Idempotency;
 import org.jspecify.annotations.Nullable;
@@ -21,18 +24,30 @@ import tools.jackson.databind.JsonNode;
 
 /** Splits the body of one batch into records, and finds the routing keys and the identity of each. */
 final class BatchParser {
-    private static final int MAX_ENTRY_COUNT = 100_000;
+    static final int MAX_ENTRY_COUNT = 100_000;
 
     /** The objects and the envelope of one entry. */
     private static final int ENTRY_OVERHEAD_BYTES = 1024;
+
+    /** What sealing and the routing key add to an entry in the spool, for a typical number of recipients. */
+    private static final int ENVELOPE_BYTES = 512;
+
+    /** Bounds the tree of an oversize record. */
+    private static final int MAX_TOKEN_COUNT = 1 << 20;
+
+    private static final int TREE_BYTES_PER_TOKEN = 128;
 
     /**
      * The content of a batch.
      *
      * @param problemCount how many problems {@code on_invalid=save} has tolerated
      * @param firstProblem the location and cause of the first of them, or empty
+     * @param unkeyedRecords those of {@code records} that may have a routing key under which they are not stored
      */
-    record Batch(List<KeyedRecord> records, int problemCount, String firstProblem) {}
+    record Batch(List<KeyedRecord> records, int problemCount, String firstProblem, List<KeyedRecord> unkeyedRecords) {}
+
+    /** What the gateway can store: {@code maxBytes} for one request, and with {@code isPlaintext} nothing that looks sealed. */
+    record StorageLimits(long maxBytes, boolean isPlaintext) {}
 
     private final Call call;
     private final @Nullable JsonPointer keyPointer;
@@ -41,6 +56,11 @@ final class BatchParser {
     private final Bytes defaultKey;
     private final boolean savesInvalid;
     private final List<KeyedRecord> records = new ArrayList<>();
+    private final BitSet unkeyedIndexes = new BitSet();
+    private final boolean isCurrent;
+    private final StorageLimits limits;
+    private long remainingBytes;
+    private long reservedTreeBytes;
     private int entryCount;
     private int problemCount;
     private String firstProblem = "";
@@ -49,7 +69,9 @@ final class BatchParser {
     private long lineNumber;
     private int valueNumber;
 
-    private BatchParser(Call call) {
+    private BatchParser(Call call, ParserVersion version, StorageLimits limits) {
+        this.isCurrent = version == ParserVersion.CURRENT;
+        this.limits = limits;
         this.call = call;
         this.keyPointer = findPointer(call, "key_pointer");
         this.idPointer = findPointer(call, "id_pointer");
@@ -66,22 +88,37 @@ final class BatchParser {
         }
     }
 
-    static Batch parse(Call call) {
-        BatchParser parser = new BatchParser(call);
+    static Batch parse(Call call, ParserVersion version, StorageLimits limits) {
+        BatchParser parser = new BatchParser(call, version, limits);
+        if (version == ParserVersion.SINGLE_KEY) {
+            return new Batch(SingleKeyBatchParser.parseRecords(call), 0, "", List.of());
+        }
         String mediaType = call.getMediaType();
         switch (mediaType) {
-            case Reply.JSON -> parser.readJsonBody(call.decodeText());
+            case Reply.JSON -> parser.readJsonBody(parser.decodeBody());
             case Reply.NDJSON, "application/ndjson", "application/jsonl", "application/fhir+ndjson" ->
-                parser.readLines(call.decodeText(), RecordFormat.LINES, true);
-            case "text/plain" -> parser.readLines(call.decodeText(), RecordFormat.LINES, false);
-            case "text/csv" -> parser.readLines(call.decodeText(), RecordFormat.CSV, false);
+                parser.readLines(parser.decodeBody(), RecordFormat.LINES, true);
+            case "text/plain" -> parser.readLines(parser.decodeBody(), RecordFormat.LINES, false);
+            case "text/csv" -> parser.readLines(parser.decodeBody(), RecordFormat.CSV, false);
             default ->
                 throw new HttpError(
                         HttpResponseStatus.UNSUPPORTED_MEDIA_TYPE,
                         "Content-Type is '" + mediaType + "'; expected " + Reply.NDJSON + ", " + Reply.JSON
                                 + ", text/csv or text/plain");
         }
-        return new Batch(parser.records, parser.problemCount, parser.firstProblem);
+        parser.identifyLeadingRecords();
+        return new Batch(
+                parser.records,
+                parser.problemCount,
+                parser.firstProblem,
+                parser.unkeyedIndexes.stream().mapToObj(parser.records::get).toList());
+    }
+
+    private Bytes decodeBody() {
+        // Splitting an archive or compressed data at newline bytes would damage it, so on_invalid does not apply.
+        Bytes body = isCurrent ? call.decodeText() : call.decodeBody();
+        remainingBytes = limits.maxBytes() - body.length();
+        return body;
     }
 
     private static @Nullable JsonPointer findPointer(Call call, String name) {
@@ -99,46 +136,49 @@ final class BatchParser {
             values = splitValues(body);
         } catch (FormatException e) {
             reportProblem(e);
-            readLines(body, RecordFormat.LINES, true);
+            readLines(isCurrent ? readDelimitedValues(body) : body, RecordFormat.LINES, true);
             return;
         }
         readValues(values);
     }
 
+    /** Reads the values that can be delimited in malformed {@code text}, and returns the rest of it. */
+    private Bytes readDelimitedValues(Bytes text) {
+        int start = text.startsWith(TextFiles.BYTE_ORDER_MARK) ? TextFiles.BYTE_ORDER_MARK.length() : 0;
+        MalformedJsonSplitter.Result result =
+                MalformedJsonSplitter.splitValues(text.slice(start, text.length() - start), MAX_ENTRY_COUNT + 1);
+        readValues(result.values());
+        return result.values().isEmpty() ? text : result.remainder();
+    }
+
     private void readLines(Bytes body, RecordFormat format, boolean isJson) {
-        // Splitting an archive or compressed data at newline bytes would damage it, so on_invalid does not apply.
         InputRecord firstLine = readLine(createReader(body, RecordFormat.LINES));
-        if (firstLine != null && firstLine.data() != null) {
-            var _ = firstLine.requireData();
-            if (!isJson
-                    && firstLine.offset() + firstLine.length() == body.length()
-                    && firstLine.hasInnerCarriageReturn()) {
-                reportProblem("the body has carriage returns but no line feed; expected LF or CRLF line ends");
-            }
+        if (!isJson
+                && firstLine != null
+                && firstLine.offset() + firstLine.length() == body.length()
+                && firstLine.hasInnerCarriageReturn()) {
+            reportProblem("the body has carriage returns but no line feed; expected LF or CRLF line ends");
         }
         RecordReader reader = createReader(body, format);
         for (InputRecord line = readLine(reader); line != null; line = readLine(reader)) {
             lineNumber = line.line();
-            Bytes data = line.data();
-            if (data == null) {
-                reportProblem(HttpResponseStatus.REQUEST_ENTITY_TOO_LARGE, String.valueOf(line.problem()));
-                addParts(body.slice((int) line.offset(), (int) line.length()));
-            } else if (line.problem() != null) {
-                reportProblem(line.problem());
-                addUnparsed(data);
-            } else if (isJson) {
-                readJsonRecord(data);
-            } else {
-                addUnparsed(data);
+            Bytes data = body.slice((int) line.offset(), (int) line.length());
+            if (isJson) {
+                readJsonLine(data);
+                continue;
             }
+            if (!checkOversize(data) && line.problem() != null && isCurrent) {
+                reportProblem(line.problem());
+            }
+            addRecord(data, List.of(), defaultKey, null);
         }
     }
 
-    private static RecordReader createReader(Bytes body, RecordFormat format) {
+    static RecordReader createReader(Bytes body, RecordFormat format) {
         return new RecordReader(new ByteArrayInputStream(body.array(), body.offset(), body.length()), format);
     }
 
-    private static @Nullable InputRecord readLine(RecordReader reader) {
+    static @Nullable InputRecord readLine(RecordReader reader) {
         try {
             return reader.readNext();
         } catch (IOException e) {
@@ -153,35 +193,86 @@ final class BatchParser {
     private void readValues(List<Bytes> values) {
         for (Bytes data : values) {
             valueNumber++;
-            if (data.length() > Limits.MAX_ENTRY_BYTES) {
-                reportProblem(
-                        HttpResponseStatus.REQUEST_ENTITY_TOO_LARGE, RecordReader.describeOversize(data.length()));
-                addParts(data);
-            } else {
-                readJsonRecord(data);
-            }
+            readJsonRecord(data);
         }
         valueNumber = 0;
     }
 
-    private void readJsonRecord(Bytes data) {
-        JsonNode value;
-        try {
-            value = JsonRecords.parse(data);
-        } catch (FormatException e) {
-            reportProblem(e);
-            addUnparsed(data);
+    /** An array of objects gives its elements. An array with other elements is one row of values. */
+    private void readJsonLine(Bytes line) {
+        if (!MalformedJsonSplitter.startsWith(line, '[') || (!isCurrent && !isSingleEntryValue(line))) {
+            readJsonRecord(line);
             return;
         }
-        // An array with other elements than objects is one row of values.
-        if (valueNumber == 0
-                && value.isArray()
-                && !value.isEmpty()
-                && value.valueStream().allMatch(JsonNode::isObject)) {
-            readValues(splitValues(data));
-        } else if (!value.isMissingNode()) {
+        List<Bytes> elements;
+        try {
+            elements = splitValues(line);
+        } catch (FormatException e) {
+            reportProblem(e);
+            Bytes remainder = readDelimitedValues(line);
+            if (remainder.length() > 0) {
+                readJsonRecord(remainder);
+            }
+            return;
+        }
+        if (!elements.isEmpty()
+                && elements.stream().allMatch(element -> MalformedJsonSplitter.startsWith(element, '{'))) {
+            readValues(elements);
+        } else {
+            readJsonRecord(line);
+        }
+    }
+
+    private static boolean isSingleEntryValue(Bytes data) {
+        try {
+            return data.length() <= Limits.MAX_ENTRY_BYTES
+                    && !JsonRecords.parse(data).isMissingNode();
+        } catch (FormatException _) {
+            return false;
+        }
+    }
+
+    private void readJsonRecord(Bytes data) {
+        boolean isOversize = checkOversize(data);
+        if (isOversize && !isCurrent) {
+            addRecord(data, List.of(), defaultKey, null);
+            return;
+        }
+        JsonNode value;
+        try {
+            if (isOversize) {
+                reserveTree(data);
+            }
+            value = JsonRecords.parse(data);
+        } catch (FormatException e) {
+            if (!isOversize) {
+                reportProblem(e);
+            }
+            unkeyedIndexes.set(records.size());
+            addRecord(data, List.of(), defaultKey, null);
+            return;
+        }
+        if (!value.isMissingNode()) {
             addParsed(data, value);
         }
+    }
+
+    /** Reports {@code data} as a problem, and returns true, if it exceeds the entry limit. */
+    private boolean checkOversize(Bytes data) {
+        if (data.length() <= Limits.MAX_ENTRY_BYTES) {
+            return false;
+        }
+        reportProblem(HttpResponseStatus.REQUEST_ENTITY_TOO_LARGE, RecordReader.describeOversize(data.length()));
+        return true;
+    }
+
+    /** Only one tree is alive at a time. */
+    private void reserveTree(Bytes data) {
+        long tokenCount = JsonRecords.countTokens(data);
+        FormatException.checkRange("token count", tokenCount, 0, MAX_TOKEN_COUNT);
+        long addedBytes = Math.max(0, tokenCount * TREE_BYTES_PER_TOKEN - reservedTreeBytes);
+        call.reservation().add(addedBytes);
+        reservedTreeBytes += addedBytes;
     }
 
     private void addParsed(Bytes data, JsonNode value) {
@@ -191,13 +282,14 @@ final class BatchParser {
             keys.add(headerKey);
         }
         if (Fhir.holdsAuditEvents(value)) {
-            FhirPatients.findKeys(value).forEach(key -> addKey(keys, key));
+            FhirPatients.findKeys(value, isCurrent ? ParserVersion.CURRENT : ParserVersion.MULTIPLE_KEYS)
+                    .forEach(key -> addKey(keys, key));
         }
         if (keys.isEmpty() && keyPointer != null) {
             reportProblem("key_pointer " + keyPointer
                     + " selects no key; correct it, or send Routing-Key for records without one");
         }
-        addRecord(KeyedRecord.create(data, keys, hashedKey, identifyParsed(data, value)));
+        addRecord(data, limitKeys(data, keys.stream().distinct().toList()), hashedKey, identifyParsed(data, value));
     }
 
     private List<Bytes> selectKeys(JsonNode value) {
@@ -207,10 +299,15 @@ final class BatchParser {
         }
         for (JsonNode field : JsonRecords.selectValues(value, keyPointer)) {
             if (!field.isString() && !field.isIntegralNumber()) {
-                reportProblem(
+                reportMissingKey(
                         "key_pointer selects an object, a Boolean or a decimal number; expected a string or an integer");
             } else if (!field.asString().isEmpty()) {
                 addKey(keys, field.asString());
+                // HTTP removes the white space around a header's value, so a lookup can name only this form.
+                String trimmed = field.asString().trim();
+                if (isCurrent && !trimmed.isEmpty() && !trimmed.equals(field.asString())) {
+                    addKey(keys, trimmed);
+                }
             }
         }
         return keys;
@@ -221,11 +318,11 @@ final class BatchParser {
         try {
             key = JsonRecords.encodeKey(text);
         } catch (FormatException e) {
-            reportProblem(e);
+            reportMissingKey(String.valueOf(e.getMessage()));
             return;
         }
         if (key.length() > Limits.MAX_KEY_BYTES) {
-            reportProblem("key length in bytes is " + key.length() + "; expected 0 to " + Limits.MAX_KEY_BYTES);
+            reportMissingKey("key length in bytes is " + key.length() + "; expected 0 to " + Limits.MAX_KEY_BYTES);
         } else {
             keys.add(key);
         }
@@ -235,9 +332,10 @@ final class BatchParser {
         if (idPointer == null) {
             return null;
         }
-        if (value.at(idPointer).asString("").isEmpty()) {
+        JsonNode id = value.at(idPointer);
+        if (!id.isNumber() && (!id.isString() || id.asString().isEmpty())) {
             reportProblem("id_pointer " + idPointer + " selects no string or number");
-            return identifyByPredecessor(data);
+            return null;
         }
         return Idempotency.computeForRecord(call.caller(), data);
     }
@@ -247,27 +345,70 @@ final class BatchParser {
         return predecessor == null ? null : predecessor.computeSuccessor(data);
     }
 
-    /** Adds a record that exceeds the entry limit as consecutive parts. */
-    private void addParts(Bytes data) {
-        for (int start = 0; start < data.length(); start += Limits.MAX_ENTRY_BYTES) {
-            addUnparsed(data.slice(start, Math.min(Limits.MAX_ENTRY_BYTES, data.length() - start)));
+    /** Identifies the records before the first id by the record after each. */
+    private void identifyLeadingRecords() {
+        for (int i = records.size() - 2; i >= 0; i--) {
+            KeyedRecord record = records.get(i);
+            Idempotency successor = records.get(i + 1).identity();
+            if (record.identity() == null && successor != null) {
+                records.set(
+                        i,
+                        new KeyedRecord(
+                                record.entries(),
+                                record.hashedEntry(),
+                                successor.computePredecessor(
+                                        record.hashedEntry().data())));
+            }
         }
     }
 
-    private void addUnparsed(Bytes data) {
-        addRecord(KeyedRecord.create(data, List.of(), defaultKey, identifyByPredecessor(data)));
+    /** With {@code on_invalid=save}, a record whose copies do not fit keeps only its first key, so that the batch is saved. */
+    private List<Bytes> limitKeys(Bytes data, List<Bytes> keys) {
+        if (!savesInvalid || !isCurrent || keys.size() < 2) {
+            return keys;
+        }
+        long copyCount = (keys.size() - 1L) * Math.ceilDiv(data.length(), Limits.MAX_ENTRY_BYTES);
+        long copiedBytes = (keys.size() - 1L) * data.length() + copyCount * ENVELOPE_BYTES;
+        if (copiedBytes > remainingBytes || entryCount - records.size() + copyCount > MAX_ENTRY_COUNT) {
+            reportMissingKey("the copies for the record's " + keys.size()
+                    + " routing keys exceed the limits of a request, so it is stored only under the first");
+            return keys.subList(0, 1);
+        }
+        remainingBytes -= copiedBytes;
+        return keys;
     }
 
-    private void addRecord(KeyedRecord record) {
+    /** Adds {@code data}, as consecutive parts if it cannot be one entry. */
+    private void addRecord(Bytes data, List<Bytes> keys, Bytes hashedKey, @Nullable Idempotency identity) {
+        for (int start = 0; start < data.length(); ) {
+            Bytes part = data.slice(start, Math.min(Limits.MAX_ENTRY_BYTES, data.length() - start));
+            if (isCurrent && limits.isPlaintext() && Entry.isSealed(part)) {
+                reportProblem(Appender.SEALED_PREFIX_PROBLEM);
+                part = part.slice(0, 1);
+            }
+            addPart(KeyedRecord.create(
+                    part, keys, hashedKey, start == 0 && identity != null ? identity : identifyByPredecessor(part)));
+            start += part.length();
+        }
+    }
+
+    private void addPart(KeyedRecord record) {
         entryCount += record.entries().size();
-        if (entryCount > MAX_ENTRY_COUNT) {
+        if ((savesInvalid && isCurrent ? records.size() + 1 : entryCount) > MAX_ENTRY_COUNT) {
             throw new HttpError(
                     HttpResponseStatus.REQUEST_ENTITY_TOO_LARGE,
-                    describeLocation() + "the limit of a batch is " + MAX_ENTRY_COUNT
-                            + " records, counted once for each routing key");
+                    describeLocation() + "the limit of a batch is " + MAX_ENTRY_COUNT + " records"
+                            + (savesInvalid ? "" : ", counted once for each routing key"));
         }
         call.reservation().add((long) ENTRY_OVERHEAD_BYTES * record.entries().size());
+        remainingBytes -= ENVELOPE_BYTES;
         records.add(record);
+    }
+
+    /** Reports that the next record has a routing key under which it cannot be stored. */
+    private void reportMissingKey(String cause) {
+        reportProblem(cause);
+        unkeyedIndexes.set(records.size());
     }
 
     private void reportProblem(FormatException problem) {

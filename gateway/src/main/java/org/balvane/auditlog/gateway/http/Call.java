@@ -11,6 +11,7 @@ import java.util.Locale;
 import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.balvane.auditlog.client.input.UnsplittableInputs;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.FormatException;
 import org.balvane.auditlog.gateway.JsonRecords;
@@ -52,6 +53,9 @@ record Call(
         if (WIDE_CHARSET.matcher(contentType).find() || JsonRecords.hasWideEncoding(text)) {
             throw new FormatException("the body or its Content-Type is UTF-16 or UTF-32; expected UTF-8");
         }
+        UnsplittableInputs.findProblem(text).ifPresent(problem -> {
+            throw new FormatException(problem);
+        });
         return text;
     }
 

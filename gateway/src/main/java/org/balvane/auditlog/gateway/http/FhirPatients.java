@@ -5,23 +5,32 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.balvane.auditlog.format.Bytes;
+import org.balvane.auditlog.format.Limits;
 import org.balvane.auditlog.gateway.JsonRecords;
 import tools.jackson.core.JsonPointer;
 import tools.jackson.databind.JsonNode;
 
 /** Finds the routing key of every patient that an AuditEvent of FHIR STU3, R4 or R5 names, in any of its elements. */
 final class FhirPatients {
-    /** A relative or absolute reference, also with a version, operation or compartment. Servers use ids that FHIR does not allow. */
-    private static final Pattern LITERAL_REFERENCE = Pattern.compile(
+    /** No request can hold more entries, so further keys would only take memory. */
+    private static final int MAX_KEY_COUNT = BatchParser.MAX_ENTRY_COUNT + 2;
+
+    /** A relative or absolute reference, with any segments after the id. Servers use ids that FHIR does not allow. */
+    private static final Pattern LITERAL_REFERENCE =
+            Pattern.compile("^(?:[^?#]*/)?(Patient/(?!_search|\\$|%24)[^/?#]+)");
+
+    private static final Pattern EARLIER_LITERAL_REFERENCE = Pattern.compile(
             "^(?:[^?#]*/)?(Patient/(?!_search|\\$)[^/?#]+)(?:/_history(?:/[^/?#]+)?|/[$*A-Z][^/?#]*)?/?(?:$|[?#])");
 
     private static final Pattern VALID_REFERENCE =
             Pattern.compile("(?:^|/)(Patient/[A-Za-z0-9.-]{1,64})(?:/_history/[^/]+)?$");
 
-    private static final Pattern CONDITIONAL_REFERENCE = Pattern.compile("(?:^|/)Patient(?:/|/_search)?\\?");
+    private static final Pattern CONDITIONAL_REFERENCE = Pattern.compile("(?:^|/)Patient(?:/[^/?#]*)?/?\\?");
+
+    private static final Pattern EARLIER_CONDITIONAL_REFERENCE = Pattern.compile("(?:^|/)Patient(?:/|/_search)?\\?");
 
     /** In a search value, a comma separates alternatives unless a backslash escapes it. */
     private static final Pattern SEARCH_ALTERNATIVE = Pattern.compile("(?:\\\\.|[^,])++");
@@ -31,14 +40,19 @@ final class FhirPatients {
 
     private static final String AGENT_ROLE = "PAT";
 
-    private final Set<String> keys = new LinkedHashSet<>();
+    private static final Pattern INVALID_ESCAPE = Pattern.compile("%(?!\\p{XDigit}{2})");
 
-    private FhirPatients() {}
+    private final Set<String> keys = new LinkedHashSet<>();
+    private final boolean isCurrent;
+
+    private FhirPatients(ParserVersion version) {
+        isCurrent = version == ParserVersion.CURRENT;
+    }
 
     /** Returns distinct keys, starting with that of {@link #findFirstEntityKey}. */
-    static List<String> findKeys(JsonNode event) {
-        FhirPatients patients = new FhirPatients();
-        findFirstEntityKey(event).ifPresent(patients.keys::add);
+    static List<String> findKeys(JsonNode event, ParserVersion version) {
+        FhirPatients patients = new FhirPatients(version);
+        findFirstEntityKey(event).ifPresent(patients::addKey);
         patients.visitElement("", event);
         return List.copyOf(patients.keys);
     }
@@ -61,8 +75,16 @@ final class FhirPatients {
     }
 
     private void readObject(String name, JsonNode element) {
+        if (isCurrent
+                && element.has("fullUrl")
+                && selectTexts(element, "/resource/resourceType").anyMatch("Patient"::equals)) {
+            selectTexts(element, "/fullUrl").forEach(this::addUrl);
+        }
         if (selectTexts(element, "/resourceType").anyMatch("Patient"::equals)) {
             // The id of a contained resource has no meaning outside the event.
+            if (isCurrent && !name.equals("contained")) {
+                selectTexts(element, "/id").forEach(id -> addKey("Patient/" + id));
+            }
             addIdentifiers(element);
         } else if (name.equals("patient") || refersToPatient(element)) {
             addReference(element);
@@ -75,42 +97,68 @@ final class FhirPatients {
         }
     }
 
-    private static boolean refersToPatient(JsonNode reference) {
+    private boolean refersToPatient(JsonNode reference) {
+        Pattern conditional = isCurrent ? CONDITIONAL_REFERENCE : EARLIER_CONDITIONAL_REFERENCE;
         return selectTexts(reference, "/type").anyMatch(type -> type.equals("Patient") || type.endsWith("/Patient"))
                 || selectTexts(reference, "/reference")
-                        .anyMatch(LITERAL_REFERENCE.asPredicate().or(CONDITIONAL_REFERENCE.asPredicate()));
+                        .anyMatch(url -> !parseLiteralKeys(url).isEmpty()
+                                || conditional.matcher(url).find());
     }
 
     private void addReference(JsonNode reference) {
-        selectTexts(reference, "/reference")
-                .filter(url -> !url.startsWith("#"))
-                .forEach(url -> keys.addAll(parseUrl(url)));
+        selectTexts(reference, "/reference").filter(url -> !url.startsWith("#")).forEach(this::addUrl);
         addIdentifiers(reference);
     }
 
-    private static List<String> parseUrl(String url) {
-        Matcher literal = LITERAL_REFERENCE.matcher(url);
-        if (literal.find()) {
-            return List.of(literal.group(1));
+    private void addUrl(String url) {
+        List<String> urlKeys = parseLiteralKeys(url);
+        if (urlKeys.isEmpty()) {
+            urlKeys = parseSearchKeys(url);
         }
+        urlKeys.forEach(this::addKey);
+        // A search by other parameters names no patient, so its length is no reason to refuse the event.
+        boolean isLongSearch = url.contains("?") && Bytes.fromUtf8(url).length() > Limits.MAX_KEY_BYTES;
+        if (urlKeys.isEmpty() && !isLongSearch) {
+            addKey(url);
+        }
+    }
+
+    /** An id with percent-encoding has both readings. */
+    private List<String> parseLiteralKeys(String url) {
+        Pattern literal = isCurrent ? LITERAL_REFERENCE : EARLIER_LITERAL_REFERENCE;
+        return Stream.of(url, isCurrent ? createDecoder(url).path() : url)
+                .flatMap(reading -> literal.matcher(reading).results().limit(1))
+                .map(match -> match.group(1))
+                .toList();
+    }
+
+    private List<String> parseSearchKeys(String url) {
         try {
-            List<String> keys = Stream.concat(
-                            parseSearchValues(url, "_id").map(id -> "Patient/" + id),
+            return Stream.concat(
+                            parseSearchValues(url, "_id")
+                                    .map(id -> isCurrent && id.startsWith("Patient/") ? id : "Patient/" + id),
                             parseSearchValues(url, "identifier")
                                     .map(token -> token.startsWith("|") ? token.substring(1) : token))
+                    .distinct()
+                    .limit(MAX_KEY_COUNT)
                     .toList();
-            return keys.isEmpty() ? List.of(url) : keys;
         } catch (IllegalArgumentException e) {
-            return List.of(url);
+            return List.of();
         }
     }
 
     /** Senders use an unencoded plus sign both for a space and for itself, so such a value has both readings. */
-    private static Stream<String> parseSearchValues(String url, String name) {
+    private Stream<String> parseSearchValues(String url, String name) {
         return Stream.of(url, url.replace("+", "%2B"))
-                .flatMap(reading -> new QueryStringDecoder(reading).parameters().getOrDefault(name, List.of()).stream())
+                .flatMap(reading -> createDecoder(reading).parameters().getOrDefault(name, List.of()).stream())
                 .flatMap(value -> SEARCH_ALTERNATIVE.matcher(value).results())
                 .map(alternative -> alternative.group().replaceAll("\\\\([,|$\\\\])", "$1"));
+    }
+
+    /** A semicolon, and a percent sign that starts no escape, are ordinary characters. */
+    private QueryStringDecoder createDecoder(String url) {
+        return new QueryStringDecoder(
+                isCurrent ? INVALID_ESCAPE.matcher(url).replaceAll("%25").replace(";", "%3B") : url);
     }
 
     /** Adds identifiers in the syntax of a FHIR search token. */
@@ -120,8 +168,17 @@ final class FhirPatients {
                     .map(system -> system + "|")
                     .findFirst()
                     .orElse("");
-            selectTexts(identifier, "/value").forEach(value -> keys.add(prefix + value));
+            // One key suffices to report an oversize prefix, which each further key would copy.
+            selectTexts(identifier, "/value")
+                    .limit(prefix.length() > Limits.MAX_KEY_BYTES ? 1 : Long.MAX_VALUE)
+                    .forEach(value -> addKey(prefix + value));
         });
+    }
+
+    private void addKey(String key) {
+        if (keys.size() < MAX_KEY_COUNT) {
+            keys.add(key);
+        }
     }
 
     /** Tests the Coding or CodeableConcept at {@code pointer}. */

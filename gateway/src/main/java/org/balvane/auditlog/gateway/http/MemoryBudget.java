@@ -93,6 +93,12 @@ final class MemoryBudget {
 
         /** Never waits. */
         void add(long length) {
+            if (byteCount + length > MAX_BYTES) {
+                throw new HttpError(
+                        HttpResponseStatus.REQUEST_ENTITY_TOO_LARGE,
+                        "the request with its entries and receipts needs " + (byteCount + length)
+                                + " bytes of memory; the limit is " + MAX_BYTES);
+            }
             if (!tryAdd(length, MAX_BYTES)) {
                 throw createShortageError();
             }

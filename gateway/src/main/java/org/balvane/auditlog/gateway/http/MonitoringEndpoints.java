@@ -78,6 +78,9 @@ public final class MonitoringEndpoints {
     }
 
     private Optional<String> findStallProblem() {
-        return spools.stream().flatMap(spool -> spool.findStall().stream()).findFirst();
+        return spools.stream()
+                .flatMap(spool -> spool.findStall().stream())
+                .map(stall -> "spooled entries are stalled: " + stall)
+                .findFirst();
     }
 }

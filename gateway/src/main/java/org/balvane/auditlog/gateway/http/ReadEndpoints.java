@@ -34,19 +34,18 @@ public final class ReadEndpoints {
     private static final int RECEIPT_RESERVATION_BYTES = 8 * 1024;
 
     private final AuditLogClient client;
-    private final Opener opener;
     private final ReceiptStore receipts;
     private final ReceiptWriter receiptWriter;
 
-    public ReadEndpoints(AuditLogClient client, Opener opener, ReceiptStore receipts, ReceiptWriter receiptWriter) {
+    public ReadEndpoints(AuditLogClient client, ReceiptStore receipts, ReceiptWriter receiptWriter) {
         this.client = client;
-        this.opener = opener;
         this.receipts = receipts;
         this.receiptWriter = receiptWriter;
     }
 
     Reply listEntries(Call call) throws InterruptedException {
         List<LogEntry> entries = fetchEntries(call, getFirstIndex(call), getLimit(call));
+        Opener opener = loadOpener();
         return Reply.createStreamed(Reply.NDJSON, output -> new EntryPrinter(output, opener).print(entries));
     }
 
@@ -70,7 +69,7 @@ public final class ReadEndpoints {
         int limit = getLimit(call);
         call.reservation().addForRead(READ_RESERVATION_BYTES);
         try {
-            return new LookupPage(client.openLookup(request.query()), opener, limit)
+            return new LookupPage(client.openLookup(request.query()), loadOpener(), limit)
                     .findEntries(request, start, new MemberNames(client.getConfigurations()));
         } catch (IOException | VerificationException e) {
             throw createReadError(e);
@@ -83,7 +82,7 @@ public final class ReadEndpoints {
             return Reply.createText(
                     HttpResponseStatus.OK,
                     Reply.JSON,
-                    Disclosure.format(entry, opener, client.getConfigurations()) + "\n");
+                    Disclosure.format(entry, loadOpener(), client.getConfigurations()) + "\n");
         } catch (FormatException | VerificationException e) {
             throw createSealedError();
         }
@@ -114,7 +113,7 @@ public final class ReadEndpoints {
 
     private Bytes fetchContent(Call call) throws InterruptedException {
         LogEntry entry = fetchEntry(call);
-        EntryView view = opener.open(entry);
+        EntryView view = loadOpener().open(entry);
         return switch (view.seal()) {
             case NONE, OPENED -> view.data();
             case CLOSED, INVALID -> throw createSealedError();
@@ -141,6 +140,15 @@ public final class ReadEndpoints {
             }
             return entries;
         } catch (IOException | VerificationException e) {
+            throw createReadError(e);
+        }
+    }
+
+    /** Reads the identities again, since new entries follow a rotation of the recipients without a restart. */
+    private Opener loadOpener() {
+        try {
+            return client.getConfig().getSealingDirectory().createOpener();
+        } catch (IOException | FormatException e) {
             throw createReadError(e);
         }
     }

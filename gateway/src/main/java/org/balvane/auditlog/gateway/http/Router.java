@@ -19,6 +19,8 @@ import org.balvane.auditlog.gateway.GatewaySettings.Permission;
 public final class Router {
     private static final String SHARD = "(?<shard>[0-9]{1,4})";
     private static final String INDEX = "(?<index>[0-9]{1,18})";
+    /** A proxy may send the request target in absolute form. */
+    private static final Pattern ORIGIN = Pattern.compile("(?i)^https?://[^/?#]*/?");
 
     /** A larger body takes long enough to seal that it would delay the other connections of its event loop. */
     private static final int MAX_INLINE_BODY_BYTES = 16 * 1024;
@@ -72,7 +74,8 @@ public final class Router {
 
     /** Finds the endpoint of {@code request} and authorizes its caller, before any of the body is kept. */
     Match match(HttpRequest request, MemoryBudget.Reservation reservation) {
-        QueryStringDecoder uri = new QueryStringDecoder(request.uri());
+        QueryStringDecoder uri =
+                new QueryStringDecoder(ORIGIN.matcher(request.uri()).replaceFirst("/"));
         // The codec omits the body of a response to HEAD.
         HttpMethod method = request.method().equals(HttpMethod.HEAD) ? HttpMethod.GET : request.method();
         for (Route route : routes) {

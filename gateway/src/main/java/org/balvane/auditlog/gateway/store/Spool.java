@@ -210,6 +210,17 @@ public final class Spool {
         return result;
     }
 
+    /** Returns whether a request was taken under the key of {@code idempotency}. It reads the disk. */
+    public boolean hasRequest(Idempotency idempotency) {
+        return readRequest(idempotency) != null;
+    }
+
+    /** Returns the positions of the request that was taken with the key and content of {@code idempotency}, or null. It reads the disk. */
+    public @Nullable List<Position> findPositions(Idempotency idempotency) {
+        StoredRequest request = readRequest(idempotency);
+        return request != null && idempotency.hasContentHash(request.contentHash()) ? request.positions() : null;
+    }
+
     /** Blocks until the receipt of {@code position} is stored, also while the shard rejects the spool's producer. */
     public void waitUntilSaved(Position position) throws InterruptedException {
         while (true) {
@@ -323,11 +334,12 @@ public final class Spool {
     }
 
     private @Nullable StoredRequest findRequest(Idempotency idempotency) {
+        return batchRequests.computeIfAbsent(idempotency.keyHash(), _ -> readRequest(idempotency));
+    }
+
+    private @Nullable StoredRequest readRequest(Idempotency idempotency) {
         Bytes stored = database.find(Table.REQUESTS, idempotency.keyHash().toBytes());
-        if (stored != null) {
-            batchRequests.put(idempotency.keyHash(), Decoder.decode(stored, StoredRequest::readFrom));
-        }
-        return batchRequests.get(idempotency.keyHash());
+        return stored == null ? null : Decoder.decode(stored, StoredRequest::readFrom);
     }
 
     /** Returns whether the request was taken before, in which case {@link #batchRequests} now has it. */

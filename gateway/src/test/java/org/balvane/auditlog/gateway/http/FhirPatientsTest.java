@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.gateway.JsonRecords;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import tools.jackson.databind.JsonNode;
@@ -34,6 +35,12 @@ class FhirPatientsTest {
             {"entity":[{"what":{"reference":"Patient/a_b/"}}]}; Patient/a_b;
             {"contained":[{"resourceType":"Patient","id":"p","identifier":[{"value":"1"},{"value":"2"}]}],"patient":{"reference":"#p"}}; 1 2;
             {"contained":[{"resourceType":"Observation","subject":{"reference":"Patient/A"}}]}; Patient/A;
+            {"entity":[{"what":{"reference":"Patient/A/%24everything"}},{"what":{"reference":"Patient/B/_history/2/$meta"}}]}; Patient/A Patient/B;
+            {"entity":[{"what":{"reference":"Patient/A/Observation/_search"}},{"what":{"reference":"Patient/B/_search?_type=x"}}]}; Patient/A Patient/B;
+            {"entity":[{"what":{"reference":"Patient/$everything?_id=A"}},{"what":{"reference":"Patient/%24export?_id=Patient/B"}}]}; Patient/A Patient/B;
+            {"entity":[{"what":{"reference":"Patient/a%2Db"}}]}; Patient/a%2Db Patient/a-b;
+            '{"entity":[{"what":{"reference":"Patient?name=5%&identifier=s|a;b"}}]}'; 's|a;b';
+            {"entry":[{"fullUrl":"urn:uuid:1","resource":{"resourceType":"Patient","id":"A"}}]}; urn:uuid:1 Patient/A;
             {"extension":[{"valueReference":{"reference":"Patient/A"}}]}; Patient/A;
             {"entity":[{"role":{"code":"4"},"type":{"code":"1"},"what":{"reference":"NotPatient/A","identifier":{"value":"B"}}}]}; '';
             {"entity":[7,null,{"what":[]},{"what":{"reference":{}}}],"patient":"A"}; '';
@@ -41,7 +48,16 @@ class FhirPatientsTest {
     void findsEveryPatient(String event, String keys, String hashedKey) {
         JsonNode tree = JsonRecords.parse(Bytes.fromUtf8(event));
 
-        assertThat(String.join(" ", FhirPatients.findKeys(tree))).isEqualTo(keys);
+        assertThat(String.join(" ", FhirPatients.findKeys(tree, ParserVersion.CURRENT)))
+                .isEqualTo(keys);
         assertThat(FhirPatients.findFirstEntityKey(tree).orElse(null)).isEqualTo(hashedKey);
+    }
+
+    @Test
+    void copiesAnOversizeSystemOnlyOnce() {
+        JsonNode tree = JsonRecords.parse(Bytes.fromUtf8(
+                "{\"patient\":{\"identifier\":{\"system\":\"" + "s".repeat(1000) + "\",\"value\":[1,2,3]}}}"));
+
+        assertThat(FhirPatients.findKeys(tree, ParserVersion.CURRENT)).hasSize(1);
     }
 }

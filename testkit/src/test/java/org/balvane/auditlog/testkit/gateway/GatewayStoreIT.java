@@ -106,6 +106,20 @@ final class GatewayStoreIT {
         }
     }
 
+    @Test
+    void passesOverASilentHomeNodeWithAShortHttpTimeout() throws Exception {
+        List<NodeId> home = cluster.selectNodes(node -> node.member() == 0);
+        cluster.pause(home);
+        try (GatewayProcess gateway = new GatewayProcess(cluster, 0, "http.timeout_seconds = 1").start()) {
+            saveBatch(gateway, "silent");
+
+            assertThat(gateway.readLog()).doesNotContain("within 1000 ms");
+        } finally {
+            cluster.resume(home);
+            cluster.waitUntilReady(cluster.getNodes(), Duration.ofMinutes(2));
+        }
+    }
+
     private static void saveBatch(GatewayProcess gateway, String idempotencyKey) throws Exception {
         waitUntil(
                 idempotencyKey + " is saved",

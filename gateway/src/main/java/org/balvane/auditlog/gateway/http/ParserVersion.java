@@ -1,0 +1,13 @@
+package org.balvane.auditlog.gateway.http;
+
+/**
+ * The rules by which a request becomes records and routing keys. The hash that is stored with an {@code Idempotency-Key} covers their
+ * result and never expires, so a retry is also compared under the earlier rules. Those never produce a new entry.
+ */
+enum ParserVersion {
+    /** Release 0.2.0: each line is a record with one key, and only a comma separates CSV fields. */
+    SINGLE_KEY,
+    /** Splits only valid arrays, parses no oversize record, and knows fewer patient references. */
+    MULTIPLE_KEYS,
+    CURRENT
+}

@@ -1,0 +1,191 @@
+package org.balvane.auditlog.gateway.http;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.netty.buffer.Unpooled;
+import io.netty.handler.codec.http.DefaultHttpHeaders;
+import io.netty.handler.codec.http.QueryStringDecoder;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.nio.charset.Charset;
+import java.nio.charset.StandardCharsets;
+import java.util.Collections;
+import java.util.List;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import java.util.zip.DeflaterInputStream;
+import org.balvane.auditlog.format.ExpectedFailure;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Bodies are written in Latin-1, with apostrophes for quotes. */
+final class BatchParserTest {
+    private static final String SAVING_QUERY = "id_pointer=/id&key_pointer=/p&on_invalid=save";
+    private static final BatchParser.StorageLimits LIMITS = new BatchParser.StorageLimits(1 << 20, true);
+
+    @ParameterizedTest
+    @ValueSource(strings = {Reply.JSON, Reply.NDJSON})
+    void keepsTheKeysOfTheValidElementsOfAMalformedArray(String type) {
+        BatchParser.Batch batch = parseBatch(
+                SAVING_QUERY, type, "[{'id':1,'p':'a','x':'\\'],'}, {'p':'Müller'} ,{'id':2,'p':'b'},{'p':'cut");
+
+        assertThat(listKeys(batch)).containsExactly("a", "caller", "b", "caller");
+        assertThat(batch.unkeyedRecords())
+                .map(BatchParserTest::decodeData)
+                .containsExactly("{'p':'Müller'}", "{'p':'cut");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {Reply.JSON, Reply.NDJSON})
+    void keepsEveryByteOfMalformedLines(String type) {
+        List<String> lines =
+                List.of("{'id':1,'p':'a'}", "[WARN] a, b", "[{worker-1}] a, b", "{'p':", "{'id':2,'p':'b'}");
+
+        assertThat(parseBatch(SAVING_QUERY, type, String.join("\n", lines)).records())
+                .map(BatchParserTest::decodeData)
+                .isEqualTo(lines);
+    }
+
+    @Test
+    void splitsAnOversizeArrayLineIntoItsElements() {
+        String line = Collections.nCopies(300, "{'p':'a','x':'" + "x".repeat(1000) + "'}")
+                .toString();
+
+        assertThat(listKeys(parseBatch("key_pointer=/p", Reply.NDJSON, line))).isEqualTo(Collections.nCopies(300, "a"));
+    }
+
+    @Test
+    void keepsTheKeyAndIdOfAnOversizeRecord() {
+        BatchParser.Batch batch =
+                parseBatch(SAVING_QUERY, Reply.NDJSON, "{'id':1,'p':'a','x':'" + "x".repeat(300_000) + "'}");
+
+        assertThat(listKeys(batch)).containsExactly("a", "a");
+        assertThat(batch.records())
+                .map(KeyedRecord::identity)
+                .doesNotContainNull()
+                .doesNotHaveDuplicates();
+        assertThat(batch.unkeyedRecords()).isEmpty();
+    }
+
+    @Test
+    void identifiesLeadingRecordsByTheFirstId() {
+        List<KeyedRecord> first =
+                parseBatch(SAVING_QUERY, Reply.NDJSON, "x\nx\n{'id':1}").records();
+        List<KeyedRecord> second =
+                parseBatch(SAVING_QUERY, Reply.NDJSON, "x\nx\n{'id':2}").records();
+
+        assertThat(List.of(first, second))
+                .flatMap(records -> records)
+                .map(KeyedRecord::identity)
+                .doesNotContainNull()
+                .doesNotHaveDuplicates();
+    }
+
+    /** See journal/id-pointer-retry-repeats-records.md. */
+    @Test
+    @ExpectedFailure(message = "identity of the second record")
+    void identifiesTheLaterRecordsOfABatchWithoutAnyId() {
+        assertThat(parseBatch(SAVING_QUERY, Reply.NDJSON, "first\nsecond")
+                        .records()
+                        .getLast()
+                        .identity())
+                .as("identity of the second record")
+                .isNotNull();
+    }
+
+    @Test
+    void refusesABooleanId() {
+        assertThatThrownBy(() -> parseBatch("id_pointer=/id", Reply.NDJSON, "{'id':false}"))
+                .hasMessageContaining("selects no string or number");
+    }
+
+    @Test
+    void storesARecordWithAPaddedKeyUnderTheTrimmedKeyToo() {
+        assertThat(listKeys(parseBatch("key_pointer=/p", Reply.NDJSON, "{'p':'a  '}")))
+                .containsExactly("a  ", "a");
+    }
+
+    @Test
+    void savesARecordWithTooManyCopiesUnderItsFirstKey() {
+        String record = "{'id':1,'p':" + IntStream.range(0, 1000).boxed().toList() + "}";
+
+        BatchParser.Batch batch = parseBatch(SAVING_QUERY, Reply.NDJSON, record + "\n{'id':2,'p':['a','b']}");
+
+        assertThat(listKeys(batch)).containsExactly("0", "a", "b");
+        assertThat(batch.unkeyedRecords()).map(BatchParserTest::decodeData).containsExactly(record);
+    }
+
+    @Test
+    void storesNoPlaintextEntryThatLooksSealed() {
+        assertThatThrownBy(() -> parseBatch("", "text/plain", "¥SEAL a")).hasMessageContaining("mark a sealed entry");
+        assertThat(parseBatch("on_invalid=save", "text/plain", "¥SEAL a").records())
+                .map(BatchParserTest::decodeData)
+                .containsExactly("¥", "SEAL a");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"UTF-16LE", "UTF-16BE", "UTF-32LE", "UTF-32BE"})
+    void refusesWideTextWithoutAByteOrderMark(String charset) {
+        for (String text : List.of("Иванов читал\n", "医生查看了上午的病历\n")) {
+            assertThatThrownBy(() -> parseBatch(
+                            "on_invalid=save", "text/plain", text.repeat(3).getBytes(Charset.forName(charset))))
+                    .hasMessageContaining("UTF-16");
+        }
+    }
+
+    @Test
+    void refusesZlibButNotTextThatStartsLikeIt() throws IOException {
+        byte[] text = "x^2 is a line of text, and so is this\n\0one".getBytes(StandardCharsets.UTF_8);
+        byte[] compressed = new DeflaterInputStream(new ByteArrayInputStream(text)).readAllBytes();
+
+        assertThatThrownBy(() -> parseBatch("on_invalid=save", "text/plain", compressed))
+                .hasMessageContaining("zlib");
+        assertThat(parseBatch("", "text/plain", text).records()).hasSize(2);
+    }
+
+    @Test
+    void refusesPermanentlyARequestThatExceedsTheWholeMemoryBudget() {
+        MemoryBudget.Reservation reservation = createReservation();
+        reservation.add(500 << 20);
+
+        assertThatThrownBy(() -> reservation.add(500 << 20))
+                .isInstanceOfSatisfying(
+                        HttpError.class,
+                        error -> assertThat(error.isTemporary()).isFalse());
+    }
+
+    private static BatchParser.Batch parseBatch(String query, String type, String body) {
+        return parseBatch(query, type, body.replace('\'', '"').getBytes(StandardCharsets.ISO_8859_1));
+    }
+
+    private static BatchParser.Batch parseBatch(String query, String type, byte[] content) {
+        MemoryBudget.Reservation reservation = createReservation();
+        RequestBody body = new RequestBody(reservation);
+        body.append(Unpooled.wrappedBuffer(content));
+        Call call = new Call(
+                "caller",
+                new DefaultHttpHeaders().set("Content-Type", type),
+                new QueryStringDecoder("/?" + query),
+                Pattern.compile("").matcher(""),
+                body,
+                reservation);
+        return BatchParser.parse(call, ParserVersion.CURRENT, LIMITS);
+    }
+
+    private static MemoryBudget.Reservation createReservation() {
+        return new MemoryBudget().openAccount(() -> {}).createReservation();
+    }
+
+    private static List<String> listKeys(BatchParser.Batch batch) {
+        return batch.records().stream()
+                .flatMap(record -> record.entries().stream())
+                .map(entry -> entry.key().toUtf8())
+                .toList();
+    }
+
+    private static String decodeData(KeyedRecord record) {
+        return new String(record.hashedEntry().data().toByteArray(), StandardCharsets.ISO_8859_1).replace('"', '\'');
+    }
+}

@@ -1,0 +1,158 @@
+package org.balvane.auditlog.gateway.http;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.netty.buffer.Unpooled;
+import io.netty.handler.codec.http.DefaultHttpHeaders;
+import io.netty.handler.codec.http.QueryStringDecoder;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.regex.Pattern;
+import org.balvane.auditlog.client.AuditLogClient;
+import org.balvane.auditlog.client.ClientOptions;
+import org.balvane.auditlog.format.Bytes;
+import org.balvane.auditlog.format.Encoder;
+import org.balvane.auditlog.format.Entry;
+import org.balvane.auditlog.format.json.Toml;
+import org.balvane.auditlog.gateway.GatewayFiles;
+import org.balvane.auditlog.gateway.GatewaySetup;
+import org.balvane.auditlog.gateway.Supervisor;
+import org.balvane.auditlog.gateway.store.Database;
+import org.balvane.auditlog.gateway.store.EarlierProducers;
+import org.balvane.auditlog.gateway.store.Idempotency;
+import org.balvane.auditlog.gateway.store.ReceiptStore;
+import org.balvane.auditlog.gateway.store.Spool;
+import org.balvane.auditlog.launcher.LaunchHooks;
+import org.balvane.auditlog.launcher.LocalCluster;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Runs the append path in this process, where a test can write the rows of earlier releases and block the database. */
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
+final class AppenderIT {
+    private static final Bytes CALLER = Bytes.fromUtf8("caller");
+
+    @TempDir
+    private static Path root;
+
+    private static LocalCluster cluster;
+    private static AuditLogClient client;
+    private static Database database;
+    private static ReceiptStore receipts;
+    private static Spool spool;
+
+    @BeforeAll
+    static void openSpool() throws Exception {
+        cluster = LocalCluster.startNew(root.resolve("cluster"), 4, 1, LaunchHooks.NONE);
+        client = AuditLogClient.open(loadFiles(60).client(), ClientOptions.DEFAULT);
+        database = new Database(
+                root.resolve("database"), client.getConfigurations().getGenesisHash());
+        Supervisor supervisor = new Supervisor();
+        receipts = new ReceiptStore(database, supervisor);
+        EarlierProducers producers = new EarlierProducers(root.resolve("credentials"), client, Set.of());
+        spool = new Spool(database, receipts, 0, client, client.lockStream(1024), producers, 1, 1 << 20, supervisor);
+        appendBatch(60, "text/plain", "first", "first");
+    }
+
+    @AfterAll
+    static void stopCluster() throws IOException {
+        try (LocalCluster _ = cluster) {
+            client.close();
+        }
+    }
+
+    /** An earlier release stored each {@code body} as one entry under the caller's name. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            SINGLE_KEY | [{"p":1},{"p":2}]
+            MULTIPLE_KEYS | {"resourceType":"AuditEvent","entity":[{"what":{"reference":"Patient/1/_search"}}]}
+            """)
+    void recognizesTheRetryOfARequestThatAnEarlierParserAccepted(ParserVersion version, String body) throws Exception {
+        List<Entry> entries = List.of(new Entry(CALLER, Bytes.fromUtf8(body)));
+        Idempotency stored = Idempotency.compute(
+                CALLER.toUtf8(),
+                version.name(),
+                entries,
+                new Encoder().writeList(List.of(CALLER)).toBytes());
+        if (version == ParserVersion.SINGLE_KEY) {
+            stored = new Idempotency(stored.keyHash(), stored.earlierContentHash(), stored.earlierContentHash());
+        }
+        spool.offer(List.of(new Spool.Group(entries, stored)))
+                .thenCompose(spool::awaitSaved)
+                .get();
+        long receiptCount = receipts.getStoredCount();
+
+        assertThat(appendBatch(60, Reply.NDJSON, version.name(), body).status().code())
+                .isEqualTo(200);
+        assertThatThrownBy(() -> appendBatch(60, Reply.NDJSON, version.name(), body.replace('1', '3')))
+                .hasMessageContaining("used for other entries");
+        assertThat(receipts.getStoredCount()).isEqualTo(receiptCount);
+    }
+
+    @Test
+    void timesOutAndBoundsItsQueueWhileASyncIsBlocked() throws Exception {
+        // Each sync takes this monitor.
+        Object monitor = database;
+        synchronized (monitor) {
+            assertThatThrownBy(() -> appendBatch(1, "text/plain", "blocked", "blocked"))
+                    .hasMessageContaining("wait for the gateway's disk");
+            assertThat(spool.getStallTime()).isGreaterThan(Duration.ZERO);
+            List<Spool.Group> large = List.of(new Spool.Group(
+                    Collections.nCopies(1024, new Entry(CALLER, Bytes.wrap(new byte[1 << 18]))), null));
+            var _ = spool.offer(large);
+            assertThat(spool.offer(large)).isCompletedExceptionally();
+        }
+        spool.flush();
+
+        assertThat(appendBatch(60, "text/plain", "blocked", "blocked").status().code())
+                .isEqualTo(200);
+    }
+
+    @Test
+    @Order(Integer.MAX_VALUE)
+    void namesTheReasonForWhichNoNodeAcceptsAConnection() throws Exception {
+        cluster.kill(cluster.getNodes());
+
+        assertThatThrownBy(() -> appendBatch(3, "text/plain", "refused", "refused"))
+                .hasMessageContaining("keeps sending them (");
+    }
+
+    private static GatewayFiles loadFiles(int timeoutSeconds) throws IOException {
+        Path file = cluster.getDirectory().getMember(0).getGatewayDirectory().resolve(GatewaySetup.SETTINGS_FILE_NAME);
+        return GatewayFiles.load(Files.writeString(
+                file, Toml.override(Files.readString(file), "http.timeout_seconds = " + timeoutSeconds)));
+    }
+
+    private static Reply appendBatch(int timeoutSeconds, String type, String idempotencyKey, String text)
+            throws Exception {
+        MemoryBudget.Reservation reservation =
+                new MemoryBudget().openAccount(() -> {}).createReservation();
+        RequestBody body = new RequestBody(reservation);
+        body.append(Unpooled.wrappedBuffer(Bytes.fromUtf8(text).toByteArray()));
+        Call call = new Call(
+                CALLER.toUtf8(),
+                new DefaultHttpHeaders().set("Content-Type", type).set(Appender.IDEMPOTENCY_KEY, idempotencyKey),
+                new QueryStringDecoder("/"),
+                Pattern.compile("").matcher(""),
+                body,
+                reservation);
+        return new AppendEndpoints(
+                        new Appender(loadFiles(timeoutSeconds), client, spool, receipts),
+                        new ReceiptWriter(client::getConfigurations))
+                .appendBatch(call)
+                .get(timeoutSeconds + 20L, TimeUnit.SECONDS);
+    }
+}
