@@ -1,5 +1,6 @@
 package org.balvane.auditlog.gateway.http;
 
+import java.nio.file.Files;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
