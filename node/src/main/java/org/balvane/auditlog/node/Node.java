@@ -1,5 +1,6 @@
 package org.balvane.auditlog.node;
 
+import org.balvane.auditlog.transport.HostAddresses;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
@@ -25,7 +26,8 @@ final class Node implements AutoCloseable {
     private static final Duration MAINTENANCE_INTERVAL = Duration.ofSeconds(1);
     private static final Duration SHUTDOWN_TIMEOUT = Duration.ofSeconds(15);
 
-    private final NodeContext context;
+    private final Path settingsFile;
+ private final NodeContext context;
     private final Dispatcher dispatcher;
     private final ReplicaSupervisor supervisor;
     private final CountDownLatch stopRequest = new CountDownLatch(1);
@@ -44,15 +46,18 @@ final class Node implements AutoCloseable {
         NodeMetrics metrics = new NodeMetrics(endpoint.getCounters());
         context = new NodeContext(files, threads, endpoint, metrics, new WarningLog(metrics), decorator);
         Identity.Node self = new Identity.Node(settings.member(), settings.shard());
+        // Until the store names the shard's epoch, a member that is being replaced counts under its last one.
+        endpoint.setEpochs(0, files.findLastEpochOf(self));
+        this.settingsFile = settingsFile;
         try {
             if (!endpoint.getIdentity().equals(self)) {
                 throw new CertificateException("it belongs to " + endpoint.getIdentity() + "; expected " + self);
             }
             dispatcher = new Dispatcher(
                     context,
-                    new MeshSettings(getListenAddress(settings, endpoint.getAddress(self)), settings.useDatagrams()));
+                    new MeshSettings(getListenAddress(settings, HostAddresses.selectOwnAddress(endpoint, self)), settings.useDatagrams()));
         } catch (CertificateException e) {
-            throw new FormatException(settingsFile + ": the certificate in tls_file is invalid: " + e.getMessage(), e);
+            throw createCertificateError(settingsFile, e);
         }
         supervisor = new ReplicaSupervisor(context, dispatcher);
     }
@@ -62,6 +67,11 @@ final class Node implements AutoCloseable {
         NodeSettings settings = context.files().getSettings();
         AppendPathWarmup.start();
         supervisor.start();
+        try {
+            context.endpoint().getIdentity();
+        } catch (CertificateException e) {
+            throw createCertificateError(settingsFile, e);
+        }
         dispatcher.getMesh().start(dispatcher);
         try (MonitoringServer _ = new MonitoringServer(
                 new InetSocketAddress(settings.httpHost(), settings.httpPort()),
@@ -70,7 +80,7 @@ final class Node implements AutoCloseable {
                     "Member {} serves shard {} at {}, and metrics at http://{}:{}/metrics",
                     settings.member(),
                     settings.shard(),
-                    context.endpoint().getAddress(dispatcher.getMesh().getSelf()),
+                    HostAddresses.selectOwnAddress(context.endpoint(), dispatcher.getMesh().getSelf()),
                     settings.httpHost(),
                     settings.httpPort());
             IdleHeapShrinker heapShrinker = new IdleHeapShrinker();
@@ -107,6 +117,10 @@ final class Node implements AutoCloseable {
         } finally {
             closed.countDown();
         }
+    }
+
+    private static FormatException createCertificateError(Path settingsFile, CertificateException cause) {
+        return new FormatException(settingsFile + ": the certificate in tls_file is invalid: " + cause.getMessage(), cause);
     }
 
     private static @Nullable String getListenAddress(NodeSettings settings, String configuredAddress) {

@@ -1,5 +1,7 @@
 package org.balvane.auditlog.node;
 
+import org.balvane.auditlog.transport.tls.TrustStore;
+import org.balvane.auditlog.transport.tls.Identity;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -69,6 +71,14 @@ final class NodeFiles {
 
     SigningKeys getSigningKeys() {
         return signingKeys;
+    }
+
+    /** Returns the newest saved epoch in which the TLS certificate is that of {@code self}, or else the newest. */
+    int findLastEpochOf(Identity.Node self) {
+        return IntStream.iterate(savedConfigurations.getEpoch(), epoch -> epoch >= 0, epoch -> epoch - 1)
+                .filter(epoch -> new TrustStore(savedConfigurations.getConfiguration(epoch)).isCertificateOf(credentials.certificate(), self))
+                .findFirst()
+                .orElse(savedConfigurations.getEpoch());
     }
 
     boolean hasSigningKey(Configuration configuration) {

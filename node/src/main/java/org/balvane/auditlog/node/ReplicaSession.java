@@ -1,5 +1,6 @@
 package org.balvane.auditlog.node;
 
+import org.balvane.auditlog.consensus.StoredState;
 import java.io.IOException;
 import java.security.SecureRandom;
 import java.util.List;
@@ -72,12 +73,12 @@ final class ReplicaSession implements AutoCloseable {
                 settings.tuning());
         DiskReplicaStore disk =
                 new DiskReplicaStore(store, host, context.threads().getBlockingExecutor());
-        replica = new Replica(
+        StoredState stored = disk.takeStoredState();
+ replica = new Replica(
                 config,
                 context.decorator().decorateHost(config, host),
                 new MeasuredStore(disk, context.metrics()),
-                new Listener(),
-                disk.takeStoredState());
+                new Listener(stored.intact()), stored);
         health = new ReplicaHealth(replica, context.files()::hasSigningKey, host::getTimeMillis);
         service = new ClientService(
                 new ReplicaAdapter(replica, health, host::runGuarded),
@@ -226,6 +227,11 @@ final class ReplicaSession implements AutoCloseable {
     }
 
     private final class Listener implements ReplicaListener {
+        private final boolean isDiskIntact;
+
+        Listener(boolean isDiskIntact) {
+            this.isDiskIntact = isDiskIntact;
+        }
         @Override
         public void onCheckpoint(List<Block> blocks, CertifiedHeader certified, LedgerState state) {
             health.recordCheckpoint();
@@ -261,6 +267,10 @@ final class ReplicaSession implements AutoCloseable {
                     > context.endpoint().getConfigurations().getEpoch()) {
                 LOG.info("Activated the configuration of epoch {}", configurations.getEpoch());
                 context.endpoint().updateConfigurations(configurations);
+            } else {
+                // The epoch of an empty disk says nothing about the shard, and may name members that left long ago.
+                ConfigurationChain trusted = isDiskIntact ? configurations : context.endpoint().getConfigurations();
+                context.endpoint().setEpochs(configurations.getEpoch(), trusted.getEpoch());
             }
         }
 

@@ -1,5 +1,8 @@
 package org.balvane.auditlog.transport;
 
+import org.balvane.auditlog.transport.tls.EpochTrust;
+import org.balvane.auditlog.format.Configuration;
+import java.util.stream.Stream;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.EventLoop;
@@ -47,6 +50,7 @@ public final class Endpoint implements AutoCloseable {
     private long tickCount;
     private volatile ConfigurationChain configurations;
 
+    private volatile int activeEpoch;
     private volatile boolean isClosed;
 
     /**
@@ -71,7 +75,8 @@ public final class Endpoint implements AutoCloseable {
         this.eventLoop = eventLoop;
         this.configurations = configurations;
         this.bootId = bootId;
-        this.tls = new TlsContext(credentials, new TrustStore(configurations.getNewest()));
+        this.activeEpoch = configurations.getEpoch();
+ this.tls = new TlsContext(credentials, new EpochTrust(configurations.getNewest(), configurations.getNewest()));
         // Unlike execute, schedule lets the loop read its sockets between a task and the task that it submits.
         this.loopBudget = new LoopBudget(
                 System::nanoTime,
@@ -99,19 +104,30 @@ public final class Endpoint implements AutoCloseable {
         return configurations;
     }
 
-    /** Returns who this endpoint is under the newest configuration, or throws if peers would reject its certificate. */
+    /** Returns who this endpoint is, or throws if peers would reject its certificate. */
     public Identity getIdentity() throws CertificateException {
         return getTrustStore().authenticate(tls.getCredentials().certificate());
     }
 
-    /** Returns the {@code host:port} of {@code node} in the newest configuration. */
+    /** Returns the {@code host:port} of {@code node} in the configuration that names this endpoint's peers. */
     public String getAddress(Identity.Node node) {
-        return configurations
-                .getNewest()
-                .members()
-                .get(node.member())
-                .addresses()
-                .get(node.shard());
+        return getAddress(getTrustStore().peers(), node);
+    }
+
+    /** Returns {@link #getAddress}, then the address in the newest configuration if that differs. */
+    public List<String> getAddresses(Identity.Node node) {
+        return Stream.of(getAddress(node), getAddress(configurations.getNewest(), node)).distinct().toList();
+    }
+
+    /** Like {@link #getAddresses}, without the address of a member that replaces {@code self}. */
+    List<String> getOwnAddresses(Identity.Node self) {
+        return new TrustStore(configurations.getNewest()).isCertificateOf(tls.getCredentials().certificate(), self)
+                ? getAddresses(self)
+                : List.of(getAddress(self));
+    }
+
+    private static String getAddress(Configuration configuration, Identity.Node node) {
+        return configuration.members().get(node.member()).addresses().get(node.shard());
     }
 
     /**
@@ -125,7 +141,13 @@ public final class Endpoint implements AutoCloseable {
     /** Makes one attempt to connect, which is abandoned if {@code isNeeded} is false after the TLS handshake. */
     public CompletableFuture<Connection> connect(
             Identity.Node target, Purpose purpose, BooleanSupplier isNeeded, Acceptor acceptor) {
-        return new Dial(this, target, purpose, isNeeded, acceptor).start();
+        return connect(target, getAddress(target), purpose, isNeeded, acceptor);
+    }
+
+    /** Makes that attempt at {@code address}, which is one of {@link #getAddresses}. */
+    public CompletableFuture<Connection> connect(
+            Identity.Node target, String address, Purpose purpose, BooleanSupplier isNeeded, Acceptor acceptor) {
+        return new Dial(this, target, address, purpose, isNeeded, acceptor).start();
     }
 
     /** Accepts connections as node {@code self}. Blocks until the socket is bound, so it must not run on the event loop. */
@@ -155,10 +177,20 @@ public final class Endpoint implements AutoCloseable {
     public synchronized void updateConfigurations(ConfigurationChain newConfigurations) {
         if (newConfigurations.getEpoch() > configurations.getEpoch()) {
             configurations = newConfigurations;
-            tls.setTrustStore(new TrustStore(newConfigurations.getNewest()));
-            eventLoop.execute(() ->
-                    forEachConnection(connection -> connection.getHandshake().reauthenticate(connection)));
+            setEpochs(newConfigurations.getEpoch(), newConfigurations.getEpoch());
         }
+    }
+
+    /**
+     * Sets the known epochs by which a node acts, and closes the connections that they invalidate.
+     *
+     * @param newActiveEpoch the epoch that the node has activated, which it tells its peers
+     * @param peerEpoch the epoch by which it authenticates and dials them
+     */
+    public synchronized void setEpochs(int newActiveEpoch, int peerEpoch) {
+        activeEpoch = newActiveEpoch;
+        tls.setTrustStore(new EpochTrust(configurations.getConfiguration(peerEpoch), configurations.getNewest()));
+        eventLoop.execute(() -> forEachConnection(connection -> connection.getHandshake().reauthenticate(connection)));
     }
 
     /** Presents a renewed certificate, which must have the same subject, in later handshakes. Connections stay open. */
@@ -190,11 +222,11 @@ public final class Endpoint implements AutoCloseable {
         return isClosed;
     }
 
-    long getBootId() {
-        return bootId;
+    Hello createHello(int shard, Purpose purpose) {
+        return new Hello(configurations.getOrigin(shard), purpose, bootId, activeEpoch);
     }
 
-    TrustStore getTrustStore() {
+    EpochTrust getTrustStore() {
         return tls.getTrustStore();
     }
 

@@ -1,5 +1,6 @@
 package org.balvane.auditlog.transport;
 
+import org.balvane.auditlog.transport.tls.EpochTrust;
 import java.io.IOException;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
@@ -47,20 +48,31 @@ abstract class Handshake {
     /** Closes the connection unless the peer has the same identity under the current configuration. */
     final void reauthenticate(Connection connection) {
         try {
-            if (certificate != null
-                    && !endpoint.getTrustStore().authenticate(certificate).equals(peer)) {
-                connection.close("the configuration has changed the identity of " + peer);
+            checkIdentity();
+        } catch (IOException e) {
+            connection.close(String.valueOf(e.getMessage()));
+        }
+    }
+
+    private void checkIdentity() throws RejectedConnectionException {
+        EpochTrust trust = endpoint.getTrustStore();
+        int peerEpoch = peerHello == null ? trust.newest().epoch() : peerHello.epoch();
+        try {
+            if (certificate != null && !trust.authenticate(certificate, peerEpoch).equals(peer)) {
+                throw new RejectedConnectionException("the configuration has changed the identity of " + peer);
             }
         } catch (CertificateException e) {
-            connection.close(String.valueOf(e.getMessage()));
+            throw new RejectedConnectionException(String.valueOf(e.getMessage()));
         }
     }
 
     final void readHello(Connection connection, Hello hello) {
         peerHello = hello;
         try {
-            onHello(connection, hello);
-        } catch (IOException e) {
+            if (hello.purpose() != Purpose.CLIENT) {
+                checkIdentity();
+            }
+            onHello(connection, hello); } catch (IOException e) {
             connection.close(e);
         }
     }

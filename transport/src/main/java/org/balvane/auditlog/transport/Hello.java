@@ -11,17 +11,18 @@ import org.balvane.auditlog.format.Origin;
  *
  * @param origin the cluster and shard of the node that accepts the connection
  * @param bootId identifies the sender's process
+ * @param epoch the epoch that the sender has activated; only nodes exchange it
  */
-record Hello(Origin origin, Purpose purpose, long bootId) implements Encodable {
+record Hello(Origin origin, Purpose purpose, long bootId, int epoch) implements Encodable {
     private static final int CLIENT_VERSION = 1;
 
     /** Raise it with every incompatible change to the messages between nodes. */
-    private static final int NODE_VERSION = 2;
+    private static final int NODE_VERSION = 3;
 
     static Hello readFrom(Decoder decoder) {
         int version = FormatException.checkRange(
                 "transport protocol version", decoder.readU16(), CLIENT_VERSION, NODE_VERSION);
-        Hello hello = new Hello(Origin.readFrom(decoder), decoder.readEnum(Purpose.class), decoder.readI64());
+        Hello hello = new Hello(Origin.readFrom(decoder), decoder.readEnum(Purpose.class), decoder.readI64(), version == NODE_VERSION ? decoder.readU32() : 0);
         if (version != hello.getVersion()) {
             throw new FormatException("transport protocol version is " + version + "; expected " + hello.getVersion()
                     + " on a " + hello.purpose() + " connection. Run the same release on both sides");
@@ -36,5 +37,8 @@ record Hello(Origin origin, Purpose purpose, long bootId) implements Encodable {
     @Override
     public void writeTo(Encoder encoder) {
         encoder.writeU16(getVersion()).write(origin).writeEnum(purpose).writeI64(bootId);
+        if (purpose != Purpose.CLIENT) {
+            encoder.writeU32(epoch);
+        }
     }
 }

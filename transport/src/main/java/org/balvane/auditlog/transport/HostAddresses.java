@@ -1,5 +1,7 @@
 package org.balvane.auditlog.transport;
 
+import java.net.NetworkInterface;
+import java.io.IOException;
 import io.netty.util.NetUtil;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -59,7 +61,7 @@ public final class HostAddresses {
      */
     public static InetSocketAddress selectListenAddress(Endpoint endpoint, Identity.Node node)
             throws UnknownHostException {
-        String address = endpoint.getAddress(node);
+        String address = selectOwnAddress(endpoint, node);
         String host = getHost(address);
         List<InetSocketAddress> resolved = resolveAll(address);
         boolean needsEveryInterface = isLoopbackOnly(address)
@@ -77,6 +79,27 @@ public final class HostAddresses {
                 host,
                 resolved);
         return new InetSocketAddress(resolved.getFirst().getPort());
+    }
+
+    /** Returns the address of {@code self}. While a move is pending in its shard, that is the newest one on this machine. */
+    public static String selectOwnAddress(Endpoint endpoint, Identity.Node self) {
+        List<String> addresses = endpoint.getOwnAddresses(self);
+        return addresses.size() > 1 && !isLocal(addresses.getLast()) && isLocal(addresses.getFirst())
+                ? addresses.getFirst()
+                : addresses.getLast();
+    }
+
+    private static boolean isLocal(String address) {
+        try {
+            for (InetSocketAddress resolved : resolveAll(address)) {
+                if (resolved.getAddress().isLoopbackAddress() || NetworkInterface.getByInetAddress(resolved.getAddress()) != null) {
+                    return true;
+                }
+            }
+            return false;
+        } catch (IOException e) {
+            return false;
+        }
     }
 
     private static boolean isLoopbackOnly(String address) {

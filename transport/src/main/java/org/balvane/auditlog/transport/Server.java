@@ -130,7 +130,7 @@ final class Server {
                         "the owner of " + getPeer() + " has reached its limit of " + group.maxCount() + " connections");
             }
             // The reply precedes whatever the acceptor sends, and is withdrawn if the acceptor rejects the connection.
-            connection.sendFrame(Connection.HELLO, new Hello(origin, hello.purpose(), endpoint.getBootId()).encode());
+            connection.sendFrame(Connection.HELLO, endpoint.createHello(self.shard(), hello.purpose()).encode());
             try {
                 if (group == null) {
                     connection.establish(

@@ -44,7 +44,7 @@ class EndpointTest {
     private final RecordingHandler clientHandler = new RecordingHandler();
     private final BlockingQueue<Connection> accepted = new LinkedBlockingQueue<>();
     private final Credentials clientCredentials = network.authorities.get(1).issueClient(7);
-    private final Bytes hello = new Hello(network.chain.getOrigin(0), Purpose.CLIENT, 0).encode();
+    private final Bytes hello = new Hello(network.chain.getOrigin(0), Purpose.CLIENT, 0, 0).encode();
     private Endpoint server;
     private InetSocketAddress address;
 
@@ -142,9 +142,9 @@ class EndpointTest {
         newerHello[1] = 2;
         Map<Bytes, String> errors = Map.of(
                 encodeFrame(Connection.HELLO, Bytes.wrap(newerHello)), "transport protocol version is 2",
-                encodeFrame(Connection.HELLO, new Hello(network.chain.getOrigin(1), Purpose.CLIENT, 0).encode()),
+                encodeFrame(Connection.HELLO, new Hello(network.chain.getOrigin(1), Purpose.CLIENT, 0, 0).encode()),
                         "wrong shard",
-                encodeFrame(Connection.HELLO, new Hello(new Origin(Hash.ZERO, 0), Purpose.CLIENT, 0).encode()),
+                encodeFrame(Connection.HELLO, new Hello(new Origin(Hash.ZERO, 0), Purpose.CLIENT, 0, 0).encode()),
                         "wrong cluster",
                 encodeFrame(Connection.HELLO, hello.slice(0, 10)), "truncated",
                 encodeFrame(Connection.HELLO, createRandomBytes(1025)), "frame length is 1025",
@@ -162,13 +162,11 @@ class EndpointTest {
     void acceptsVersion1OnlyFromClients() throws Exception {
         assertThat(hello.toByteArray()).startsWith(0, 1);
         for (Purpose purpose : EnumSet.complementOf(EnumSet.of(Purpose.CLIENT))) {
-            byte[] oldHello =
-                    new Hello(network.chain.getOrigin(0), purpose, 0).encode().toByteArray();
-            oldHello[1] = 1;
+            Bytes oldHello = new Encoder().writeU16(1).write(network.chain.getOrigin(0)).writeEnum(purpose).writeI64(0).toBytes();
             try (RawClient node = connectRaw(network.authorities.get(1).issueNode(0), "TLSv1.3")) {
-                node.write(encodeFrame(Connection.HELLO, Bytes.wrap(oldHello)));
+                node.write(encodeFrame(Connection.HELLO, oldHello));
                 assertThat(node.readFrame(Connection.REJECT).toUtf8())
-                        .contains("version is 1; expected 2", "same release");
+                        .contains("version is 1; expected 3", "same release");
             }
         }
     }

@@ -39,6 +39,7 @@ final class DatagramLink {
     private int exchangeCount;
 
     private int receivedKeyCount;
+ private @Nullable String sessionAddress;
     private @Nullable DatagramSession session;
 
     DatagramLink(Endpoint endpoint, DatagramTransport transport, Identity.Node target, SessionListener listener) {
@@ -66,8 +67,14 @@ final class DatagramLink {
         sendKey(control);
     }
 
-    @Nullable
-    PathMonitor findPath() {
+    /** Starts a key exchange if a configuration has moved the peer since the last one. */
+    void followAddress(Connection control) {
+        if (sessionAddress != null && !sessionAddress.equals(endpoint.getAddress(target))) {
+            sendKey(control);
+        }
+    }
+
+    @Nullable PathMonitor findPath() {
         return session == null ? null : session.getPath();
     }
 
@@ -87,7 +94,8 @@ final class DatagramLink {
         int exchange = exchangeCount;
         InetAddress localAddress = control.getLocalAddress().getAddress();
         InetAddress remoteAddress = control.getRemoteAddress().getAddress();
-        HostAddresses.resolveAllAsync(endpoint.getAddress(target))
+        sessionAddress = endpoint.getAddress(target);
+ HostAddresses.resolveAllAsync(sessionAddress)
                 .thenApply(addresses -> HostAddresses.selectConnected(addresses, remoteAddress))
                 .thenAcceptAsync(
                         address -> {
@@ -101,6 +109,7 @@ final class DatagramLink {
 
     void closeSession() {
         exchangeCount++;
+ sessionAddress = null;
         session = null;
         transport.closeSession(target.member());
     }

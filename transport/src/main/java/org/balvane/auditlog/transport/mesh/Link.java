@@ -1,5 +1,6 @@
 package org.balvane.auditlog.transport.mesh;
 
+import java.util.List;
 import java.io.IOException;
 import java.time.Duration;
 import org.balvane.auditlog.format.Bytes;
@@ -17,12 +18,15 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Keeps one connection to a node. One side dials. A silent connection stays in use until its replacement is
+ * Keeps one connection to a node. One side dials first. A silent connection stays in use until its replacement is
  * established, so a false alarm costs a handshake and loses nothing.
  */
 final class Link {
     private static final Logger LOGGER = LoggerFactory.getLogger(Link.class);
     private static final int RETRY_TICKS = 500 / Endpoint.TICK_MILLIS;
+
+    /** The other side waits this long before it dials too, since the first may know only an old address. */
+    private static final int STANDBY_TICKS = 3000 / Endpoint.TICK_MILLIS;
 
     /** Bounds the retransmissions that a peer can cause by reconnecting. */
     private static final Duration MIN_ADOPTION_INTERVAL = Duration.ofMillis(100);
@@ -36,6 +40,8 @@ final class Link {
     private boolean isDialing;
     private boolean isRejectionLogged;
     private int ticksSinceDial = RETRY_TICKS;
+ private int standbyTickCount;
+ private int failedDialCount;
 
     /** Creates a link whose {@code acceptor} may veto each new connection, and supplies its handler. */
     Link(Endpoint endpoint, Identity.Node target, Purpose purpose, Acceptor acceptor) {
@@ -88,10 +94,13 @@ final class Link {
         return handler;
     }
 
-    /** Runs once per tick on the side that dials. */
-    void advanceTick() {
+    void advanceTick(boolean isFirstDialer) {
         ticksSinceDial = Math.min(ticksSinceDial + 1, RETRY_TICKS);
-        dialIfNeeded();
+        standbyTickCount = isLive() || isDialing ? 0 : standbyTickCount + 1;
+        if (isFirstDialer || standbyTickCount >= STANDBY_TICKS) {
+            standbyTickCount = 0;
+            dialIfNeeded();
+        }
     }
 
     @SuppressWarnings("FutureReturnValueIgnored")
@@ -101,7 +110,9 @@ final class Link {
         }
         isDialing = true;
         ticksSinceDial = 0;
-        endpoint.connect(target, purpose, () -> !isLive(), this::adoptConnection)
+        List<String> addresses = endpoint.getAddresses(target);
+        String address = addresses.get(Math.floorMod(failedDialCount, addresses.size()));
+        endpoint.connect(target, address, purpose, () -> !isLive(), this::adoptConnection)
                 .whenCompleteAsync((established, failure) -> finishDial(failure), endpoint.getEventLoop());
     }
 
@@ -112,6 +123,7 @@ final class Link {
             LOGGER.warn("{}", failure.getMessage());
         }
         if (failure != null && !endpoint.isClosed()) {
+ failedDialCount++;
             dialIfNeeded();
         }
     }

@@ -29,7 +29,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * A node's connections to the other nodes of its shard (peers) and to its member's nodes in other shards (siblings). Of
- * each pair, the lower member or shard number dials. Except for {@link #start}, call every method on the endpoint's
+ * each pair, the lower member or shard number dials first. Except for {@link #start}, call every method on the endpoint's
  * event loop. Closing the endpoint closes the mesh.
  */
 public final class Mesh {
@@ -161,11 +161,15 @@ public final class Mesh {
 
     private void maintainLinks() {
         livePeerCount = getConnectedPeers().intersect(votingPeers).size();
-        for (int member = self.member() + 1; member < peers.length; member++) {
-            peers[member].maintainLinks();
+        for (int member = 0; member < peers.length; member++) {
+            if (member != self.member()) {
+            peers[member].maintainLinks(member > self.member());
+            }
         }
-        for (int shard = self.shard() + 1; shard < siblings.length; shard++) {
-            siblings[shard].advanceTick();
+        for (int shard = 0; shard < siblings.length; shard++) {
+            if (shard != self.shard()) {
+            siblings[shard].advanceTick(shard > self.shard());
+            }
         }
     }
 

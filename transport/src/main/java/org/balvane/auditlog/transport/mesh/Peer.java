@@ -91,11 +91,15 @@ final class Peer implements ConnectionHandler, SessionListener {
                         TrafficPolicy.getScheduling(trafficClass));
     }
 
-    /** Runs once per tick on the side that dials. */
-    void maintainLinks() {
-        control.advanceTick();
-        if (control.getConnection() != null) {
-            bulk.advanceTick();
+    /** Runs once per tick. */
+    void maintainLinks(boolean isFirstDialer) {
+        control.advanceTick(isFirstDialer);
+        Connection connection = control.getConnection();
+        if (connection != null) {
+            bulk.advanceTick(connection.isDialer());
+            if (datagrams != null) {
+                datagrams.followAddress(connection);
+            }
         }
     }
 

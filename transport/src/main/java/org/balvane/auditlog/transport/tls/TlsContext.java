@@ -23,9 +23,9 @@ public final class TlsContext {
     private final SslContext clientContext;
     private final SslContext serverContext;
     private volatile Credentials credentials;
-    private volatile TrustStore trustStore;
+    private volatile EpochTrust trustStore;
 
-    public TlsContext(Credentials credentials, TrustStore trustStore) throws SSLException {
+    public TlsContext(Credentials credentials, EpochTrust trustStore) throws SSLException {
         this.credentials = credentials;
         this.trustStore = trustStore;
         clientContext = buildContext(
@@ -47,11 +47,11 @@ public final class TlsContext {
         this.credentials = credentials;
     }
 
-    public TrustStore getTrustStore() {
+    public EpochTrust getTrustStore() {
         return trustStore;
     }
 
-    public void setTrustStore(TrustStore trustStore) {
+    public void setTrustStore(EpochTrust trustStore) {
         this.trustStore = trustStore;
     }
 

@@ -17,12 +17,7 @@ import org.balvane.auditlog.transport.tls.Subject.Role;
  */
 public record TrustStore(Configuration configuration) {
     public Identity authenticate(X509Certificate certificate) throws CertificateException {
-        Subject subject;
-        try {
-            subject = Subject.parse(certificate.getSubjectX500Principal());
-        } catch (FormatException e) {
-            throw new CertificateException(e.getMessage(), e);
-        }
+        Subject subject = parseSubject(certificate);
         if (subject.role() == Role.AUDITOR) {
             for (Auditor auditor : configuration.auditors()) {
                 if (auditor.name().equals(subject.owner())) {
@@ -41,6 +36,23 @@ public record TrustStore(Configuration configuration) {
         }
         throw new CertificateException("the owner of certificate " + subject + " is not in the configuration of epoch "
                 + configuration.epoch());
+    }
+
+    /** Returns whether {@code certificate} authenticates as {@code identity}. */
+    public boolean isCertificateOf(X509Certificate certificate, Identity identity) {
+        try {
+            return authenticate(certificate).equals(identity);
+        } catch (CertificateException e) {
+            return false;
+        }
+    }
+
+    static Subject parseSubject(X509Certificate certificate) throws CertificateException {
+        try {
+            return Subject.parse(certificate.getSubjectX500Principal());
+        } catch (FormatException e) {
+            throw new CertificateException(e.getMessage(), e);
+        }
     }
 
     private Identity identifyRole(int member, Subject subject) throws CertificateException {

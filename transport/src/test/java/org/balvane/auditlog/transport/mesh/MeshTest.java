@@ -186,7 +186,17 @@ class MeshTest {
     }
 
     @Test
-    void rejectsNodeOfAnotherShardOrMemberAndClientsAsPeers() throws Exception {
+    void movedNodeReachesLowerMemberThatKnowsOnlyItsOldAddress() throws Exception {
+        TestNode outdated = startNode(0);
+        TestNode moved = new TestNode(network, 2, 0, new MeshSettings(TestNetwork.findFreeAddresses(1).getFirst(), false));
+
+        outdated.waitForPeers(2);
+        outdated.send(2, TrafficClass.BULK, MESSAGE);
+
+        assertThat(takeNext(moved.messages).message()).isEqualTo(MESSAGE);
+    }
+
+    @Test void rejectsNodeOfAnotherShardOrMemberAndClientsAsPeers() throws Exception {
         startNode(0);
         Map<Credentials, Purpose> attempts = Map.of(
                 network.authorities.get(1).issueNode(1), Purpose.CONTROL,

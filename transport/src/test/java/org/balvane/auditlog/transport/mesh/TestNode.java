@@ -26,8 +26,12 @@ final class TestNode implements MeshListener {
     private final TestNetwork network;
 
     TestNode(TestNetwork network, int member, int shard, MeshSettings settings) throws Exception {
+        this(network, network.createEndpoint(network.authorities.get(member).issueNode(shard)), settings);
+    }
+
+    TestNode(TestNetwork network, Endpoint endpoint, MeshSettings settings) throws Exception {
         this.network = network;
-        endpoint = network.createEndpoint(network.authorities.get(member).issueNode(shard));
+        this.endpoint = endpoint;
         mesh = new Mesh(endpoint, settings, this);
         mesh.start(connection -> {
             throw new RejectedConnectionException("this node serves no clients");
