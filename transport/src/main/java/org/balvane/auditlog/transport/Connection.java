@@ -1,5 +1,6 @@
 package org.balvane.auditlog.transport;
 
+import io.netty.channel.ChannelOutboundBuffer;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
@@ -140,6 +141,12 @@ public final class Connection {
 
     public long getQueuedBytes() {
         return writer.getQueuedBytes();
+    }
+
+    /** Returns the memory of the messages that the socket has not taken. */
+    public long getHeldBytes() {
+        ChannelOutboundBuffer outbound = channel.unsafe().outboundBuffer();
+        return isOpen && outbound != null ? writer.getHeldBytes() + outbound.totalPendingWriteBytes() : 0;
     }
 
     public boolean isWritable() {

@@ -44,6 +44,11 @@ final class FrameWriter {
         return queuedBytes;
     }
 
+    /** Returns the queued bytes plus the written part of the current frame, which stays in memory with the rest. */
+    long getHeldBytes() {
+        return queuedBytes + (current == null ? 0 : bodyOffset);
+    }
+
     void clear() {
         foreground.clear();
         background.clear();

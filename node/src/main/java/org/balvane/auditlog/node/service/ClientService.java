@@ -48,6 +48,7 @@ public final class ClientService implements Acceptor, AutoCloseable {
     private final PageServer pages;
     private final WorkQueue proofs;
     private final RecordAdmission records;
+ private final ResponseBudget responseBudget = new ResponseBudget();
     private final Set<ClientSession> sessions = new HashSet<>();
     private final Map<ClientSession, BundleAdmission> producers = new LinkedHashMap<>();
     private final Future<?> ticker;
@@ -67,7 +68,7 @@ public final class ClientService implements Acceptor, AutoCloseable {
     @Override
     public ConnectionHandler accept(Connection connection) {
         connection.limitFrameRate(MAX_REQUESTS_PER_SECOND);
-        ClientSession session = new ClientSession(connection, host);
+        ClientSession session = new ClientSession(connection, host, responseBudget);
         sessions.add(session);
         return new ConnectionHandler() {
             @Override
@@ -133,7 +134,8 @@ public final class ClientService implements Acceptor, AutoCloseable {
 
     private void removeSession(ClientSession session) {
         sessions.remove(session);
-        pages.removeSession(session);
+        responseBudget.removeSession(session);
+ pages.removeSession(session);
         BundleAdmission admission = producers.remove(session);
         if (admission != null) {
             admission.close();

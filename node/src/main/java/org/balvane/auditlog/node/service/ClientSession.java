@@ -16,13 +16,15 @@ final class ClientSession {
 
     private final Connection connection;
     private final ServiceHost host;
+ private final ResponseBudget responseBudget;
     private int knownEpoch = Integer.MAX_VALUE;
     private int openRequestCount;
     private boolean appendQueueFull;
 
-    ClientSession(Connection connection, ServiceHost host) {
+    ClientSession(Connection connection, ServiceHost host, ResponseBudget responseBudget) {
         this.connection = connection;
         this.host = host;
+ this.responseBudget = responseBudget;
     }
 
     Identity getPeer() {
@@ -38,7 +40,11 @@ final class ClientSession {
         return connection.getQueuedBytes() > 0;
     }
 
-    void watchConfigurations(int clientEpoch) {
+    long getHeldBytes() {
+ return connection.getHeldBytes();
+ }
+
+ void watchConfigurations(int clientEpoch) {
         knownEpoch = clientEpoch;
     }
 
@@ -93,12 +99,17 @@ final class ClientSession {
 
     private void send(Bytes frame) {
         ConfigurationChain chain = host.configurations().get();
-        for (; knownEpoch < chain.getEpoch(); knownEpoch++) {
-            connection.send(encode(
+        for (; knownEpoch < chain.getEpoch() && isOpen(); knownEpoch++) {
+ queueFrame(encode(
                     Envelope.NO_REQUEST,
                     new Response.NewConfiguration(chain.getSuccessors().get(knownEpoch))));
         }
-        connection.send(frame);
+        queueFrame(frame);
         updateFlowControl();
+    }
+
+    private void queueFrame(Bytes frame) {
+        connection.send(frame);
+        responseBudget.recordResponse(this, frame.length());
     }
 }

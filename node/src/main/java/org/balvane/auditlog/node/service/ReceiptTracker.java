@@ -22,6 +22,9 @@ final class ReceiptTracker {
 
     private static final int WAITER_OVERHEAD_BYTES = 256;
 
+ /** Keeps a message far below the transport's limit, with proofs of at most 4 KiB. */
+ private static final int MAX_RUNS_PER_MESSAGE = 1024;
+
     /** A bundle in the log, and the index of its first leaf. */
     record LoggedBundle(Bundle bundle, long firstIndex) {}
 
@@ -88,10 +91,10 @@ final class ReceiptTracker {
                 matchWaiter(waiter, logged, matches);
             }
         }
-        if (!matches.isEmpty()) {
+        for (int start = 0; start < matches.size() && session.isOpen(); start += MAX_RUNS_PER_MESSAGE) {
             long treeSize = certified.checkpoint().treeSize();
             List<IncludedRun> runs = new ArrayList<>();
-            for (Match match : matches) {
+            for (Match match : matches.subList(start, Math.min(matches.size(), start + MAX_RUNS_PER_MESSAGE))) {
                 RangeProof proof = RangeProof.build(
                         context.history(), match.firstIndex(), match.firstIndex() + match.entryCount(), treeSize);
                 runs.add(new IncludedRun(match.firstSequence(), match.firstIndex(), match.entryCount(), proof));
