@@ -1,5 +1,8 @@
 package org.balvane.auditlog.node.service;
 
+import java.util.LinkedHashMap;
+import java.util.SequencedMap;
+import java.util.Map;
 import io.netty.channel.EventLoop;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -14,7 +17,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Runs tasks for sessions on an executor that consensus uses too, a few at a time, so that clients cannot fill it.
- * Sessions bound the tasks that they have outstanding. Confined to the event loop.
+ * Sessions bound the tasks that they have outstanding, and members and auditors take turns. Confined to the event loop.
  */
 final class WorkQueue {
     private static final Logger LOG = LoggerFactory.getLogger(WorkQueue.class);
@@ -22,7 +25,7 @@ final class WorkQueue {
     private final EventLoop loop;
     private final Executor executor;
     private final int maxRunningCount;
-    private final Deque<Runnable> waiting = new ArrayDeque<>();
+    private final SequencedMap<Object, Deque<Runnable>> waiting = new LinkedHashMap<>();
     private int runningCount;
 
     WorkQueue(EventLoop loop, Executor executor, int maxRunningCount) {
@@ -34,7 +37,7 @@ final class WorkQueue {
     /** Runs {@code task} and then, on the event loop, one of the callbacks. Nothing more runs once {@code session} closes. */
     <T> void submit(
             ClientSession session, Supplier<T> task, Consumer<T> onResult, Consumer<Response.Refusal> onRefusal) {
-        waiting.addLast(() -> {
+        waiting.computeIfAbsent(session.getPeer().getLimitKey(), _ -> new ArrayDeque<>()).addLast(() -> {
             if (session.isOpen()) {
                 runningCount++;
                 executor.execute(() -> {
@@ -77,7 +80,12 @@ final class WorkQueue {
 
     private void startTasks() {
         while (runningCount < maxRunningCount && !waiting.isEmpty()) {
-            waiting.removeFirst().run();
+            Map.Entry<Object, Deque<Runnable>> next = waiting.pollFirstEntry();
+            Runnable task = next.getValue().removeFirst();
+            if (!next.getValue().isEmpty()) {
+                waiting.put(next.getKey(), next.getValue());
+            }
+            task.run();
         }
     }
 }
