@@ -37,6 +37,11 @@ public record Member(String name, PublicKey adminKey, PublicKey signingKey, Byte
         return host.equals("localhost") || host.startsWith("127.");
     }
 
+    /** Returns whether the TLS certificates of {@code previous}, and so its nodes, do not count for this member. */
+    public boolean isReplacementOf(Member previous) {
+        return !name.equals(previous.name) || !tlsAuthority.equals(previous.tlsAuthority);
+    }
+
     public static Member readFrom(Decoder decoder) {
         return new Member(
                 decoder.readString("name", 63),

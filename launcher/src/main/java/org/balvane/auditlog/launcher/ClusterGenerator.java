@@ -186,7 +186,7 @@ public final class ClusterGenerator {
 
         for (int number = 0; number < members.size(); number++) {
             MemberDirectory member = directory.getMember(number);
-            member.createClient(member.getClientFile(), genesisFile, chain.getGenesisHash(), new ClientId(number, 0));
+            member.createClient(member.getClientFile(), genesisFile, chain, new ClientId(number, 0));
             member.createOperator(genesisFile);
             int gatewayPort = firstGatewayPort + number * PORTS_PER_GATEWAY;
             GatewaySetup.create(

@@ -1,5 +1,8 @@
 package org.balvane.auditlog.launcher;
 
+import org.balvane.auditlog.format.ConfigurationChain;
+import org.balvane.auditlog.format.Configuration;
+import java.util.Objects;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.DirectoryStream;
@@ -27,7 +30,10 @@ import org.balvane.auditlog.transport.tls.CertificateAuthority;
 
 /** One member's keys, settings and data. Nothing here needs another member's private key. */
 public record MemberDirectory(Path path) {
-    public MemberDirectory {
+    private static final String CLIENT_RECORDS_DIRECTORY = "issued-clients";
+ private static final String COMPLETE_CLIENT_RECORDS_FILE = CLIENT_RECORDS_DIRECTORY + "/complete";
+
+ public MemberDirectory {
         path = path.toAbsolutePath().normalize();
     }
 
@@ -90,7 +96,8 @@ public record MemberDirectory(Path path) {
         if (Files.exists(getAdminKeyFile())) {
             throw new FileAlreadyExistsException(getAdminKeyFile().toString());
         }
-        Files.createDirectories(path);
+        Files.createDirectories(path.resolve(CLIENT_RECORDS_DIRECTORY));
+ AtomicFiles.write(path.resolve(COMPLETE_CLIENT_RECORDS_FILE), "");
         AtomicFiles.writePrivate(getAdminKeyFile(), adminKey.exportPrivateKey());
         addSigningKey(signingKey);
         authority.write(getAuthorityFile());
@@ -108,6 +115,16 @@ public record MemberDirectory(Path path) {
 
     public Ed25519 readAdminKey() throws IOException {
         return readPrivateKey(getAdminKeyFile());
+    }
+
+    /** Returns the admin key that {@code configuration} names, which is not admin.key while a rotation is pending. */
+    public Ed25519 readActiveAdminKey(Configuration configuration, int member) throws IOException {
+        return Objects.requireNonNull(readAdminKeys().get(configuration.members().get(member).adminKey()));
+    }
+
+    /** Returns false for a directory that may have issued clients before it kept a record of their numbers. */
+    public boolean hasCompleteClientRecords() {
+        return Files.exists(path.resolve(COMPLETE_CLIENT_RECORDS_FILE));
     }
 
     /** Returns the current admin key and the replaced ones, which sign until their successor is activated. */
@@ -169,24 +186,26 @@ public record MemberDirectory(Path path) {
     }
 
     /** Writes {@code clientFile}, with a new key, certificates and the keys to seal entries beside it. Refuses a used number. */
-    public void createClient(Path clientFile, Path genesisFile, Hash genesisHash, ClientId client) throws IOException {
+    public void createClient(Path clientFile, Path genesisFile, ConfigurationChain chain, ClientId client) throws IOException {
         CertificateAuthority authority = CertificateAuthority.read(getAuthorityFile());
-        reserveClientNumber(clientFile, genesisHash, client);
+        Hash genesisHash = chain.getGenesisHash();
+        Ed25519 adminKey = readActiveAdminKey(chain.getNewest(), client.member());
+        reserveClientNumber(clientFile, genesisHash, client, adminKey.getPublicKey());
         Path tlsFile = clientFile.resolveSibling(
                 String.valueOf(clientFile.getFileName()).replaceFirst("\\.toml$", "") + ".pem");
-        authority.issueClient(client.number()).write(tlsFile);
-        ClientConfig.create(clientFile, genesisFile, genesisHash, client, readAdminKey(), tlsFile);
+        authority.issueClient(client.number(), adminKey.getPublicKey()).write(tlsFile);
+        ClientConfig.create(clientFile, genesisFile, genesisHash, client, adminKey, tlsFile);
         getSealingDirectory()
                 .copySealingKeys(
                         new SealingDirectory(clientFile.resolveSibling(ClientConfig.DEFAULT_SEALING_DIRECTORY)));
     }
 
     /** Two credentials with one number would share their streams, and be revoked together. */
-    private void reserveClientNumber(Path clientFile, Hash genesisHash, ClientId client) throws IOException {
+    private void reserveClientNumber(Path clientFile, Hash genesisHash, ClientId client, PublicKey adminKey) throws IOException {
         // A new admin key ends the member's credentials, and so frees their numbers.
-        Path records = Files.createDirectories(path.resolve("issued-clients")
+        Path records = Files.createDirectories(path.resolve(CLIENT_RECORDS_DIRECTORY)
                 .resolve(genesisHash.toBytes().slice(0, 8).toHex() + "-"
-                        + readAdminKey().getPublicKey().bytes().slice(0, 8).toHex()));
+                        + adminKey.bytes().slice(0, 8).toHex()));
         Path record = records.resolve(Integer.toString(client.number()));
         try {
             Files.writeString(record, clientFile.toString(), StandardOpenOption.CREATE_NEW, StandardOpenOption.SYNC);

@@ -187,7 +187,7 @@ final class ReplicaSession implements AutoCloseable {
         replica.onPeerConnected(member);
     }
 
-    ConnectionHandler acceptClient(Connection connection) {
+    ConnectionHandler acceptClient(Connection connection) throws IOException {
         return service.accept(connection);
     }
 

@@ -96,7 +96,11 @@ public final class Connection {
         return handshake.getPeer();
     }
 
-    public Purpose getPurpose() {
+    public X509Certificate getPeerCertificate() {
+ return handshake.getPeerCertificate();
+ }
+
+ public Purpose getPurpose() {
         return handshake.getPeerHello().purpose();
     }
 

@@ -92,7 +92,11 @@ abstract class Handshake {
         return Objects.requireNonNull(peer);
     }
 
-    final Hello getPeerHello() {
+    final X509Certificate getPeerCertificate() {
+ return Objects.requireNonNull(certificate);
+ }
+
+ final Hello getPeerHello() {
         return Objects.requireNonNull(peerHello);
     }
 

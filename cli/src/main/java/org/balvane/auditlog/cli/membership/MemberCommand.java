@@ -139,8 +139,15 @@ public final class MemberCommand {
         }
         checkNoCredential(member.getDirectory(), client);
         Files.createDirectories(file.resolveSibling("."));
-        member.getDirectory().createClient(file, genesis.getFile(), chain.getGenesisHash(), client);
+        member.getDirectory().createClient(file, genesis.getFile(), chain, client);
         printLine(output);
+        if (!member.getDirectory().readAdminKey().getPublicKey().equals(chain.getNewest().members().get(client.member()).adminKey())) {
+            printWarning("the credential ends with the rotation of the admin key of epoch " + chain.getEpoch()
+                    + ". If that rotation is active already, run 'configuration fetch' and issue it again");
+        }
+        if (!member.getDirectory().hasCompleteClientRecords()) {
+            printWarning("an earlier release created this directory, and 0.2.0 recorded no client numbers; make sure that it did not issue " + number);
+        }
     }
 
     /** Finds a valid credential of {@code client} in the member's directory, even if its issue was never recorded. */
@@ -180,9 +187,7 @@ public final class MemberCommand {
         Member current = newest.members().get(member.findNumber(newest));
         Ed25519 signingKey = Ed25519.generate();
         directory.addSigningKey(signingKey);
-        PublicKey adminKey = rotateAdminKey
-                ? directory.replaceAdminKey()
-                : directory.readAdminKey().getPublicKey();
+        PublicKey adminKey = rotateAdminKey ? directory.replaceAdminKey() : current.adminKey();
         Descriptors.writeMember(
                 directory.path(),
                 new Member(
@@ -194,7 +199,11 @@ public final class MemberCommand {
         printLine(Descriptors.getFile(directory.path()));
     }
 
-    private void printLine(Object line) {
+    private void printWarning(String message) {
+ spec.commandLine().getErr().println("auditlog: " + message);
+ }
+
+ private void printLine(Object line) {
         spec.commandLine().getOut().println(line);
     }
 }

@@ -59,7 +59,7 @@ public final class RevocationCommand {
         ClientRevocation revocation = ClientRevocation.sign(
                 chain.getGenesisHash(),
                 client,
-                Objects.requireNonNull(member.getDirectory().readAdminKeys().get(adminKey)));
+                member.getDirectory().readActiveAdminKey(chain.getNewest(), client.member()));
         Json.write(
                 output,
                 new RevocationFile(

@@ -1,5 +1,6 @@
 package org.balvane.auditlog.node.service;
 
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -66,7 +67,7 @@ public final class ClientService implements Acceptor, AutoCloseable {
     }
 
     @Override
-    public ConnectionHandler accept(Connection connection) {
+    public ConnectionHandler accept(Connection connection) throws IOException {
         connection.limitFrameRate(MAX_REQUESTS_PER_SECOND);
         ClientSession session = new ClientSession(connection, host, responseBudget);
         sessions.add(session);

@@ -1,5 +1,10 @@
 package org.balvane.auditlog.node.service;
 
+import java.security.cert.CertificateParsingException;
+import org.jspecify.annotations.Nullable;
+import org.balvane.auditlog.transport.tls.AdminKeyExtension;
+import org.balvane.auditlog.transport.RejectedConnectionException;
+import org.balvane.auditlog.format.PublicKey;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.ConfigurationChain;
 import org.balvane.auditlog.transport.Connection;
@@ -17,14 +22,25 @@ final class ClientSession {
     private final Connection connection;
     private final ServiceHost host;
  private final ResponseBudget responseBudget;
+ private final @Nullable PublicKey adminKey;
     private int knownEpoch = Integer.MAX_VALUE;
     private int openRequestCount;
     private boolean appendQueueFull;
 
-    ClientSession(Connection connection, ServiceHost host, ResponseBudget responseBudget) {
+    ClientSession(Connection connection, ServiceHost host, ResponseBudget responseBudget) throws RejectedConnectionException {
         this.connection = connection;
         this.host = host;
  this.responseBudget = responseBudget;
+        try {
+            this.adminKey = AdminKeyExtension.findKey(connection.getPeerCertificate());
+        } catch (CertificateParsingException e) {
+            throw new RejectedConnectionException(String.valueOf(e.getMessage()));
+        }
+    }
+
+    /** Returns the admin key that the client's TLS certificate names, or null. */
+    @Nullable PublicKey getAdminKey() {
+        return adminKey;
     }
 
     Identity getPeer() {

@@ -10,13 +10,14 @@ import org.balvane.auditlog.transport.api.Response;
 import org.balvane.auditlog.transport.tls.Identity;
 import org.jspecify.annotations.Nullable;
 
-/** Takes the revocations that members sign, and enforces those that the log holds. Confined to the event loop. */
+/** Takes the revocations that members sign, and enforces those that the log holds, and admin key rotations. Confined to the event loop. */
 final class RevocationService {
     /** Long enough for most requests of a revoked client to get their refusal first. */
     private static final long CLOSE_INTERVAL_TICK_COUNT = 2000 / ClientService.TICK_MILLIS;
 
     private final ServiceContext context;
-    private long tickCount;
+    private final RetiredAdminKeys retiredKeys = new RetiredAdminKeys();
+ private long tickCount;
 
     RevocationService(ServiceContext context) {
         this.context = context;
@@ -73,9 +74,15 @@ final class RevocationService {
     }
 
     private @Nullable String findDenialReason(ClientSession session) {
-        return session.getPeer() instanceof Identity.Client(ClientId client)
-                        && context.replica().getState().isRevokedByMember(client)
-                ? client + " is revoked"
+        if (!(session.getPeer() instanceof Identity.Client(ClientId client))) {
+            return null;
+        }
+        LedgerState state = context.replica().getState();
+        if (state.isRevokedByMember(client)) {
+            return client + " is revoked";
+        }
+        return retiredKeys.isRetired(state.getConfigurations(), client.member(), session.getAdminKey())
+                ? "the credential of " + client + " has ended with the rotation of its member's admin key"
                 : null;
     }
 

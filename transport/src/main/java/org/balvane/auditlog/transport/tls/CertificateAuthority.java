@@ -1,5 +1,6 @@
 package org.balvane.auditlog.transport.tls;
 
+import org.balvane.auditlog.format.PublicKey;
 import java.io.IOException;
 import java.math.BigInteger;
 import java.nio.file.Path;
@@ -90,6 +91,11 @@ public final class CertificateAuthority {
         return issue(Role.CLIENT, clientNumber);
     }
 
+    /** Issues a certificate that ends when {@code adminKey} is rotated. */
+    public Credentials issueClient(int clientNumber, PublicKey adminKey) {
+        return issue(new Subject(subject.owner(), Role.CLIENT, clientNumber), validity, credentials, List.of(), adminKey);
+    }
+
     public Credentials issueOperator() {
         return issue(Role.OPERATOR, 0);
     }
@@ -115,12 +121,12 @@ public final class CertificateAuthority {
                 oldSubject,
                 validity,
                 credentials,
-                names.stream().map(name -> String.valueOf(name.get(1))).toList());
+                names.stream().map(name -> String.valueOf(name.get(1))).toList(), AdminKeyExtension.findKey(certificate));
     }
 
     /** Issues a certificate for ordinary TLS clients, which check that it names the host. */
     public Credentials issueServer(List<String> hosts) {
-        return issue(new Subject(subject.owner(), Role.NODE, 0), validity, credentials, hosts);
+        return issue(new Subject(subject.owner(), Role.NODE, 0), validity, credentials, hosts, null);
     }
 
     /** Returns the authority's certificate in PEM, without its key. */
@@ -134,7 +140,7 @@ public final class CertificateAuthority {
 
     /** Generates a key pair and certifies it; without an {@code issuer} the result is a self-signed authority. */
     static Credentials issue(Subject subject, Duration validity, @Nullable Credentials issuer) {
-        return issue(subject, validity, issuer, List.of());
+        return issue(subject, validity, issuer, List.of(), null);
     }
 
     private static GeneralName encodeHost(String host) {
@@ -142,7 +148,7 @@ public final class CertificateAuthority {
     }
 
     private static Credentials issue(
-            Subject subject, Duration validity, @Nullable Credentials issuer, List<String> hosts) {
+            Subject subject, Duration validity, @Nullable Credentials issuer, List<String> hosts, @Nullable PublicKey adminKey) {
         try {
             // A certificate that names hosts serves syslog, whose mandatory cipher suites (RFC 9662) need an RSA key.
             KeyPairGenerator generator =
@@ -190,7 +196,10 @@ public final class CertificateAuthority {
                                 .map(CertificateAuthority::encodeHost)
                                 .toArray(GeneralName[]::new)));
             }
-            byte[] der = builder.build(new JcaContentSignerBuilder(Credentials.SIGNATURE_ALGORITHM)
+            if (adminKey != null) {
+ builder.addExtension(AdminKeyExtension.encodeKey(adminKey));
+ }
+ byte[] der = builder.build(new JcaContentSignerBuilder(Credentials.SIGNATURE_ALGORITHM)
                             .setProvider(Credentials.PROVIDER)
                             .build(issuer == null ? keyPair.getPrivate() : issuer.privateKey()))
                     .getEncoded();

@@ -1,0 +1,38 @@
+package org.balvane.auditlog.node.service;
+
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.balvane.auditlog.format.ConfigurationChain;
+import org.balvane.auditlog.format.Member;
+import org.balvane.auditlog.format.PublicKey;
+import org.jspecify.annotations.Nullable;
+
+/** The admin keys that the current members have rotated, in a chain that only grows. */
+final class RetiredAdminKeys {
+    private final Map<Integer, Set<PublicKey>> keysByMember = new HashMap<>();
+    private int epoch;
+
+    /** A credential that names no {@code adminKey} counts as one of the member's first key. */
+    boolean isRetired(ConfigurationChain chain, int member, @Nullable PublicKey adminKey) {
+        for (; epoch < chain.getEpoch(); epoch++) {
+            recordChanges(chain.getConfiguration(epoch).members(), chain.getConfiguration(epoch + 1).members());
+        }
+        Set<PublicKey> keys = keysByMember.getOrDefault(member, Set.of());
+        return adminKey == null ? !keys.isEmpty() : keys.contains(adminKey);
+    }
+
+    private void recordChanges(List<Member> previous, List<Member> next) {
+        for (int member = 0; member < next.size(); member++) {
+            Set<PublicKey> keys = keysByMember.computeIfAbsent(member, _ -> new HashSet<>());
+            keys.add(previous.get(member).adminKey());
+            keys.remove(next.get(member).adminKey());
+            // TLS rejects every certificate of a replaced authority.
+            if (next.get(member).isReplacementOf(previous.get(member))) {
+                keys.clear();
+            }
+        }
+    }
+}
