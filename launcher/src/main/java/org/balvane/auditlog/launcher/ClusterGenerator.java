@@ -207,7 +207,7 @@ public final class ClusterGenerator {
                 overrides.addFirst("listen_host = '" + NodeSettings.ALL_INTERFACES + "'");
             }
             member.createNode(genesisFile, id, node.port() + 1, overrides);
-            LogStore.initialize(member.getDataDirectory(id.shard()), chain.getOrigin(id.shard()), id.member());
+            LogStore.initialize(member.readDataDirectory(id.shard()), chain.getOrigin(id.shard()), id.member());
         }
     }
 

@@ -78,6 +78,12 @@ public record MemberDirectory(Path path) {
         return getNodeDirectory(shard).resolve("node.pem");
     }
 
+    /** Returns the data directory that the node's settings name. */
+    public Path readDataDirectory(int shard) throws IOException {
+        return getNodeDirectory(shard).resolve(NodeSettings.read(getNodeSettingsFile(shard)).dataDirectory());
+    }
+
+    /** Returns the default of {@link #readDataDirectory}. */
     public Path getDataDirectory(int shard) {
         return getNodeDirectory(shard).resolve(NodeSettings.DEFAULT_DATA_DIRECTORY);
     }

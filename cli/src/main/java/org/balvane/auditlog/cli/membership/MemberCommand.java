@@ -97,7 +97,7 @@ public final class MemberCommand {
         }
         for (int shard = 0; shard < listed.addresses().size(); shard++) {
             if (newCluster) {
-                LogStore.initialize(directory.getDataDirectory(shard), chain.getOrigin(shard), number);
+                LogStore.initialize(directory.readDataDirectory(shard), chain.getOrigin(shard), number);
             }
             printLine(directory.getNodeSettingsFile(shard));
         }
