@@ -1,5 +1,6 @@
 package org.balvane.auditlog.cli;
 
+import java.util.ArrayList;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -42,8 +43,17 @@ final class HandoverCommand implements Callable<Integer> {
             List<Integer> shards = onlyShard == null
                     ? IntStream.range(0, client.getShardCount()).boxed().toList()
                     : List.of(FormatException.checkRange("--shard", onlyShard, 0, client.getShardCount() - 1));
+            List<Integer> failedShards = new ArrayList<>();
             for (int shard : shards) {
-                System.out.println("shard " + shard + ": " + handOver(client, shard, operator.member()));
+                try {
+                    System.out.println("shard " + shard + ": " + handOver(client, shard, operator.member()));
+                } catch (IOException | TimeoutException e) {
+                    System.err.println("auditlog: shard " + shard + ": " + ErrorHandler.describe(e));
+                    failedShards.add(shard);
+                }
+            }
+            if (!failedShards.isEmpty()) {
+                throw new CommandException(ExitCode.UNAVAILABLE, "shards " + failedShards + " have not confirmed the handover");
             }
         }
         return ExitCode.SUCCESS;
