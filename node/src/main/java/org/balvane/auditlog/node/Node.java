@@ -65,7 +65,8 @@ final class Node implements AutoCloseable {
     /** Serves until {@link #stopAndWait}. */
     void run() throws IOException, InterruptedException {
         NodeSettings settings = context.files().getSettings();
-        AppendPathWarmup.start();
+        settings.checkListeners(HostAddresses.selectOwnAddress(context.endpoint(), dispatcher.getMesh().getSelf()));
+ AppendPathWarmup.start();
         supervisor.start();
         try {
             context.endpoint().getIdentity();

@@ -1,5 +1,11 @@
 package org.balvane.auditlog.node;
 
+import org.balvane.auditlog.transport.HostAddresses;
+import org.balvane.auditlog.transport.Sockets;
+import io.netty.util.NetUtil;
+import java.nio.file.InvalidPathException;
+import java.net.BindException;
+import java.net.InetAddress;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Map;
@@ -59,6 +65,47 @@ public record NodeSettings(
                 "segment_bytes", segmentBytes, LogStore.MIN_SEGMENT_BYTES, LogStore.MAX_SEGMENT_BYTES);
         FormatException.checkRange("scrub_bytes_per_second", scrubBytesPerSecond, 1024, Integer.MAX_VALUE);
         FormatException.checkRange("timer_scale", timerScale, 1, MAX_TIMER_SCALE);
+        checkHost("listen_host", listenHost);
+        checkHost("http_host", httpHost);
+        checkPath("genesis_file", genesisFile);
+        checkPath("signing_key_directory", signingKeyDirectory);
+        checkPath("tls_file", tlsFile);
+        checkPath("data_directory", dataDirectory);
+    }
+
+    /** Checks that both listeners can be bound, given the node's {@code host:port} in the configuration. */
+    public void checkListeners(String nodeAddress) throws IOException {
+        InetAddress http = resolveLocalHost("http_host", httpHost);
+        InetAddress host = listenHost.isEmpty() ? null : resolveLocalHost("listen_host", listenHost);
+        if (nodeAddress.endsWith(":" + httpPort)) {
+            InetAddress nodeHost = host == null ? Sockets.resolveAddress(nodeAddress).getAddress() : host;
+            if (nodeHost.equals(http) || nodeHost.isAnyLocalAddress() || http.isAnyLocalAddress()) {
+                throw new FormatException("http_port is " + httpPort + "; expected another port than that of " + nodeAddress);
+            }
+        }
+    }
+
+    /** A name or interface can be missing only for a time, as at boot, so that is no {@link FormatException}. */
+    private static InetAddress resolveLocalHost(String name, String host) throws IOException {
+        InetAddress address = InetAddress.getByName(host);
+        if (!HostAddresses.isLocal(address)) {
+            throw new BindException(name + " is '" + host + "'; expected an address of this machine");
+        }
+        return address;
+    }
+
+    private static void checkHost(String name, String host) {
+        if (!host.matches("[A-Za-z0-9._-]*") && !NetUtil.isValidIpV6Address(host)) {
+            throw new FormatException(name + " is '" + host + "'; expected a host name or IP address without a port");
+        }
+    }
+
+    private static void checkPath(String name, String path) {
+        try {
+            var _ = Path.of(path);
+        } catch (InvalidPathException e) {
+            throw new FormatException(name + " is not a path: " + e.getReason(), e);
+        }
     }
 
     public static NodeSettings read(Path file) throws IOException {

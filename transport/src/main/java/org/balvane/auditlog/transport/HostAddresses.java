@@ -89,10 +89,15 @@ public final class HostAddresses {
                 : addresses.getLast();
     }
 
+    /** Returns whether a socket of this machine can be bound to {@code address}. */
+    public static boolean isLocal(InetAddress address) throws IOException {
+        return address.isAnyLocalAddress() || address.isLoopbackAddress() || NetworkInterface.getByInetAddress(address) != null;
+    }
+
     private static boolean isLocal(String address) {
         try {
             for (InetSocketAddress resolved : resolveAll(address)) {
-                if (resolved.getAddress().isLoopbackAddress() || NetworkInterface.getByInetAddress(resolved.getAddress()) != null) {
+                if (isLocal(resolved.getAddress())) {
                     return true;
                 }
             }

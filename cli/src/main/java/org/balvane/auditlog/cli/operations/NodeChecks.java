@@ -54,6 +54,10 @@ final class NodeChecks {
                 "settings",
                 () -> "member " + settings.member() + " (" + getMember().name() + "), shard " + settings.shard()
                         + ", epoch " + chain.getEpoch() + " of cluster " + chain.getGenesisHash());
+        report.run("listeners", () -> {
+            settings.checkListeners(getMember().addresses().get(settings.shard()));
+            return "listen_host, http_host and http_port fit this machine";
+        });
         report.run("signing key", this::checkSigningKey);
         report.run("certificate", this::checkCertificate);
         report.run("data", () -> checkData(dataDirectory));
