@@ -1,5 +1,6 @@
 package org.balvane.auditlog.cli.operations;
 
+import java.util.List;
 import java.io.IOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.FileSystemException;
@@ -69,9 +70,15 @@ final class NodeChecks {
                 "ownership",
                 () -> ServiceAccountChecks.checkOwnership(
                         dataDirectory,
-                        Stream.of(settings.genesisFile(), settings.signingKeyDirectory(), settings.tlsFile())
-                                .map(file::resolveSibling)
-                                .toList()));
+                        listInputPaths()));
+    }
+
+    private List<Path> listInputPaths() {
+        Path genesisFile = file.resolveSibling(settings.genesisFile());
+        return Stream.of(file, genesisFile, genesisFile.resolveSibling(GenesisFile.SUCCESSORS_FILE_NAME),
+                        file.resolveSibling(settings.signingKeyDirectory()), file.resolveSibling(settings.tlsFile()))
+                .filter(Files::exists)
+                .toList();
     }
 
     private Member getMember() {

@@ -1,5 +1,8 @@
 package org.balvane.auditlog.cli.operations;
 
+import java.nio.file.attribute.PosixFileAttributes;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.DirectoryStream;
 import java.io.IOException;
 import java.nio.file.FileVisitOption;
 import java.nio.file.Files;
@@ -15,6 +18,9 @@ import org.balvane.auditlog.transport.Sockets;
 /** Checks what a service without privileges can do, since root, who often runs the checks, can do anything. */
 final class ServiceAccountChecks {
     static final Path ALLOWED_CONGESTION_CONTROL_FILE = Path.of("/proc/sys/net/ipv4/tcp_allowed_congestion_control");
+
+    private static final Set<PosixFilePermission> READ_PERMISSIONS = Set.of(PosixFilePermission.GROUP_READ, PosixFilePermission.OTHERS_READ);
+    private static final Set<PosixFilePermission> WRITE_PERMISSIONS = Set.of(PosixFilePermission.GROUP_WRITE, PosixFilePermission.OTHERS_WRITE);
 
     private ServiceAccountChecks() {}
 
@@ -43,16 +49,35 @@ final class ServiceAccountChecks {
         for (Path input : inputPaths) {
             try (Stream<Path> paths = Files.walk(input, 1, FileVisitOption.FOLLOW_LINKS)) {
                 for (Path path : paths.toList()) {
-                    if (!Files.getOwner(path).equals(account)
-                            && Collections.disjoint(
-                                    Files.getPosixFilePermissions(path),
-                                    Set.of(PosixFilePermission.GROUP_READ, PosixFilePermission.OTHERS_READ))) {
-                        throw new IOException("only " + Files.getOwner(path).getName() + " can read " + path + ", but "
-                                + account.getName() + " owns the data directory");
-                    }
+                    checkAccess(account, path, "read", READ_PERMISSIONS);
                 }
             }
         }
-        return account.getName() + " owns the data directory, and no key or certificate is private to another account";
+        checkDataFiles(account, dataDirectory);
+        return account.getName() + " owns the data directory, and no key or other file is private to another account";
+    }
+
+    private static void checkDataFiles(UserPrincipal account, Path path) throws IOException {
+        try {
+            checkAccess(account, path, "read", READ_PERMISSIONS);
+            if (Files.isDirectory(path)) {
+                checkAccess(account, path, "write", WRITE_PERMISSIONS);
+                try (DirectoryStream<Path> children = Files.newDirectoryStream(path, child -> !child.endsWith("lost+found"))) {
+                    for (Path child : children) {
+                        checkDataFiles(account, child);
+                    }
+                }
+            }
+        } catch (NoSuchFileException _) {
+            // The service has not created it yet, or has just deleted it.
+        }
+    }
+
+    private static void checkAccess(UserPrincipal account, Path path, String action, Set<PosixFilePermission> sharedPermissions) throws IOException {
+        PosixFileAttributes attributes = Files.readAttributes(path, PosixFileAttributes.class);
+        if (!attributes.owner().equals(account) && Collections.disjoint(attributes.permissions(), sharedPermissions)) {
+            throw new IOException("only " + attributes.owner().getName() + " can " + action + " " + path + ", but "
+                    + account.getName() + " owns the data directory");
+        }
     }
 }
