@@ -32,7 +32,6 @@ import picocli.CommandLine.Spec;
         name = "configuration",
         description = "Changes keys, members, addresses, auditors and revocations by a quorum of members.")
 public final class ConfigurationCommand {
-    private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
 
     @Spec
     CommandSpec spec;
@@ -160,23 +159,12 @@ public final class ConfigurationCommand {
         ConfigurationChain known = genesis.readChain();
         SignedConfiguration successor = new VoteCollector(known, this::printWarning).collectSignatures(files);
         ConfigurationChain chain = known.extendAll(List.of(successor));
+ int epoch = successor.configuration().epoch();
+ Replacements replacements = Replacements.checkSuccessor(chain.getConfiguration(epoch - 1), successor.configuration());
         try (AuditLogClient client = clientOptions.openClient()) {
             checkSameCluster(chain, client);
-            Instant deadline = Instant.now().plus(clientOptions.getTimeout(ClientOptions.DEFAULT.timeout()));
-            // Nodes pass a configuration on to the other shards, so one request starts all of them.
-            for (int shard = 0; shard < client.getShardCount(); shard++) {
-                while (client.fetchCheckpoint(shard).checkpoint().epoch()
-                        < successor.configuration().epoch()) {
-                    if (Instant.now().isAfter(deadline)) {
-                        throw new TimeoutException("shard " + shard + " has not activated epoch "
-                                + successor.configuration().epoch() + " yet; submit it again");
-                    }
-                    client.submitConfiguration(shard, successor);
-                    Thread.sleep(POLL_INTERVAL);
-                }
-                printLine("shard " + shard + ": epoch "
-                        + successor.configuration().epoch() + " is active");
-            }
+Activation.activateSuccessor(client, successor, replacements, clientOptions.getTimeout(ClientOptions.DEFAULT.timeout()),
+ shard -> printLine("shard " + shard + ": epoch " + epoch + " is active"));
             chain = chain.extendAll(client.getConfigurations().getSuccessors());
         }
         GenesisFile.writeSuccessors(genesis.getFile(), chain);
@@ -202,7 +190,8 @@ public final class ConfigurationCommand {
         if (violation != null) {
             throw new FormatException(violation);
         }
-        List<String> changes = ConfigurationChanges.describe(chain.getNewest(), Descriptors.checkDeployable(successor));
+        var _ = Replacements.checkSuccessor(chain.getNewest(), successor);
+ List<String> changes = ConfigurationChanges.describe(chain.getNewest(), Descriptors.checkDeployable(successor));
         if (changes.isEmpty()) {
             throw new FormatException("the proposal changes nothing");
         }
