@@ -66,17 +66,39 @@ final class VoteCollector {
         return new SuccessorVotes(phase, quorum.round, quorum.successor, quorum.signatures);
     }
 
-    /** Returns the newest successor that a quorum has signed. The chain may contain it already. */
+    /** Returns the newest successor that is signed, if a quorum has signed it. The chain may contain it already. */
     SignedConfiguration collectSignatures(List<Path> files) throws IOException, VerificationException {
+        Map<Path, Votes> votesByFile = new LinkedHashMap<>();
         Votes quorum = collectQuorum(files, file -> {
             SignedConfiguration signed = ProposalFile.read(file);
             if (VoteFile.isVoteFile(file)) {
                 throw new FormatException(
                         file + " holds an endorsement or confirmation; expected an output of 'configuration sign'");
             }
-            return new Votes(signed.configuration(), 0, signed.configuration().getSignedMessage(), signed.signatures());
+            Votes votes = new Votes(signed.configuration(), 0, signed.configuration().getSignedMessage(), signed.signatures());
+            votesByFile.put(file, votes);
+            return votes;
         });
-        return new SignedConfiguration(quorum.successor, quorum.signatures);
+        SignedConfiguration successor = new SignedConfiguration(quorum.successor, quorum.signatures);
+        VoteCollector extended = new VoteCollector(chain.extendAll(List.of(successor)), printWarning);
+        List<Path> laterFiles = votesByFile.entrySet().stream()
+                .filter(entry -> entry.getValue().successor.epoch() > quorum.successor.epoch() && extended.isSigned(entry.getKey(), entry.getValue()))
+                .map(Map.Entry::getKey)
+                .toList();
+        if (!laterFiles.isEmpty()) {
+            throw new FormatException("the only quorum is for epoch " + quorum.successor.epoch() + ", but " + laterFiles
+                    + " hold a later epoch; expected the files of one change. 'configuration fetch' updates configurations.json");
+        }
+        return successor;
+    }
+
+    private boolean isSigned(Path file, Votes votes) {
+        try {
+            verifySignatures(file, votes);
+            return votes.getSignerCount() > 0;
+        } catch (FormatException | VerificationException _) {
+            return false;
+        }
     }
 
     private Votes collectQuorum(List<Path> files, VoteReader reader) throws IOException, VerificationException {
