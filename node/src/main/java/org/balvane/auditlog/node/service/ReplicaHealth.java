@@ -17,6 +17,9 @@ public final class ReplicaHealth {
     private final LongSupplier clockMillis;
     private long checkpointMillis;
 
+ /** The checkpoints that a node replays or fetches while it recovers may have any age. */
+ private boolean hasNewCheckpoint;
+
     /** {@code clockMillis} is the clock of the replica's timers. */
     public ReplicaHealth(Replica replica, Predicate<Configuration> hasSigningKey, LongSupplier clockMillis) {
         this.replica = replica;
@@ -26,6 +29,7 @@ public final class ReplicaHealth {
     }
 
     public void recordCheckpoint() {
+ hasNewCheckpoint = hasNewCheckpoint || replica.getStatus().recovered();
         checkpointMillis = clockMillis.getAsLong();
     }
 
@@ -64,7 +68,7 @@ public final class ReplicaHealth {
 
     /** Reachable peers need not vote, so only checkpoints show that the shard works. */
     boolean isStalled() {
-        return clockMillis.getAsLong() - checkpointMillis > MAX_CHECKPOINT_AGE_MILLIS;
+        return !hasNewCheckpoint || clockMillis.getAsLong() - checkpointMillis > MAX_CHECKPOINT_AGE_MILLIS;
     }
 
     private Configuration getConfiguration() {
