@@ -37,6 +37,9 @@ public final class Forwarder {
     /** What a node holds for one other member: its clients' bundles as their home node, or its node's escalations. */
     static final long OTHER_MEMBER_BYTES = 4 * 1024 * 1024;
 
+ /** What each other member may queue however much the rest hold: above the weight of any bundle of the client library. */
+ private static final long RESERVED_MEMBER_BYTES = 1280 * 1024;
+
     private static final long EXPIRY_MILLIS = 30_000;
     private static final long MAX_PACING_MILLIS = 2 * Timeouts.IDLE_INTERVAL_MILLIS;
 
@@ -102,7 +105,7 @@ public final class Forwarder {
                         <= tree.getRoot().getProducerState(producer).nextSequence()) {
             return Admission.ACCEPTED;
         }
-        if (isFull(producer.member()) && !isNextInSequence(queue, bundle)) {
+        if (isFull(producer.member(), QueuedBundle.computeWeight(bundle)) && !isNextInSequence(queue, bundle)) {
             return Admission.OVERLOADED;
         }
         queue = queues.computeIfAbsent(producer, _ -> new ProducerQueue(this::release));
@@ -395,12 +398,14 @@ public final class Forwarder {
         return producer.member() == context.self ? windows.getFirst() : windows.getLast();
     }
 
-    /** The own member and all others together each have room for the largest window. */
-    private boolean isFull(int member) {
-        return member == context.self
-                ? weightByMember[member] >= DeliveryWindow.MAX_BYTES
-                : weightByMember[member] >= OTHER_MEMBER_BYTES
-                        || totalWeight - weightByMember[context.self] >= DeliveryWindow.MAX_BYTES;
+    /** The own member and all others together each have room for the largest window.  */
+    private boolean isFull(int member, long addedWeight) {
+        if (member == context.self) {
+            return weightByMember[member] >= DeliveryWindow.MAX_BYTES;
+        }
+        boolean exceedsShare = weightByMember[member] + addedWeight > RESERVED_MEMBER_BYTES;
+        return weightByMember[member] >= OTHER_MEMBER_BYTES
+                || (exceedsShare && totalWeight - weightByMember[context.self] >= DeliveryWindow.MAX_BYTES);
     }
 
     /** A full queue must take the bundle that its other bundles wait for. */

@@ -1,5 +1,9 @@
 package org.balvane.auditlog.testkit.simulator;
 
+import org.balvane.auditlog.format.MemberSet;
+import org.balvane.auditlog.consensus.Admission;
+import org.balvane.auditlog.consensus.Replica;
+import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -50,6 +54,21 @@ class FullPoolScenarioTest {
 
         assertThat(latenciesMillis).hasSizeGreaterThan(400);
         assertThat(Scenario.computePercentile(latenciesMillis, 50)).isLessThan(400);
+    }
+
+    @Test
+    void memberWithoutItsNodeIsAdmittedBesideFullQueues() {
+        int home = scenario.getFollower();
+        Replica replica = scenario.shard.getNode(home).getReplica();
+        Signer key = new SimulatedKey(scenario.simulation.getRandom());
+        int guest = (home + 1) % 13;
+        for (int member : MemberSet.ofAll(13).without(home).without(guest)) {
+            for (int stream = 0; stream < BUNDLES_PER_HOME_NODE; stream++) {
+                replica.submitBundle(issueCertificate(member, key), signAfterGap(member, stream, key));
+            }
+        }
+
+        assertThat(replica.submitBundle(issueCertificate(guest, key), signAfterGap(guest, 0, key))).isEqualTo(Admission.ACCEPTED);
     }
 
     private ClientCertificate issueCertificate(int liar, Signer key) {
