@@ -1,5 +1,13 @@
 package org.balvane.auditlog.testkit;
 
+import org.balvane.auditlog.format.json.SignedConfigurationJson;
+import org.balvane.auditlog.format.json.Json;
+import org.balvane.auditlog.format.MemberSignatures;
+import org.balvane.auditlog.format.SignedConfiguration;
+import org.balvane.auditlog.format.Signature;
+import java.util.HashMap;
+import java.util.Map;
+import java.io.IOException;
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
 import java.nio.file.Path;
@@ -9,6 +17,17 @@ import java.util.List;
 /** Takes a configuration proposal through its offline phases. */
 public final class ProposalSigning {
     private ProposalSigning() {}
+
+    /** Joins the outputs of {@link #signProposal}. */
+    public static SignedConfiguration joinSignatures(List<Path> files) throws IOException {
+        List<SignedConfiguration> parts = new ArrayList<>();
+        Map<Integer, Signature> signatures = new HashMap<>();
+        for (Path file : files) {
+            parts.add(Json.read(file, SignedConfigurationJson.class).toSignedConfiguration());
+            signatures.putAll(parts.getLast().signatures().toMap());
+        }
+        return new SignedConfiguration(parts.getFirst().configuration(), MemberSignatures.of(signatures));
+    }
 
     /** Returns the files for {@code configuration submit}, one per member, which it writes beside {@code proposal}. */
     public static List<Path> signProposal(Path genesis, Path proposal, String hash, List<Path> memberDirectories) {

@@ -1,5 +1,6 @@
 package org.balvane.auditlog.cli.membership;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -194,6 +195,28 @@ class RivalProposalsTest {
         assertThat(output).hasContent(content);
     }
 
+    @Test
+    void submitFailsIfOnlyAnEarlierChangeHasAQuorum() throws Exception {
+        List<Path> earlier = signProposal(first);
+        ConfigurationChain known = GenesisFile.read(genesis);
+        ConfigurationChain extended = known.extend(new VoteCollector(known, Assertions::fail).collectSignatures(earlier));
+        GenesisFile.writeSuccessors(genesis, extended);
+        List<Path> files = Stream.concat(earlier.stream(), signProposal(createProposal("1:7")).stream().limit(1)).toList();
+
+        for (ConfigurationChain chain : List.of(known, extended)) {
+            assertThatThrownBy(() -> new VoteCollector(chain, _ -> {}).collectSignatures(files))
+                    .hasMessageContaining(files.getLast() + "] hold a later epoch");
+        }
+    }
+
+    private List<Path> signProposal(Proposal proposal) {
+        List<Path> files = List.of(proposal.file());
+        for (String step : List.of("endorse", "confirm", "sign")) {
+            files = castVotes(step, proposal, files, 0, 1, 2);
+        }
+        return files;
+    }
+
     private String endorseFirstProposal(int expectedExitCode, Path output, int member) {
         return runCommand(
                 expectedExitCode,
@@ -263,7 +286,7 @@ class RivalProposalsTest {
     }
 
     /** Returns standard output and standard error. A list among {@code arguments} stands for its elements. */
-    private static String runCommand(int expectedExitCode, Object... arguments) {
+    static String runCommand(int expectedExitCode, Object... arguments) {
         StringWriter text = new StringWriter();
         int exitCode = Main.createCommandLine()
                 .setOut(new PrintWriter(text, true))

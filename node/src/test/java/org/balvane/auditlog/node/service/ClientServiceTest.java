@@ -1,5 +1,10 @@
 package org.balvane.auditlog.node.service;
 
+import org.balvane.auditlog.transport.tls.Credentials;
+import org.balvane.auditlog.transport.tls.CertificateAuthority;
+import org.balvane.auditlog.format.PublicKey;
+import org.balvane.auditlog.format.Member;
+import java.util.concurrent.CompletableFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
@@ -120,7 +125,21 @@ final class ClientServiceTest implements ConnectionHandler {
     }
 
     @Test
-    void readerIsPacedOnlyWhileTheShardIsCongested() throws Exception {
+    void adminKeyRotationEndsOnlyTheEarlierCredentials() throws Exception {
+        List<Member> members = new ArrayList<>(network.keys.chain.getNewest().members());
+        Member old = members.getFirst();
+        PublicKey newKey = Ed25519.generate().getPublicKey();
+        members.set(0, new Member(old.name(), newKey, old.signingKey(), old.tlsAuthority(), old.addresses()));
+        network.runOnLoop(() -> chain.activateConfiguration(members, List.of()));
+        CertificateAuthority authority = network.authorities.getFirst();
+
+        assertThat(requestEvidence(authority.issueClient(1, old.adminKey()))).isInstanceOf(Response.Refusal.class);
+        assertThat(requestEvidence(authority.issueClient(1))).isInstanceOf(Response.Refusal.class);
+        assertThat(requestEvidence(authority.renew(authority.issueClient(1, newKey)))).isInstanceOf(Response.EvidenceList.class);
+        assertThat(requestEvidence(network.authorities.get(1).issueClient(1))).isInstanceOf(Response.EvidenceList.class);
+    }
+
+    @Test void readerIsPacedOnlyWhileTheShardIsCongested() throws Exception {
         replica.congested = true;
         long startNanos = System.nanoTime();
         for (int count = 0; count < 4; count++) {
@@ -141,6 +160,24 @@ final class ClientServiceTest implements ConnectionHandler {
 
     @Override
     public void onClosed(Connection source, String reason) {}
+
+    /** The node closes a denied client's connection periodically, which counts as a refusal. */
+    private Response requestEvidence(Credentials credentials) throws Exception {
+        CompletableFuture<Response> result = new CompletableFuture<>();
+        Connection other = network.createEndpoint(credentials).connect(0, 0, new ConnectionHandler() {
+            @Override
+            public void onMessage(Connection source, int channel, Bytes frame) {
+                result.complete(Envelope.decode(frame, Response.CODEC).message());
+            }
+
+            @Override
+            public void onClosed(Connection source, String reason) {
+                result.complete(new Response.Refusal(RefusalReason.FORBIDDEN, reason));
+            }
+        }).get();
+        network.runOnLoop(() -> other.send(new Envelope<Request>(1, new Request.GetEvidence()).encode(Request.CODEC)));
+        return result.get();
+    }
 
     private Bundle signBundle(ProducerState start, Signer key) {
         return Bundle.sign(chain.getOrigin(), PRODUCER, start, chain.createEntries(2, 10), key);

@@ -1,0 +1,122 @@
+package org.balvane.auditlog.cli.membership;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.balvane.auditlog.cli.membership.RivalProposalsTest.runCommand;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.balvane.auditlog.client.ClientConfig;
+import org.balvane.auditlog.format.json.GenesisFile;
+import org.balvane.auditlog.transport.tls.AdminKeyExtension;
+import org.balvane.auditlog.transport.tls.Credentials;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The offline commands on the directory of member 0. */
+class MemberCommandsTest {
+    private static final int SERVICE_ID = 4321;
+
+    @TempDir
+    private Path directory;
+
+    private Path genesis;
+    private Path home;
+
+    @BeforeEach
+    void createGenesis() {
+        genesis = directory.resolve("genesis.json");
+        home = directory.resolve("m0");
+        runCommand(0, "genesis", "--output", genesis, IntStream.range(0, 4).mapToObj(this::createMember).toList());
+    }
+
+    @Test
+    void proposeRefusesToReplaceMoreMembersThanAQuorumCanSpare() {
+        List<Object> arguments = List.of("configuration", "propose", "--genesis", genesis, "--output", directory.resolve("p.json"), "--member", "3=" + createMember(4));
+        runCommand(0, arguments);
+
+        assertThat(runCommand(2, arguments, "--member", "2=" + createMember(5))).contains("replaces 2 members");
+    }
+
+    @Test
+    void newClusterInitializesTheConfiguredDataDirectory() {
+        runMemberCommand(0, "join", "--new-cluster", "--set", "data_directory='nvme/data'");
+
+        assertThat(home.resolve("shards/0/nvme/data/votes")).exists();
+    }
+
+    @Test
+    void pendingAdminKeyIssuesNothing() throws Exception {
+        runMemberCommand(0, "rotate", "--admin-key");
+        runMemberCommand(0, "rotate");
+        issueClient(0, "ward");
+
+        assertThat(ClientConfig.read(directory.resolve("ward/client.toml")).getConfigurations().getNewest().members().getFirst().adminKey())
+                .isEqualTo(AdminKeyExtension.findKey(Credentials.read(directory.resolve("ward/client.pem")).certificate()))
+                .isEqualTo(Descriptors.readMember(home.resolve("descriptor.json")).adminKey());
+    }
+
+    @Test
+    void pendingAdminKeyFreesNoClientNumber() {
+        assertThat(issueClient(0, "ward")).doesNotContain("auditlog:");
+        runMemberCommand(0, "rotate", "--admin-key");
+
+        assertThat(issueClient(2, "other")).contains("already issued");
+    }
+
+    @Test
+    void directoryWithoutCompleteRecordsSaysSo() throws Exception {
+        Files.deleteIfExists(home.resolve("issued-clients/complete"));
+
+        assertThat(issueClient(0, "ward")).contains("recorded no client numbers");
+    }
+
+    @Test
+    void renewKeepsThePermissions() throws Exception {
+        runMemberCommand(0, "join");
+        Path file = Files.setPosixFilePermissions(home.resolve("shards/0/node.pem"), PosixFilePermissions.fromString("rw-r-----"));
+
+        runCommand(0, "renew", "--authority", home.resolve("authority.pem"), file);
+
+        assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(file))).isEqualTo("rw-r-----");
+    }
+
+    @Test
+    @EnabledIfSystemProperty(named = "user.name", matches = "root", disabledReason = "only root can change a file's owner")
+    void checkNamesEachFileThatTheServiceCannotRead() throws Exception {
+        runMemberCommand(0, "join", "--new-cluster");
+        GenesisFile.writeSuccessors(home.resolve("genesis.json"), GenesisFile.read(genesis));
+        try (Stream<Path> paths = Files.walk(home)) {
+            for (Path path : paths.toList()) {
+                Files.setAttribute(path, "unix:uid", SERVICE_ID);
+            }
+        }
+
+        for (String name : List.of("configurations.json", "shards/0/node.toml", "shards/0/data/votes")) {
+            Path file = Files.setPosixFilePermissions(home.resolve(name), PosixFilePermissions.fromString("rw-------"));
+            Files.setAttribute(file, "unix:uid", 0);
+            assertThat(runCommand(2, "check", "--node", home.resolve("shards/0/node.toml"))).containsPattern("only root can read .*" + file.getFileName());
+            Files.setAttribute(file, "unix:uid", SERVICE_ID);
+        }
+    }
+
+    private String issueClient(int expectedExitCode, String name) {
+        return runMemberCommand(expectedExitCode, "client", "--number", 5, "--output", directory.resolve(name + "/client.toml"));
+    }
+
+    private String runMemberCommand(int expectedExitCode, String command, Object... arguments) {
+        return runCommand(expectedExitCode, "member", command, "--directory", home, "--genesis", genesis, List.of(arguments));
+    }
+
+    /** Returns the descriptor's file. */
+    private Path createMember(int number) {
+        Path memberDirectory = directory.resolve("m" + number);
+        runCommand(0, "member", "create", "--directory", memberDirectory, "--name", "m" + number, "--address", "127.0.0.1:" + (7000 + 2 * number));
+        return memberDirectory.resolve("descriptor.json");
+    }
+}

@@ -1,0 +1,42 @@
+package org.balvane.auditlog.node;
+
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.nio.charset.StandardCharsets;
+import org.balvane.auditlog.format.FormatException;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+final class NodeSettingsTest {
+    private static final String REQUIRED_SETTINGS = """
+            version = 1
+            member = 0
+            shard = 0
+            genesis_file = 'genesis.json'
+            signing_key_directory = 'keys'
+            tls_file = 'node.pem'
+            http_port = 7001
+            """;
+
+    @ParameterizedTest
+    @ValueSource(strings = {"listen_host = '127.0.0.1:7000'", "http_host = 'http://localhost'", "data_directory = \"a\\u0000\""})
+    void malformedSettingIsNamed(String line) {
+        assertThatThrownBy(() -> parseSettings(line))
+                .isInstanceOf(FormatException.class)
+                .hasMessageContaining(line.substring(0, line.indexOf(' ')));
+    }
+
+    @Test
+    void httpPortMustDifferFromTheNodesOnTheSameHost() throws Exception {
+        parseSettings("").checkListeners("127.0.0.1:7000");
+        parseSettings("").checkListeners("127.0.0.2:7001");
+
+        assertThatThrownBy(() -> parseSettings("").checkListeners("127.0.0.1:7001")).isInstanceOf(FormatException.class);
+        assertThatThrownBy(() -> parseSettings("listen_host = '::'").checkListeners("127.0.0.2:7001")).isInstanceOf(FormatException.class);
+    }
+
+    private static NodeSettings parseSettings(String line) {
+        return NodeSettings.parse("node.toml", (REQUIRED_SETTINGS + line).getBytes(StandardCharsets.UTF_8));
+    }
+}
