@@ -16,14 +16,16 @@ import java.util.List;
 
 /** Takes a configuration proposal through its offline phases. */
 public final class ProposalSigning {
-    private ProposalSigning() {}
+    record SignedFile(int version, SignedConfigurationJson proposal) {}
+
+ private ProposalSigning() {}
 
     /** Joins the outputs of {@link #signProposal}. */
     public static SignedConfiguration joinSignatures(List<Path> files) throws IOException {
         List<SignedConfiguration> parts = new ArrayList<>();
         Map<Integer, Signature> signatures = new HashMap<>();
         for (Path file : files) {
-            parts.add(Json.read(file, SignedConfigurationJson.class).toSignedConfiguration());
+            parts.add(Json.read(file, SignedFile.class).proposal().toSignedConfiguration());
             signatures.putAll(parts.getLast().signatures().toMap());
         }
         return new SignedConfiguration(parts.getFirst().configuration(), MemberSignatures.of(signatures));

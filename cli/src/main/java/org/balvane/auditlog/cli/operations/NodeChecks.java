@@ -1,5 +1,6 @@
 package org.balvane.auditlog.cli.operations;
 
+import java.nio.file.Files;
 import java.util.List;
 import java.io.IOException;
 import java.nio.file.AccessDeniedException;

@@ -38,7 +38,7 @@ public final class Forwarder {
     static final long OTHER_MEMBER_BYTES = 4 * 1024 * 1024;
 
  /** What each other member may queue however much the rest hold: above the weight of any bundle of the client library. */
- private static final long RESERVED_MEMBER_BYTES = 1280 * 1024;
+ private static final long RESERVED_MEMBER_BYTES = 1024 * 1024;
 
     private static final long EXPIRY_MILLIS = 30_000;
     private static final long MAX_PACING_MILLIS = 2 * Timeouts.IDLE_INTERVAL_MILLIS;
@@ -411,8 +411,7 @@ public final class Forwarder {
     /** A full queue must take the bundle that its other bundles wait for. */
     private boolean isNextInSequence(@Nullable ProducerQueue queue, Bundle bundle) {
         return queue != null
-                && totalWeight < 2 * DeliveryWindow.MAX_BYTES + OTHER_MEMBER_BYTES
-                && tree.getRoot().findContinuation(bundle) != null
+                && totalWeight < 2 * DeliveryWindow.MAX_BYTES + OTHER_MEMBER_BYTES + context.others.size() * RESERVED_MEMBER_BYTES && tree.getRoot().findContinuation(bundle) != null
                 && queue.findRun(tree.getRoot(), bundle.getProducer(), 1).isEmpty();
     }
 
