@@ -1,5 +1,8 @@
 package org.balvane.auditlog.testkit.gateway;
 
+import org.balvane.auditlog.format.Bytes;
+import java.nio.ByteBuffer;
+import org.rocksdb.RocksIterator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -195,11 +198,12 @@ final class UpgradeIT {
         }
     }
 
-    /** Unpacking gave the followed file a new inode, which an upgrade in place does not. The cursor's value is unchanged. */
+    /** Unpacking gave the followed file a new inode, which an upgrade in place does not. The cursor's position is unchanged. */
     private void restoreCursorInode() throws Exception {
         byte[] oldKey = encodeCursorKey(Long.parseLong(
                 Files.readString(directory.resolve("expected/inode")).strip()));
-        byte[] newKey = encodeCursorKey((long) Files.getAttribute(getSourceFile(), "unix:ino"));
+        long inode = (long) Files.getAttribute(getSourceFile(), "unix:ino");
+ byte[] newKey = encodeCursorKey(inode);
         String path = getMember(GATEWAY_MEMBER)
                 .getGatewayDirectory()
                 .resolve("gateway-data/database")
@@ -218,11 +222,24 @@ final class UpgradeIT {
                 if (cursor != null) {
                     database.delete(table, oldKey);
                     database.put(table, newKey, cursor);
-                    cursorCount++;
-                }
+                    cursorCount++; }
+ cursorCount += replaceCursorIdentity(database, table, inode);
             }
             assertThat(cursorCount).isOne();
         }
+    }
+
+    /** Since 95175ef4, a cursor's value starts with the inode and the birth time, which is 0 if unknown. Returns the row count. */
+    private static int replaceCursorIdentity(RocksDB database, ColumnFamilyHandle table, long inode) throws Exception {
+        Bytes prefix = new Encoder().writeU8(1).writeString("file").toBytes();
+        int rowCount = 0;
+        try (RocksIterator rows = database.newIterator(table)) {
+            for (rows.seek(prefix.toByteArray()); rows.isValid() && Bytes.wrap(rows.key()).startsWith(prefix); rows.next()) {
+                database.put(table, rows.key(), ByteBuffer.wrap(rows.value()).putLong(inode).putLong(0).array());
+                rowCount++;
+            }
+        }
+        return rowCount;
     }
 
     private static byte[] encodeCursorKey(long inode) {

@@ -1,5 +1,6 @@
 package org.balvane.auditlog.testkit.membership;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import org.balvane.auditlog.launcher.NodeProbe;
 import java.time.Duration;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -219,7 +220,7 @@ final class ConfigurationIT {
         NodeProbe probe = cluster.getProbe(followers.get(1));
 
         waitUntil("the node has recovered", () -> probe.readHealth().filter(health -> !health.reason().contains("recovering")).isPresent());
-        assertThat(cluster.waitUntilReady(followers.subList(1, 2), Duration.ofSeconds(2))).isNotEmpty();
+        assertThatThrownBy(() -> cluster.waitUntilReady(followers.subList(1, 2), Duration.ofSeconds(2))).hasMessageContaining("is not ready");
     }
 
     @Test
