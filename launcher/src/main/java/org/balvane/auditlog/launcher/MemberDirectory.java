@@ -112,11 +112,17 @@ public record MemberDirectory(Path path) {
         return member;
     }
 
-    /** Stores {@code key} beside the earlier signing keys, where running nodes load it. */
+    /** Stores {@code key} beside the earlier signing keys and with their owner, so that running nodes load it. */
     public void addSigningKey(Ed25519 key) throws IOException {
         String fileName = key.getPublicKey().bytes().slice(0, 8).toHex() + ".key";
-        AtomicFiles.writePrivate(
-                Files.createDirectories(getSigningKeyDirectory()).resolve(fileName), key.exportPrivateKey());
+        Path file = Files.createDirectories(getSigningKeyDirectory()).resolve(fileName);
+        Path template = file;
+        try (DirectoryStream<Path> earlierKeys = Files.newDirectoryStream(getSigningKeyDirectory(), "*.key")) {
+            for (Path earlierKey : earlierKeys) {
+                template = earlierKey;
+            }
+        }
+        AtomicFiles.writePrivate(file, key.exportPrivateKey(), template);
     }
 
     public Ed25519 readAdminKey() throws IOException {

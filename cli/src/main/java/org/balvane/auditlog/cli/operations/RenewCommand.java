@@ -62,10 +62,7 @@ public final class RenewCommand implements Callable<Integer> {
             }
         }
         for (Map.Entry<Path, Credentials> renewal : renewals.entrySet()) {
-            // The service's account must still be able to read a file that root renews.
-            UserPrincipal owner = Files.getOwner(renewal.getKey());
             renewal.getValue().write(renewal.getKey());
-            Files.setOwner(renewal.getKey(), owner);
             spec.commandLine()
                     .getOut()
                     .println(renewal.getKey() + ": valid until "

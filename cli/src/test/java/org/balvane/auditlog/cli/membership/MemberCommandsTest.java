@@ -105,6 +105,39 @@ class MemberCommandsTest {
         }
     }
 
+    @Test
+    @EnabledIfSystemProperty(named = "user.name", matches = "root", disabledReason = "only root can change a file's owner")
+    void rotatedKeyHasTheOwnerOfTheEarlierOne() throws Exception {
+        try (Stream<Path> keys = Files.list(home.resolve("signing-keys"))) {
+            Files.setAttribute(keys.findFirst().orElseThrow(), "unix:uid", SERVICE_ID);
+        }
+
+        runMemberCommand(0, "rotate");
+
+        try (Stream<Path> keys = Files.list(home.resolve("signing-keys"))) {
+            assertThat(keys).hasSize(2).allSatisfy(key -> assertThat(Files.getAttribute(key, "unix:uid")).isEqualTo(SERVICE_ID));
+        }
+    }
+
+    @Test
+    void submitRefusesTheCredentialThatTheChangeRevokes() throws Exception {
+        issueClient(0, "ward");
+        Path proposal = directory.resolve("proposal.json");
+        String output = runCommand(0, "configuration", "propose", "--genesis", genesis, "--revoke=0:5", "--output", proposal);
+        List<Path> files = List.of(proposal);
+        for (String step : List.of("endorse", "confirm", "sign")) {
+            List<Path> inputs = files;
+            files = IntStream.range(0, 3).mapToObj(member -> directory.resolve(step + member)).toList();
+            for (int member = 0; member < 3; member++) {
+                runCommand(0, List.of("configuration", step, "--genesis", genesis, "--directory", directory.resolve("m" + member)),
+                        List.of("--hash", output.substring(output.lastIndexOf(' ')).strip(), "--output", files.get(member)), inputs);
+            }
+        }
+
+        assertThat(runCommand(2, "configuration", "submit", "--genesis", genesis, "--timeout=1", "--client", directory.resolve("ward/client.toml"), files))
+                .contains("expected another credential");
+    }
+
     private String issueClient(int expectedExitCode, String name) {
         return runMemberCommand(expectedExitCode, "client", "--number", 5, "--output", directory.resolve(name + "/client.toml"));
     }

@@ -1,5 +1,9 @@
 package org.balvane.auditlog.format.json;
 
+import java.nio.file.attribute.PosixFileAttributeView;
+import java.nio.file.attribute.PosixFileAttributes;
+import java.nio.file.LinkOption;
+import java.util.List;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -13,17 +17,22 @@ import java.util.Set;
 import java.util.UUID;
 import org.balvane.auditlog.format.Bytes;
 
-/** Replaces small files atomically and durably. */
+/** Replaces small files atomically and durably. A replaced file keeps its owner, group and permissions. */
 public final class AtomicFiles {
     private AtomicFiles() {}
 
     public static void write(Path file, String text) throws IOException {
-        replace(file, text);
+        replace(file, text, file);
     }
 
-    /** Writes a file that only its owner can read. */
+    /** Writes a file that, if it is new, only its owner can read. */
     public static void writePrivate(Path file, String text) throws IOException {
-        replace(file, text, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
+        writePrivate(file, text, file);
+    }
+
+    /** Like {@link #writePrivate(Path, String)}, with the owner, group and permissions of {@code template} if that exists. */
+    public static void writePrivate(Path file, String text, Path template) throws IOException {
+        replace(file, text, template, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
     }
 
     /** Like {@link Files#createDirectories}, but the new directories survive a power loss. */
@@ -43,11 +52,33 @@ public final class AtomicFiles {
         }
     }
 
-    private static void replace(Path file, String text, FileAttribute<?>... attributes) throws IOException {
+    private static void copyAccess(Path template, Path file) throws IOException {
+        PosixFileAttributes expected = Files.readAttributes(template, PosixFileAttributes.class);
+        PosixFileAttributeView view = Files.getFileAttributeView(file, PosixFileAttributeView.class, LinkOption.NOFOLLOW_LINKS);
+        if (copyOwner(template, file) || view.readAttributes().group().equals(expected.group())) {
+            view.setPermissions(expected.permissions());
+        }
+    }
+
+    /** Gives a {@code path} that this process created the owner and group of {@code template}. Returns false unless it runs as root. */
+    public static boolean copyOwner(Path template, Path path) throws IOException {
+        if (!Files.getAttribute(path, "unix:uid", LinkOption.NOFOLLOW_LINKS).equals(0)) {
+            return false;
+        }
+        for (String attribute : List.of("unix:gid", "unix:uid")) {
+            Files.setAttribute(path, attribute, Files.getAttribute(template, attribute), LinkOption.NOFOLLOW_LINKS);
+        }
+        return true;
+    }
+
+    private static void replace(Path file, String text, Path template, FileAttribute<?>... attributes) throws IOException {
         Path temporaryFile = file.resolveSibling(file.getFileName() + "." + UUID.randomUUID() + ".tmp");
         try (FileChannel channel = FileChannel.open(
                 temporaryFile, Set.of(StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE), attributes)) {
-            ByteBuffer content = Bytes.fromUtf8(text).asByteBuffer();
+            if (Files.isRegularFile(template)) {
+ copyAccess(template, temporaryFile);
+ }
+ ByteBuffer content = Bytes.fromUtf8(text).asByteBuffer();
             while (content.hasRemaining()) {
                 channel.write(content);
             }
