@@ -1,5 +1,11 @@
 package org.balvane.auditlog.cli.membership;
 
+import org.balvane.auditlog.transport.tls.Identity;
+import org.balvane.auditlog.format.ClientId;
+import org.balvane.auditlog.cli.ExitCode;
+import org.balvane.auditlog.cli.CommandException;
+import org.balvane.auditlog.client.UnavailableException;
+import java.util.ArrayList;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -59,11 +65,23 @@ public final class ConfigurationCommand {
     void fetchConfigurations(@Mixin GenesisOption genesis, @Mixin ClientMixin clientOptions)
             throws IOException, VerificationException, InterruptedException {
         ConfigurationChain chain = genesis.readChain();
+        List<Integer> unconfirmedShards = new ArrayList<>();
         try (AuditLogClient client = clientOptions.openClient()) {
             checkSameCluster(chain, client);
-            chain = chain.extendAll(client.fetchConfigurations(0).getSuccessors());
+            for (int shard = 0; shard < client.getShardCount(); shard++) {
+                try {
+                    var _ = client.fetchConfigurations(shard);
+                } catch (UnavailableException e) {
+                    printWarning(String.valueOf(e.getMessage()));
+                    unconfirmedShards.add(shard);
+                }
+            }
+            chain = chain.extendAll(client.getConfigurations().getSuccessors());
         }
         GenesisFile.writeSuccessors(genesis.getFile(), chain);
+        if (!unconfirmedShards.isEmpty()) {
+            throw new CommandException(ExitCode.UNAVAILABLE, "saved epoch " + chain.getEpoch() + ", but shards " + unconfirmedShards + " have not confirmed it as the newest");
+        }
         printLine("epoch " + chain.getEpoch() + ", hash " + chain.getNewestHash());
     }
 
@@ -163,7 +181,10 @@ public final class ConfigurationCommand {
  Replacements replacements = Replacements.checkSuccessor(chain.getConfiguration(epoch - 1), successor.configuration());
         try (AuditLogClient client = clientOptions.openClient()) {
             checkSameCluster(chain, client);
-Activation.activateSuccessor(client, successor, replacements, clientOptions.getTimeout(ClientOptions.DEFAULT.timeout()),
+if (isExcluded(client.getConfig().getIdentity(), successor.configuration(), replacements) && client.getConfigurations().getEpoch() < epoch) {
+                throw new FormatException("the change ends the credential of --client, which then cannot confirm the activation; expected another credential");
+            }
+            Activation.activateSuccessor(client, successor, replacements, clientOptions.getTimeout(ClientOptions.DEFAULT.timeout()),
  shard -> printLine("shard " + shard + ": epoch " + epoch + " is active"));
             chain = chain.extendAll(client.getConfigurations().getSuccessors());
         }
@@ -197,6 +218,15 @@ Activation.activateSuccessor(client, successor, replacements, clientOptions.getT
         }
         changes.forEach(this::printLine);
         printLine("epoch " + successor.epoch() + ", hash " + successor.computeHash());
+    }
+
+    private static boolean isExcluded(Identity identity, Configuration successor, Replacements replacements) {
+        return switch (identity) {
+            case Identity.Client(ClientId id) -> successor.revokedClients().contains(id) || replacements.members().contains(id.member());
+            case Identity.Operator(int member) -> replacements.members().contains(member);
+            case Identity.Node node -> replacements.members().contains(node.member());
+            case Identity.Auditor(String name) -> successor.auditors().stream().noneMatch(auditor -> auditor.name().equals(name));
+        };
     }
 
     private static void checkSameCluster(ConfigurationChain chain, AuditLogClient client) {
