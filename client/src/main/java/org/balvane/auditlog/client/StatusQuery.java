@@ -33,17 +33,19 @@ final class StatusQuery {
 
     private final ShardContext shard;
     private final Configuration configuration;
-    private final CompletableFuture<ShardStatus> result = new CompletableFuture<>();
+    private final CompletableFuture<ShardStatus> result;
     private final Map<Integer, NodeStatus> answers = new TreeMap<>();
     private final Map<Integer, String> errors = new HashMap<>();
+ private boolean isFinished;
 
-    private StatusQuery(ShardContext shard) {
+    private StatusQuery(ShardContext shard, CompletableFuture<ShardStatus> result) {
         this.shard = shard;
+ this.result = result;
         this.configuration = shard.getVerified().getConfigurations().getNewest();
     }
 
     static CompletableFuture<ShardStatus> start(ShardContext shard) {
-        StatusQuery query = new StatusQuery(shard);
+        StatusQuery query = new StatusQuery(shard, new CompletableFuture<>());
         return shard.startQuery(query.result, query::askNodes);
     }
 
@@ -81,7 +83,13 @@ final class StatusQuery {
     }
 
     private void finish() {
-        if (result.isDone()) {
+        if (isFinished || result.isDone()) {
+            return;
+        }
+        isFinished = true;
+        if (answers.size() < shard.getMemberCount() && shard.getVerified().getConfigurations().getEpoch() > configuration.epoch()) {
+            // The missing nodes were asked at the addresses, and under the authorities, of an earlier epoch.
+            new StatusQuery(shard, result).askNodes();
             return;
         }
         BlockHeader newest = findNewestVerifiedHeader();
@@ -94,18 +102,19 @@ final class StatusQuery {
                 .orElse(null);
         int availableCount =
                 (int) answers.values().stream().filter(NodeStatus::available).count();
-        result.complete(new ShardStatus(
+        boolean isAvailable = leader != null && availableCount >= configuration.getQuorum();
+ result.complete(new ShardStatus(
                 shard.getShard(),
                 newest == null ? configuration.epoch() : newest.epoch(),
                 term,
                 leader,
                 newest == null ? 0 : newest.treeSize(),
                 newest == null ? 0 : newest.summary().timeMillis(),
-                leader != null && availableCount >= configuration.getQuorum(),
+                isAvailable,
                 configuration.getQuorum(),
                 (int) answers.values().stream()
                                 .filter(status -> status.recovered() && status.votingProblem() == null)
-                                .count()
+.filter(status -> status.available() || !isAvailable).count()
                         - configuration.getQuorum(),
                 IntStream.range(0, shard.getMemberCount())
                         .mapToObj(member -> describeNode(member, leader, newest))
