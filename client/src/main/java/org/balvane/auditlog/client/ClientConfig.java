@@ -81,7 +81,7 @@ public final class ClientConfig {
                 .resolve(given.getGenesisHash().toString().substring(0, 16));
         this.tlsFile = file.resolveSibling(settings.tlsCredentials());
         this.inputPaths = Stream.concat(
-                        Stream.of(file),
+                        Stream.of(file, stateDirectory, file.resolveSibling(settings.genesis()).resolveSibling(GenesisFile.SUCCESSORS_FILE_NAME)),
                         Stream.of(
                                         settings.genesis(),
                                         settings.tlsCredentials(),
@@ -189,7 +189,7 @@ public final class ClientConfig {
         return tlsCredentials.getExpiry();
     }
 
-    /** Returns this file, and the key, certificate and genesis paths that it names. The sealing directory need not exist. */
+    /** Returns this file, and the key, certificate and genesis paths that it names, and its state. Not all need exist. */
     public List<Path> getInputPaths() {
         return inputPaths;
     }
@@ -217,7 +217,7 @@ public final class ClientConfig {
 
     /** Keeps epochs learned from nodes, so that a later start knows the current addresses and authorities. */
     void saveConfigurations(ConfigurationChain chain) throws IOException {
-        Files.createDirectories(stateDirectory);
+        AtomicFiles.createSharedDirectories(stateDirectory);
         GenesisFile.write(getLearnedGenesisFile(), chain);
     }
 

@@ -1,5 +1,7 @@
 package org.balvane.auditlog.client;
 
+import java.nio.file.FileAlreadyExistsException;
+import org.balvane.auditlog.format.json.AtomicFiles;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -48,7 +50,7 @@ final class StreamLock implements AutoCloseable {
     }
 
     static StreamLock acquire(Path lockDirectory, int stream) throws IOException {
-        StreamLock lock = tryAcquire(Files.createDirectories(lockDirectory).toRealPath(), stream);
+        StreamLock lock = tryAcquire(AtomicFiles.createSharedDirectories(lockDirectory).toRealPath(), stream);
         if (lock == null) {
             throw new UnavailableException("stream " + stream + " is locked by another client in " + lockDirectory);
         }
@@ -62,7 +64,7 @@ final class StreamLock implements AutoCloseable {
      *     abandoned, such a caller takes the oldest of them in preference to a stream that was never used
      */
     static StreamLock acquireFree(Path lockDirectory, boolean mayRetain) throws IOException {
-        Path directory = Files.createDirectories(lockDirectory).toRealPath();
+        Path directory = AtomicFiles.createSharedDirectories(lockDirectory).toRealPath();
         int firstStream = computeFirstStream(directory);
         for (int offset = 0; offset < ASSIGNED_STREAM_COUNT; offset++) {
             int stream = (firstStream + offset) % ASSIGNED_STREAM_COUNT;
@@ -93,7 +95,7 @@ final class StreamLock implements AutoCloseable {
                 Files.isReadable(MACHINE_ID_FILE) ? Bytes.wrap(Files.readAllBytes(MACHINE_ID_FILE)) : Bytes.EMPTY;
         Encoder location = new Encoder()
                 .write(machineId)
-                .writeString(Files.createDirectories(lockDirectory).toRealPath().toString());
+                .writeString(AtomicFiles.createSharedDirectories(lockDirectory).toRealPath().toString());
         return Math.floorMod(Hash.compute(location.toBytes()).word0(), ASSIGNED_STREAM_COUNT);
     }
 
@@ -144,7 +146,12 @@ final class StreamLock implements AutoCloseable {
     }
 
     private static @Nullable StreamLock tryLock(Path file, int stream) throws IOException {
-        FileChannel channel = FileChannel.open(file, StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+        try {
+            AtomicFiles.copyOwner(file.resolveSibling("."), Files.createFile(file));
+        } catch (FileAlreadyExistsException _) {
+            // An earlier process has used the stream.
+        }
+        FileChannel channel = FileChannel.open(file, StandardOpenOption.WRITE);
         FileLock lock = null;
         try {
             lock = channel.tryLock();

@@ -145,6 +145,19 @@ final class MockShard implements AutoCloseable {
         });
     }
 
+    /** Starts epoch 1, in which the node listens only at a new address. */
+    void moveMember(int member) throws Exception {
+        List<Member> members = new ArrayList<>(chain.getNewest().members());
+        Member old = members.get(member);
+        List<String> addresses = TestNetwork.findFreeAddresses(1);
+        members.set(member, new Member(old.name(), old.adminKey(), old.signingKey(), old.tlsAuthority(), addresses));
+        endpoints.get(member).close();
+        Acceptor acceptor = _ -> new Session(member);
+        network.createEndpoint(network.authorities.get(member).issueNode(0))
+                .listen(new Identity.Node(member, 0), Sockets.resolveAddress(addresses.getFirst()), acceptor, acceptor);
+        chain = network.createSuccessor(members, List.of());
+    }
+
     List<String> getTexts() {
         return entries.stream().map(entry -> entry.data().toUtf8()).toList();
     }

@@ -21,9 +21,10 @@ import org.balvane.auditlog.format.Bytes;
 public final class AtomicFiles {
     private AtomicFiles() {}
 
-    public static void write(Path file, String text) throws IOException {
+    /** A new file that root writes belongs to the owner of its directory. */
+ public static void write(Path file, String text) throws IOException {
         replace(file, text, file);
-    }
+ }
 
     /** Writes a file that, if it is new, only its owner can read. */
     public static void writePrivate(Path file, String text) throws IOException {
@@ -43,6 +44,15 @@ public final class AtomicFiles {
             Files.createDirectories(directory, attributes);
             syncDirectory(parent);
         }
+    }
+
+    /** Creates directories that stay usable for the owner of their parent, even if root creates them. */
+    public static Path createSharedDirectories(Path directory) throws IOException {
+        Path parent = directory.toAbsolutePath().getParent();
+        if (parent != null && !Files.isDirectory(directory)) {
+            copyOwner(createSharedDirectories(parent), Files.createDirectories(directory));
+        }
+        return directory;
     }
 
     /** Makes the creation, renaming or deletion of the files in {@code directory} durable. */
@@ -77,6 +87,8 @@ public final class AtomicFiles {
                 temporaryFile, Set.of(StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE), attributes)) {
             if (Files.isRegularFile(template)) {
  copyAccess(template, temporaryFile);
+ } else if (attributes.length == 0) {
+ copyOwner(temporaryFile.toAbsolutePath().resolveSibling("."), temporaryFile);
  }
  ByteBuffer content = Bytes.fromUtf8(text).asByteBuffer();
             while (content.hasRemaining()) {

@@ -1,0 +1,27 @@
+package org.balvane.auditlog.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
+
+final class StateOwnerTest extends ClientTestBase {
+    @Test
+    @EnabledIfSystemProperty(named = "user.name", matches = "root", disabledReason = "only root can change a file's owner")
+    void stateThatRootCreatesBelongsToTheOwnerOfTheDirectory() throws Exception {
+        Path home = Files.setAttribute(shard.getConfigFile().getParent(), "unix:uid", 4321);
+        shard.moveMember(3);
+
+        var _ = client.fetchStatus(0).join();
+        client.openProducer().close();
+        client.close();
+
+        try (Stream<Path> paths = Files.walk(home.resolve("client-state"))) {
+            assertThat(paths).anyMatch(path -> path.endsWith("configurations.json"))
+                    .allSatisfy(path -> assertThat(Files.getAttribute(path, "unix:uid")).as("%s", path).isEqualTo(4321));
+        }
+    }
+}
