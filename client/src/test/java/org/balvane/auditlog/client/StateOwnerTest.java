@@ -1,5 +1,7 @@
 package org.balvane.auditlog.client;
 
+import org.balvane.auditlog.format.Bytes;
+import org.balvane.auditlog.format.Entry;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Files;
@@ -16,7 +18,7 @@ final class StateOwnerTest extends ClientTestBase {
         shard.moveMember(3);
 
         var _ = client.fetchStatus(0).join();
-        client.openProducer().close();
+        client.append(new Entry(Bytes.fromUtf8("key"), Bytes.fromUtf8("data"))).get();
         client.close();
 
         try (Stream<Path> paths = Files.walk(home.resolve("client-state"))) {
