@@ -15,6 +15,11 @@ final class StateOwnerTest extends ClientTestBase {
     @EnabledIfSystemProperty(named = "user.name", matches = "root", disabledReason = "only root can change a file's owner")
     void stateThatRootCreatesBelongsToTheOwnerOfTheDirectory() throws Exception {
         Path home = Files.setAttribute(shard.getConfigFile().getParent(), "unix:uid", 4321);
+        try (Stream<Path> paths = Files.walk(home.resolve("client-state"))) {
+            for (Path path : paths.toList().reversed()) {
+                Files.delete(path);
+            }
+        }
         shard.moveMember(3);
 
         var _ = client.fetchStatus(0).join();
