@@ -1,10 +1,10 @@
 package org.balvane.auditlog.cli;
 
-import java.util.ArrayList;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.TimeoutException;
@@ -53,7 +53,8 @@ final class HandoverCommand implements Callable<Integer> {
                 }
             }
             if (!failedShards.isEmpty()) {
-                throw new CommandException(ExitCode.UNAVAILABLE, "shards " + failedShards + " have not confirmed the handover");
+                throw new CommandException(
+                        ExitCode.UNAVAILABLE, "shards " + failedShards + " have not confirmed the handover");
             }
         }
         return ExitCode.SUCCESS;

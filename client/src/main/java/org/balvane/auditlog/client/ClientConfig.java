@@ -81,7 +81,11 @@ public final class ClientConfig {
                 .resolve(given.getGenesisHash().toString().substring(0, 16));
         this.tlsFile = file.resolveSibling(settings.tlsCredentials());
         this.inputPaths = Stream.concat(
-                        Stream.of(file, stateDirectory, file.resolveSibling(settings.genesis()).resolveSibling(GenesisFile.SUCCESSORS_FILE_NAME)),
+                        Stream.of(
+                                file,
+                                stateDirectory,
+                                file.resolveSibling(settings.genesis())
+                                        .resolveSibling(GenesisFile.SUCCESSORS_FILE_NAME)),
                         Stream.of(
                                         settings.genesis(),
                                         settings.tlsCredentials(),

@@ -36,11 +36,11 @@ final class StatusQuery {
     private final CompletableFuture<ShardStatus> result;
     private final Map<Integer, NodeStatus> answers = new TreeMap<>();
     private final Map<Integer, String> errors = new HashMap<>();
- private boolean isFinished;
+    private boolean isFinished;
 
     private StatusQuery(ShardContext shard, CompletableFuture<ShardStatus> result) {
         this.shard = shard;
- this.result = result;
+        this.result = result;
         this.configuration = shard.getVerified().getConfigurations().getNewest();
     }
 
@@ -87,7 +87,8 @@ final class StatusQuery {
             return;
         }
         isFinished = true;
-        if (answers.size() < shard.getMemberCount() && shard.getVerified().getConfigurations().getEpoch() > configuration.epoch()) {
+        if (answers.size() < shard.getMemberCount()
+                && shard.getVerified().getConfigurations().getEpoch() > configuration.epoch()) {
             // The missing nodes were asked at the addresses, and under the authorities, of an earlier epoch.
             new StatusQuery(shard, result).askNodes();
             return;
@@ -103,7 +104,7 @@ final class StatusQuery {
         int availableCount =
                 (int) answers.values().stream().filter(NodeStatus::available).count();
         boolean isAvailable = leader != null && availableCount >= configuration.getQuorum();
- result.complete(new ShardStatus(
+        result.complete(new ShardStatus(
                 shard.getShard(),
                 newest == null ? configuration.epoch() : newest.epoch(),
                 term,
@@ -114,7 +115,8 @@ final class StatusQuery {
                 configuration.getQuorum(),
                 (int) answers.values().stream()
                                 .filter(status -> status.recovered() && status.votingProblem() == null)
-.filter(status -> status.available() || !isAvailable).count()
+                                .filter(status -> status.available() || !isAvailable)
+                                .count()
                         - configuration.getQuorum(),
                 IntStream.range(0, shard.getMemberCount())
                         .mapToObj(member -> describeNode(member, leader, newest))

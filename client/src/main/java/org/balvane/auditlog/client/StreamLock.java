@@ -1,11 +1,10 @@
 package org.balvane.auditlog.client;
 
-import java.nio.file.FileAlreadyExistsException;
-import org.balvane.auditlog.format.json.AtomicFiles;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.channels.FileLock;
+import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -19,6 +18,7 @@ import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.Encoder;
 import org.balvane.auditlog.format.Hash;
 import org.balvane.auditlog.format.Limits;
+import org.balvane.auditlog.format.json.AtomicFiles;
 import org.jspecify.annotations.Nullable;
 
 /** The exclusive use of one stream number among the processes that share a state directory. */
@@ -50,7 +50,8 @@ final class StreamLock implements AutoCloseable {
     }
 
     static StreamLock acquire(Path lockDirectory, int stream) throws IOException {
-        StreamLock lock = tryAcquire(AtomicFiles.createSharedDirectories(lockDirectory).toRealPath(), stream);
+        StreamLock lock =
+                tryAcquire(AtomicFiles.createSharedDirectories(lockDirectory).toRealPath(), stream);
         if (lock == null) {
             throw new UnavailableException("stream " + stream + " is locked by another client in " + lockDirectory);
         }
@@ -95,7 +96,9 @@ final class StreamLock implements AutoCloseable {
                 Files.isReadable(MACHINE_ID_FILE) ? Bytes.wrap(Files.readAllBytes(MACHINE_ID_FILE)) : Bytes.EMPTY;
         Encoder location = new Encoder()
                 .write(machineId)
-                .writeString(AtomicFiles.createSharedDirectories(lockDirectory).toRealPath().toString());
+                .writeString(AtomicFiles.createSharedDirectories(lockDirectory)
+                        .toRealPath()
+                        .toString());
         return Math.floorMod(Hash.compute(location.toBytes()).word0(), ASSIGNED_STREAM_COUNT);
     }
 

@@ -1,18 +1,21 @@
 package org.balvane.auditlog.client;
 
-import org.balvane.auditlog.format.Bytes;
-import org.balvane.auditlog.format.Entry;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.stream.Stream;
+import org.balvane.auditlog.format.Bytes;
+import org.balvane.auditlog.format.Entry;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 
 final class StateOwnerTest extends ClientTestBase {
     @Test
-    @EnabledIfSystemProperty(named = "user.name", matches = "root", disabledReason = "only root can change a file's owner")
+    @EnabledIfSystemProperty(
+            named = "user.name",
+            matches = "root",
+            disabledReason = "only root can change a file's owner")
     void stateThatRootCreatesBelongsToTheOwnerOfTheDirectory() throws Exception {
         Path home = Files.setAttribute(shard.getConfigFile().getParent(), "unix:uid", 4321);
         try (Stream<Path> paths = Files.walk(home.resolve("client-state"))) {
@@ -27,8 +30,11 @@ final class StateOwnerTest extends ClientTestBase {
         client.close();
 
         try (Stream<Path> paths = Files.walk(home.resolve("client-state"))) {
-            assertThat(paths).anyMatch(path -> path.endsWith("configurations.json"))
-                    .allSatisfy(path -> assertThat(Files.getAttribute(path, "unix:uid")).as("%s", path).isEqualTo(4321));
+            assertThat(paths)
+                    .anyMatch(path -> path.endsWith("configurations.json"))
+                    .allSatisfy(path -> assertThat(Files.getAttribute(path, "unix:uid"))
+                            .as("%s", path)
+                            .isEqualTo(4321));
         }
     }
 }

@@ -1,8 +1,5 @@
 package org.balvane.auditlog.launcher;
 
-import org.balvane.auditlog.format.ConfigurationChain;
-import org.balvane.auditlog.format.Configuration;
-import java.util.Objects;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.DirectoryStream;
@@ -14,9 +11,12 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.balvane.auditlog.client.ClientConfig;
 import org.balvane.auditlog.client.seal.SealingDirectory;
 import org.balvane.auditlog.format.ClientId;
+import org.balvane.auditlog.format.Configuration;
+import org.balvane.auditlog.format.ConfigurationChain;
 import org.balvane.auditlog.format.Domain;
 import org.balvane.auditlog.format.Ed25519;
 import org.balvane.auditlog.format.FormatException;
@@ -31,9 +31,9 @@ import org.balvane.auditlog.transport.tls.CertificateAuthority;
 /** One member's keys, settings and data. Nothing here needs another member's private key. */
 public record MemberDirectory(Path path) {
     private static final String CLIENT_RECORDS_DIRECTORY = "issued-clients";
- private static final String COMPLETE_CLIENT_RECORDS_FILE = CLIENT_RECORDS_DIRECTORY + "/complete";
+    private static final String COMPLETE_CLIENT_RECORDS_FILE = CLIENT_RECORDS_DIRECTORY + "/complete";
 
- public MemberDirectory {
+    public MemberDirectory {
         path = path.toAbsolutePath().normalize();
     }
 
@@ -80,7 +80,8 @@ public record MemberDirectory(Path path) {
 
     /** Returns the data directory that the node's settings name. */
     public Path readDataDirectory(int shard) throws IOException {
-        return getNodeDirectory(shard).resolve(NodeSettings.read(getNodeSettingsFile(shard)).dataDirectory());
+        return getNodeDirectory(shard)
+                .resolve(NodeSettings.read(getNodeSettingsFile(shard)).dataDirectory());
     }
 
     /** Returns the default of {@link #readDataDirectory}. */
@@ -103,7 +104,7 @@ public record MemberDirectory(Path path) {
             throw new FileAlreadyExistsException(getAdminKeyFile().toString());
         }
         Files.createDirectories(path.resolve(CLIENT_RECORDS_DIRECTORY));
- AtomicFiles.write(path.resolve(COMPLETE_CLIENT_RECORDS_FILE), "");
+        AtomicFiles.write(path.resolve(COMPLETE_CLIENT_RECORDS_FILE), "");
         AtomicFiles.writePrivate(getAdminKeyFile(), adminKey.exportPrivateKey());
         addSigningKey(signingKey);
         authority.write(getAuthorityFile());
@@ -131,7 +132,8 @@ public record MemberDirectory(Path path) {
 
     /** Returns the admin key that {@code configuration} names, which is not admin.key while a rotation is pending. */
     public Ed25519 readActiveAdminKey(Configuration configuration, int member) throws IOException {
-        return Objects.requireNonNull(readAdminKeys().get(configuration.members().get(member).adminKey()));
+        return Objects.requireNonNull(
+                readAdminKeys().get(configuration.members().get(member).adminKey()));
     }
 
     /** Returns false for a directory that may have issued clients before it kept a record of their numbers. */
@@ -198,7 +200,8 @@ public record MemberDirectory(Path path) {
     }
 
     /** Writes {@code clientFile}, with a new key, certificates and the keys to seal entries beside it. Refuses a used number. */
-    public void createClient(Path clientFile, Path genesisFile, ConfigurationChain chain, ClientId client) throws IOException {
+    public void createClient(Path clientFile, Path genesisFile, ConfigurationChain chain, ClientId client)
+            throws IOException {
         CertificateAuthority authority = CertificateAuthority.read(getAuthorityFile());
         Hash genesisHash = chain.getGenesisHash();
         Ed25519 adminKey = readActiveAdminKey(chain.getNewest(), client.member());
@@ -213,7 +216,8 @@ public record MemberDirectory(Path path) {
     }
 
     /** Two credentials with one number would share their streams, and be revoked together. */
-    private void reserveClientNumber(Path clientFile, Hash genesisHash, ClientId client, PublicKey adminKey) throws IOException {
+    private void reserveClientNumber(Path clientFile, Hash genesisHash, ClientId client, PublicKey adminKey)
+            throws IOException {
         // A new admin key ends the member's credentials, and so frees their numbers.
         Path records = Files.createDirectories(path.resolve(CLIENT_RECORDS_DIRECTORY)
                 .resolve(genesisHash.toBytes().slice(0, 8).toHex() + "-"

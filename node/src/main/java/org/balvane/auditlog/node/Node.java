@@ -1,6 +1,5 @@
 package org.balvane.auditlog.node;
 
-import org.balvane.auditlog.transport.HostAddresses;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
@@ -14,6 +13,7 @@ import org.balvane.auditlog.node.monitoring.MonitoringServer;
 import org.balvane.auditlog.node.monitoring.NodeMetrics;
 import org.balvane.auditlog.node.monitoring.WarningLog;
 import org.balvane.auditlog.transport.Endpoint;
+import org.balvane.auditlog.transport.HostAddresses;
 import org.balvane.auditlog.transport.mesh.MeshSettings;
 import org.balvane.auditlog.transport.tls.Identity;
 import org.jspecify.annotations.Nullable;
@@ -27,7 +27,7 @@ final class Node implements AutoCloseable {
     private static final Duration SHUTDOWN_TIMEOUT = Duration.ofSeconds(15);
 
     private final Path settingsFile;
- private final NodeContext context;
+    private final NodeContext context;
     private final Dispatcher dispatcher;
     private final ReplicaSupervisor supervisor;
     private final CountDownLatch stopRequest = new CountDownLatch(1);
@@ -55,7 +55,9 @@ final class Node implements AutoCloseable {
             }
             dispatcher = new Dispatcher(
                     context,
-                    new MeshSettings(getListenAddress(settings, HostAddresses.selectOwnAddress(endpoint, self)), settings.useDatagrams()));
+                    new MeshSettings(
+                            getListenAddress(settings, HostAddresses.selectOwnAddress(endpoint, self)),
+                            settings.useDatagrams()));
         } catch (CertificateException e) {
             throw createCertificateError(settingsFile, e);
         }
@@ -65,8 +67,9 @@ final class Node implements AutoCloseable {
     /** Serves until {@link #stopAndWait}. */
     void run() throws IOException, InterruptedException {
         NodeSettings settings = context.files().getSettings();
-        settings.checkListeners(HostAddresses.selectOwnAddress(context.endpoint(), dispatcher.getMesh().getSelf()));
- AppendPathWarmup.start();
+        settings.checkListeners(HostAddresses.selectOwnAddress(
+                context.endpoint(), dispatcher.getMesh().getSelf()));
+        AppendPathWarmup.start();
         supervisor.start();
         try {
             context.endpoint().getIdentity();
@@ -81,7 +84,8 @@ final class Node implements AutoCloseable {
                     "Member {} serves shard {} at {}, and metrics at http://{}:{}/metrics",
                     settings.member(),
                     settings.shard(),
-                    HostAddresses.selectOwnAddress(context.endpoint(), dispatcher.getMesh().getSelf()),
+                    HostAddresses.selectOwnAddress(
+                            context.endpoint(), dispatcher.getMesh().getSelf()),
                     settings.httpHost(),
                     settings.httpPort());
             IdleHeapShrinker heapShrinker = new IdleHeapShrinker();
@@ -121,7 +125,8 @@ final class Node implements AutoCloseable {
     }
 
     private static FormatException createCertificateError(Path settingsFile, CertificateException cause) {
-        return new FormatException(settingsFile + ": the certificate in tls_file is invalid: " + cause.getMessage(), cause);
+        return new FormatException(
+                settingsFile + ": the certificate in tls_file is invalid: " + cause.getMessage(), cause);
     }
 
     private static @Nullable String getListenAddress(NodeSettings settings, String configuredAddress) {

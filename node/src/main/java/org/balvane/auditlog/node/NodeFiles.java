@@ -1,7 +1,5 @@
 package org.balvane.auditlog.node;
 
-import org.balvane.auditlog.transport.tls.TrustStore;
-import org.balvane.auditlog.transport.tls.Identity;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -14,6 +12,8 @@ import org.balvane.auditlog.format.FormatException;
 import org.balvane.auditlog.format.json.GenesisFile;
 import org.balvane.auditlog.transport.Endpoint;
 import org.balvane.auditlog.transport.tls.Credentials;
+import org.balvane.auditlog.transport.tls.Identity;
+import org.balvane.auditlog.transport.tls.TrustStore;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -76,7 +76,8 @@ final class NodeFiles {
     /** Returns the newest saved epoch in which the TLS certificate is that of {@code self}, or else the newest. */
     int findLastEpochOf(Identity.Node self) {
         return IntStream.iterate(savedConfigurations.getEpoch(), epoch -> epoch >= 0, epoch -> epoch - 1)
-                .filter(epoch -> new TrustStore(savedConfigurations.getConfiguration(epoch)).isCertificateOf(credentials.certificate(), self))
+                .filter(epoch -> new TrustStore(savedConfigurations.getConfiguration(epoch))
+                        .isCertificateOf(credentials.certificate(), self))
                 .findFirst()
                 .orElse(savedConfigurations.getEpoch());
     }

@@ -1,12 +1,10 @@
 package org.balvane.auditlog.node;
 
-import org.balvane.auditlog.transport.HostAddresses;
-import org.balvane.auditlog.transport.Sockets;
 import io.netty.util.NetUtil;
-import java.nio.file.InvalidPathException;
+import java.io.IOException;
 import java.net.BindException;
 import java.net.InetAddress;
-import java.io.IOException;
+import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
 import java.util.Map;
 import org.balvane.auditlog.consensus.Tuning;
@@ -17,6 +15,8 @@ import org.balvane.auditlog.format.json.TextFiles;
 import org.balvane.auditlog.format.json.Toml;
 import org.balvane.auditlog.node.history.HistoryService;
 import org.balvane.auditlog.storage.LogStore;
+import org.balvane.auditlog.transport.HostAddresses;
+import org.balvane.auditlog.transport.Sockets;
 import org.balvane.auditlog.transport.mesh.MeshSettings;
 
 /**
@@ -78,9 +78,11 @@ public record NodeSettings(
         InetAddress http = resolveLocalHost("http_host", httpHost);
         InetAddress host = listenHost.isEmpty() ? null : resolveLocalHost("listen_host", listenHost);
         if (nodeAddress.endsWith(":" + httpPort)) {
-            InetAddress nodeHost = host == null ? Sockets.resolveAddress(nodeAddress).getAddress() : host;
+            InetAddress nodeHost =
+                    host == null ? Sockets.resolveAddress(nodeAddress).getAddress() : host;
             if (nodeHost.equals(http) || nodeHost.isAnyLocalAddress() || http.isAnyLocalAddress()) {
-                throw new FormatException("http_port is " + httpPort + "; expected another port than that of " + nodeAddress);
+                throw new FormatException(
+                        "http_port is " + httpPort + "; expected another port than that of " + nodeAddress);
             }
         }
     }

@@ -1,6 +1,5 @@
 package org.balvane.auditlog.node;
 
-import org.balvane.auditlog.consensus.StoredState;
 import java.io.IOException;
 import java.security.SecureRandom;
 import java.util.List;
@@ -10,6 +9,7 @@ import java.util.function.Consumer;
 import org.balvane.auditlog.consensus.Replica;
 import org.balvane.auditlog.consensus.ReplicaConfig;
 import org.balvane.auditlog.consensus.ReplicaListener;
+import org.balvane.auditlog.consensus.StoredState;
 import org.balvane.auditlog.consensus.TermChange;
 import org.balvane.auditlog.consensus.Warning;
 import org.balvane.auditlog.consensus.message.Message;
@@ -74,11 +74,12 @@ final class ReplicaSession implements AutoCloseable {
         DiskReplicaStore disk =
                 new DiskReplicaStore(store, host, context.threads().getBlockingExecutor());
         StoredState stored = disk.takeStoredState();
- replica = new Replica(
+        replica = new Replica(
                 config,
                 context.decorator().decorateHost(config, host),
                 new MeasuredStore(disk, context.metrics()),
-                new Listener(stored.intact()), stored);
+                new Listener(stored.intact()),
+                stored);
         health = new ReplicaHealth(replica, context.files()::hasSigningKey, host::getTimeMillis);
         service = new ClientService(
                 new ReplicaAdapter(replica, health, host::runGuarded),
@@ -232,6 +233,7 @@ final class ReplicaSession implements AutoCloseable {
         Listener(boolean isDiskIntact) {
             this.isDiskIntact = isDiskIntact;
         }
+
         @Override
         public void onCheckpoint(List<Block> blocks, CertifiedHeader certified, LedgerState state) {
             health.recordCheckpoint();
@@ -269,7 +271,8 @@ final class ReplicaSession implements AutoCloseable {
                 context.endpoint().updateConfigurations(configurations);
             } else {
                 // The epoch of an empty disk says nothing about the shard, and may name members that left long ago.
-                ConfigurationChain trusted = isDiskIntact ? configurations : context.endpoint().getConfigurations();
+                ConfigurationChain trusted =
+                        isDiskIntact ? configurations : context.endpoint().getConfigurations();
                 context.endpoint().setEpochs(configurations.getEpoch(), trusted.getEpoch());
             }
         }

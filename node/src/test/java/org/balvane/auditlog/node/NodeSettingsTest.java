@@ -20,7 +20,12 @@ final class NodeSettingsTest {
             """;
 
     @ParameterizedTest
-    @ValueSource(strings = {"listen_host = '127.0.0.1:7000'", "http_host = 'http://localhost'", "data_directory = \"a\\u0000\""})
+    @ValueSource(
+            strings = {
+                "listen_host = '127.0.0.1:7000'",
+                "http_host = 'http://localhost'",
+                "data_directory = \"a\\u0000\""
+            })
     void malformedSettingIsNamed(String line) {
         assertThatThrownBy(() -> parseSettings(line))
                 .isInstanceOf(FormatException.class)
@@ -32,8 +37,10 @@ final class NodeSettingsTest {
         parseSettings("").checkListeners("127.0.0.1:7000");
         parseSettings("").checkListeners("127.0.0.2:7001");
 
-        assertThatThrownBy(() -> parseSettings("").checkListeners("127.0.0.1:7001")).isInstanceOf(FormatException.class);
-        assertThatThrownBy(() -> parseSettings("listen_host = '::'").checkListeners("127.0.0.2:7001")).isInstanceOf(FormatException.class);
+        assertThatThrownBy(() -> parseSettings("").checkListeners("127.0.0.1:7001"))
+                .isInstanceOf(FormatException.class);
+        assertThatThrownBy(() -> parseSettings("listen_host = '::'").checkListeners("127.0.0.2:7001"))
+                .isInstanceOf(FormatException.class);
     }
 
     private static NodeSettings parseSettings(String line) {

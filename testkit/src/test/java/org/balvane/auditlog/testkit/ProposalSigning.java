@@ -1,24 +1,24 @@
 package org.balvane.auditlog.testkit;
 
-import org.balvane.auditlog.format.json.SignedConfigurationJson;
-import org.balvane.auditlog.format.json.Json;
-import org.balvane.auditlog.format.MemberSignatures;
-import org.balvane.auditlog.format.SignedConfiguration;
-import org.balvane.auditlog.format.Signature;
-import java.util.HashMap;
-import java.util.Map;
-import java.io.IOException;
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import org.balvane.auditlog.format.MemberSignatures;
+import org.balvane.auditlog.format.Signature;
+import org.balvane.auditlog.format.SignedConfiguration;
+import org.balvane.auditlog.format.json.Json;
+import org.balvane.auditlog.format.json.SignedConfigurationJson;
 
 /** Takes a configuration proposal through its offline phases. */
 public final class ProposalSigning {
     record SignedFile(int version, SignedConfigurationJson proposal) {}
 
- private ProposalSigning() {}
+    private ProposalSigning() {}
 
     /** Joins the outputs of {@link #signProposal}. */
     public static SignedConfiguration joinSignatures(List<Path> files) throws IOException {

@@ -1,10 +1,10 @@
 package org.balvane.auditlog.transport;
 
-import io.netty.channel.ChannelOutboundBuffer;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelOutboundBuffer;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import java.io.IOException;
@@ -97,10 +97,10 @@ public final class Connection {
     }
 
     public X509Certificate getPeerCertificate() {
- return handshake.getPeerCertificate();
- }
+        return handshake.getPeerCertificate();
+    }
 
- public Purpose getPurpose() {
+    public Purpose getPurpose() {
         return handshake.getPeerHello().purpose();
     }
 

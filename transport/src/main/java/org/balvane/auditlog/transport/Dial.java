@@ -41,7 +41,13 @@ final class Dial {
     /** Whether an address has proved to be the target's. Only its connection sends a hello. */
     private boolean isTargetFound;
 
-    Dial(Endpoint endpoint, Identity.Node target, String address, Purpose purpose, BooleanSupplier isNeeded, Acceptor acceptor) {
+    Dial(
+            Endpoint endpoint,
+            Identity.Node target,
+            String address,
+            Purpose purpose,
+            BooleanSupplier isNeeded,
+            Acceptor acceptor) {
         this.endpoint = endpoint;
         this.target = target;
         this.hello = endpoint.createHello(target.shard(), purpose);

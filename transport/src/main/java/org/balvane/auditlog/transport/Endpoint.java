@@ -1,8 +1,5 @@
 package org.balvane.auditlog.transport;
 
-import org.balvane.auditlog.transport.tls.EpochTrust;
-import org.balvane.auditlog.format.Configuration;
-import java.util.stream.Stream;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.EventLoop;
@@ -21,8 +18,11 @@ import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.balvane.auditlog.format.Configuration;
 import org.balvane.auditlog.format.ConfigurationChain;
 import org.balvane.auditlog.transport.tls.Credentials;
+import org.balvane.auditlog.transport.tls.EpochTrust;
 import org.balvane.auditlog.transport.tls.Identity;
 import org.balvane.auditlog.transport.tls.TlsContext;
 import org.balvane.auditlog.transport.tls.TrustStore;
@@ -76,7 +76,7 @@ public final class Endpoint implements AutoCloseable {
         this.configurations = configurations;
         this.bootId = bootId;
         this.activeEpoch = configurations.getEpoch();
- this.tls = new TlsContext(credentials, new EpochTrust(configurations.getNewest(), configurations.getNewest()));
+        this.tls = new TlsContext(credentials, new EpochTrust(configurations.getNewest(), configurations.getNewest()));
         // Unlike execute, schedule lets the loop read its sockets between a task and the task that it submits.
         this.loopBudget = new LoopBudget(
                 System::nanoTime,
@@ -116,12 +116,15 @@ public final class Endpoint implements AutoCloseable {
 
     /** Returns {@link #getAddress}, then the address in the newest configuration if that differs. */
     public List<String> getAddresses(Identity.Node node) {
-        return Stream.of(getAddress(node), getAddress(configurations.getNewest(), node)).distinct().toList();
+        return Stream.of(getAddress(node), getAddress(configurations.getNewest(), node))
+                .distinct()
+                .toList();
     }
 
     /** Like {@link #getAddresses}, without the address of a member that replaces {@code self}. */
     List<String> getOwnAddresses(Identity.Node self) {
-        return new TrustStore(configurations.getNewest()).isCertificateOf(tls.getCredentials().certificate(), self)
+        return new TrustStore(configurations.getNewest())
+                        .isCertificateOf(tls.getCredentials().certificate(), self)
                 ? getAddresses(self)
                 : List.of(getAddress(self));
     }
@@ -190,7 +193,8 @@ public final class Endpoint implements AutoCloseable {
     public synchronized void setEpochs(int newActiveEpoch, int peerEpoch) {
         activeEpoch = newActiveEpoch;
         tls.setTrustStore(new EpochTrust(configurations.getConfiguration(peerEpoch), configurations.getNewest()));
-        eventLoop.execute(() -> forEachConnection(connection -> connection.getHandshake().reauthenticate(connection)));
+        eventLoop.execute(
+                () -> forEachConnection(connection -> connection.getHandshake().reauthenticate(connection)));
     }
 
     /** Presents a renewed certificate, which must have the same subject, in later handshakes. Connections stay open. */

@@ -1,11 +1,11 @@
 package org.balvane.auditlog.transport;
 
-import org.balvane.auditlog.transport.tls.EpochTrust;
 import java.io.IOException;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
 import java.util.Objects;
 import org.balvane.auditlog.format.Origin;
+import org.balvane.auditlog.transport.tls.EpochTrust;
 import org.balvane.auditlog.transport.tls.Identity;
 import org.jspecify.annotations.Nullable;
 
@@ -58,7 +58,8 @@ abstract class Handshake {
         EpochTrust trust = endpoint.getTrustStore();
         int peerEpoch = peerHello == null ? trust.newest().epoch() : peerHello.epoch();
         try {
-            if (certificate != null && !trust.authenticate(certificate, peerEpoch).equals(peer)) {
+            if (certificate != null
+                    && !trust.authenticate(certificate, peerEpoch).equals(peer)) {
                 throw new RejectedConnectionException("the configuration has changed the identity of " + peer);
             }
         } catch (CertificateException e) {
@@ -72,7 +73,8 @@ abstract class Handshake {
             if (hello.purpose() != Purpose.CLIENT) {
                 checkIdentity();
             }
-            onHello(connection, hello); } catch (IOException e) {
+            onHello(connection, hello);
+        } catch (IOException e) {
             connection.close(e);
         }
     }
@@ -93,10 +95,10 @@ abstract class Handshake {
     }
 
     final X509Certificate getPeerCertificate() {
- return Objects.requireNonNull(certificate);
- }
+        return Objects.requireNonNull(certificate);
+    }
 
- final Hello getPeerHello() {
+    final Hello getPeerHello() {
         return Objects.requireNonNull(peerHello);
     }
 

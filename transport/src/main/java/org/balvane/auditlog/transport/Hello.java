@@ -22,7 +22,11 @@ record Hello(Origin origin, Purpose purpose, long bootId, int epoch) implements 
     static Hello readFrom(Decoder decoder) {
         int version = FormatException.checkRange(
                 "transport protocol version", decoder.readU16(), CLIENT_VERSION, NODE_VERSION);
-        Hello hello = new Hello(Origin.readFrom(decoder), decoder.readEnum(Purpose.class), decoder.readI64(), version == NODE_VERSION ? decoder.readU32() : 0);
+        Hello hello = new Hello(
+                Origin.readFrom(decoder),
+                decoder.readEnum(Purpose.class),
+                decoder.readI64(),
+                version == NODE_VERSION ? decoder.readU32() : 0);
         if (version != hello.getVersion()) {
             throw new FormatException("transport protocol version is " + version + "; expected " + hello.getVersion()
                     + " on a " + hello.purpose() + " connection. Run the same release on both sides");

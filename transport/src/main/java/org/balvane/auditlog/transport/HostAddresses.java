@@ -1,10 +1,10 @@
 package org.balvane.auditlog.transport;
 
-import java.net.NetworkInterface;
-import java.io.IOException;
 import io.netty.util.NetUtil;
+import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.NetworkInterface;
 import java.net.UnknownHostException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -91,7 +91,9 @@ public final class HostAddresses {
 
     /** Returns whether a socket of this machine can be bound to {@code address}. */
     public static boolean isLocal(InetAddress address) throws IOException {
-        return address.isAnyLocalAddress() || address.isLoopbackAddress() || NetworkInterface.getByInetAddress(address) != null;
+        return address.isAnyLocalAddress()
+                || address.isLoopbackAddress()
+                || NetworkInterface.getByInetAddress(address) != null;
     }
 
     private static boolean isLocal(String address) {

@@ -130,7 +130,9 @@ final class Server {
                         "the owner of " + getPeer() + " has reached its limit of " + group.maxCount() + " connections");
             }
             // The reply precedes whatever the acceptor sends, and is withdrawn if the acceptor rejects the connection.
-            connection.sendFrame(Connection.HELLO, endpoint.createHello(self.shard(), hello.purpose()).encode());
+            connection.sendFrame(
+                    Connection.HELLO,
+                    endpoint.createHello(self.shard(), hello.purpose()).encode());
             try {
                 if (group == null) {
                     connection.establish(

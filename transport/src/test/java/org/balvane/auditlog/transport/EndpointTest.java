@@ -162,7 +162,12 @@ class EndpointTest {
     void acceptsVersion1OnlyFromClients() throws Exception {
         assertThat(hello.toByteArray()).startsWith(0, 1);
         for (Purpose purpose : EnumSet.complementOf(EnumSet.of(Purpose.CLIENT))) {
-            Bytes oldHello = new Encoder().writeU16(1).write(network.chain.getOrigin(0)).writeEnum(purpose).writeI64(0).toBytes();
+            Bytes oldHello = new Encoder()
+                    .writeU16(1)
+                    .write(network.chain.getOrigin(0))
+                    .writeEnum(purpose)
+                    .writeI64(0)
+                    .toBytes();
             try (RawClient node = connectRaw(network.authorities.get(1).issueNode(0), "TLSv1.3")) {
                 node.write(encodeFrame(Connection.HELLO, oldHello));
                 assertThat(node.readFrame(Connection.REJECT).toUtf8())

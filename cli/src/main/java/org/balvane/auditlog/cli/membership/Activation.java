@@ -1,7 +1,5 @@
 package org.balvane.auditlog.cli.membership;
 
-import org.balvane.auditlog.transport.api.RefusalReason;
-import org.balvane.auditlog.client.RefusedException;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
@@ -16,10 +14,12 @@ import java.util.function.IntConsumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.balvane.auditlog.client.AuditLogClient;
+import org.balvane.auditlog.client.RefusedException;
 import org.balvane.auditlog.client.ShardStatus;
 import org.balvane.auditlog.client.UnavailableException;
 import org.balvane.auditlog.format.SignedConfiguration;
 import org.balvane.auditlog.format.VerificationException;
+import org.balvane.auditlog.transport.api.RefusalReason;
 
 /** Submits a successor until every shard has activated it. A stopped shard does not hold up the others. */
 final class Activation {
@@ -27,13 +27,21 @@ final class Activation {
 
     private Activation() {}
 
-    static void activateSuccessor(AuditLogClient client, SignedConfiguration successor, Replacements replacements, Duration timeout, IntConsumer onActive)
+    static void activateSuccessor(
+            AuditLogClient client,
+            SignedConfiguration successor,
+            Replacements replacements,
+            Duration timeout,
+            IntConsumer onActive)
             throws IOException, VerificationException, InterruptedException, TimeoutException {
         int epoch = successor.configuration().epoch();
         Instant deadline = Instant.now().plus(timeout);
-        Set<Integer> pendingShards = IntStream.range(0, client.getShardCount()).boxed().collect(Collectors.toCollection(TreeSet::new));
+        Set<Integer> pendingShards =
+                IntStream.range(0, client.getShardCount()).boxed().collect(Collectors.toCollection(TreeSet::new));
         for (boolean isSubmitted = false; ; Thread.sleep(POLL_INTERVAL)) {
-            List<ShardStatus> statuses = pendingShards.stream().map(client::fetchStatus).toList().stream().map(CompletableFuture::join).toList();
+            List<ShardStatus> statuses = pendingShards.stream().map(client::fetchStatus).toList().stream()
+                    .map(CompletableFuture::join)
+                    .toList();
             for (ShardStatus status : statuses) {
                 if (status.epoch() >= epoch && hasCheckpoint(status)) {
                     pendingShards.remove(status.shard());
@@ -47,7 +55,10 @@ final class Activation {
             // Nodes pass a configuration on to the other shards, so all must be ready before the first request.
             Optional<String> problem = isSubmitted
                     ? Optional.empty()
-                    : statuses.stream().map(replacements::findProblem).filter(Objects::nonNull).findFirst();
+                    : statuses.stream()
+                            .map(replacements::findProblem)
+                            .filter(Objects::nonNull)
+                            .findFirst();
             for (ShardStatus status : statuses) {
                 if (problem.isEmpty() && status.available() && pendingShards.contains(status.shard())) {
                     isSubmitted = true;
@@ -56,7 +67,8 @@ final class Activation {
             }
             if (Instant.now().isAfter(deadline)) {
                 throw new TimeoutException(problem.map(cause -> "nothing was submitted: " + cause)
-                        .orElse("shards " + pendingShards + " have not confirmed epoch " + epoch + " yet; submit it again")
+                                .orElse("shards " + pendingShards + " have not confirmed epoch " + epoch
+                                        + " yet; submit it again")
                         + describeNodeError(statuses));
             }
         }
@@ -73,7 +85,9 @@ final class Activation {
             client.submitConfiguration(shard, successor);
         } catch (RefusedException e) {
             // The successor may have just ended this client's credential, which can still ask for the status.
-            if (e.getReason() != RefusalReason.FORBIDDEN || client.getConfigurations().getEpoch() < successor.configuration().epoch()) {
+            if (e.getReason() != RefusalReason.FORBIDDEN
+                    || client.getConfigurations().getEpoch()
+                            < successor.configuration().epoch()) {
                 throw e;
             }
         } catch (UnavailableException _) {

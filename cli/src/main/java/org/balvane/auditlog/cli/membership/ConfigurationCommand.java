@@ -1,22 +1,19 @@
 package org.balvane.auditlog.cli.membership;
 
-import org.balvane.auditlog.transport.tls.Identity;
-import org.balvane.auditlog.format.ClientId;
-import org.balvane.auditlog.cli.ExitCode;
-import org.balvane.auditlog.cli.CommandException;
-import org.balvane.auditlog.client.UnavailableException;
-import java.util.ArrayList;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.time.Duration;
-import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeoutException;
 import org.balvane.auditlog.audit.ConfigurationChanges;
+import org.balvane.auditlog.cli.CommandException;
+import org.balvane.auditlog.cli.ExitCode;
 import org.balvane.auditlog.cli.client.ClientMixin;
 import org.balvane.auditlog.cli.verify.GenesisOption;
 import org.balvane.auditlog.client.AuditLogClient;
 import org.balvane.auditlog.client.ClientOptions;
+import org.balvane.auditlog.client.UnavailableException;
+import org.balvane.auditlog.format.ClientId;
 import org.balvane.auditlog.format.Configuration;
 import org.balvane.auditlog.format.ConfigurationChain;
 import org.balvane.auditlog.format.FormatException;
@@ -26,6 +23,7 @@ import org.balvane.auditlog.format.SuccessorVotes;
 import org.balvane.auditlog.format.SuccessorVotes.Phase;
 import org.balvane.auditlog.format.VerificationException;
 import org.balvane.auditlog.format.json.GenesisFile;
+import org.balvane.auditlog.transport.tls.Identity;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -80,7 +78,10 @@ public final class ConfigurationCommand {
         }
         GenesisFile.writeSuccessors(genesis.getFile(), chain);
         if (!unconfirmedShards.isEmpty()) {
-            throw new CommandException(ExitCode.UNAVAILABLE, "saved epoch " + chain.getEpoch() + ", but shards " + unconfirmedShards + " have not confirmed it as the newest");
+            throw new CommandException(
+                    ExitCode.UNAVAILABLE,
+                    "saved epoch " + chain.getEpoch() + ", but shards " + unconfirmedShards
+                            + " have not confirmed it as the newest");
         }
         printLine("epoch " + chain.getEpoch() + ", hash " + chain.getNewestHash());
     }
@@ -177,15 +178,22 @@ public final class ConfigurationCommand {
         ConfigurationChain known = genesis.readChain();
         SignedConfiguration successor = new VoteCollector(known, this::printWarning).collectSignatures(files);
         ConfigurationChain chain = known.extendAll(List.of(successor));
- int epoch = successor.configuration().epoch();
- Replacements replacements = Replacements.checkSuccessor(chain.getConfiguration(epoch - 1), successor.configuration());
+        int epoch = successor.configuration().epoch();
+        Replacements replacements =
+                Replacements.checkSuccessor(chain.getConfiguration(epoch - 1), successor.configuration());
         try (AuditLogClient client = clientOptions.openClient()) {
             checkSameCluster(chain, client);
-if (isExcluded(client.getConfig().getIdentity(), successor.configuration(), replacements) && client.getConfigurations().getEpoch() < epoch) {
-                throw new FormatException("the change ends the credential of --client, which then cannot confirm the activation; expected another credential");
+            if (isExcluded(client.getConfig().getIdentity(), successor.configuration(), replacements)
+                    && client.getConfigurations().getEpoch() < epoch) {
+                throw new FormatException(
+                        "the change ends the credential of --client, which then cannot confirm the activation; expected another credential");
             }
-            Activation.activateSuccessor(client, successor, replacements, clientOptions.getTimeout(ClientOptions.DEFAULT.timeout()),
- shard -> printLine("shard " + shard + ": epoch " + epoch + " is active"));
+            Activation.activateSuccessor(
+                    client,
+                    successor,
+                    replacements,
+                    clientOptions.getTimeout(ClientOptions.DEFAULT.timeout()),
+                    shard -> printLine("shard " + shard + ": epoch " + epoch + " is active"));
             chain = chain.extendAll(client.getConfigurations().getSuccessors());
         }
         GenesisFile.writeSuccessors(genesis.getFile(), chain);
@@ -212,7 +220,7 @@ if (isExcluded(client.getConfig().getIdentity(), successor.configuration(), repl
             throw new FormatException(violation);
         }
         var _ = Replacements.checkSuccessor(chain.getNewest(), successor);
- List<String> changes = ConfigurationChanges.describe(chain.getNewest(), Descriptors.checkDeployable(successor));
+        List<String> changes = ConfigurationChanges.describe(chain.getNewest(), Descriptors.checkDeployable(successor));
         if (changes.isEmpty()) {
             throw new FormatException("the proposal changes nothing");
         }
@@ -222,10 +230,14 @@ if (isExcluded(client.getConfig().getIdentity(), successor.configuration(), repl
 
     private static boolean isExcluded(Identity identity, Configuration successor, Replacements replacements) {
         return switch (identity) {
-            case Identity.Client(ClientId id) -> successor.revokedClients().contains(id) || replacements.members().contains(id.member());
+            case Identity.Client(ClientId id) ->
+                successor.revokedClients().contains(id)
+                        || replacements.members().contains(id.member());
             case Identity.Operator(int member) -> replacements.members().contains(member);
             case Identity.Node node -> replacements.members().contains(node.member());
-            case Identity.Auditor(String name) -> successor.auditors().stream().noneMatch(auditor -> auditor.name().equals(name));
+            case Identity.Auditor(String name) ->
+                successor.auditors().stream()
+                        .noneMatch(auditor -> auditor.name().equals(name));
         };
     }
 

@@ -141,12 +141,17 @@ public final class MemberCommand {
         Files.createDirectories(file.resolveSibling("."));
         member.getDirectory().createClient(file, genesis.getFile(), chain, client);
         printLine(output);
-        if (!member.getDirectory().readAdminKey().getPublicKey().equals(chain.getNewest().members().get(client.member()).adminKey())) {
+        if (!member.getDirectory()
+                .readAdminKey()
+                .getPublicKey()
+                .equals(chain.getNewest().members().get(client.member()).adminKey())) {
             printWarning("the credential ends with the rotation of the admin key of epoch " + chain.getEpoch()
                     + ". If that rotation is active already, run 'configuration fetch' and issue it again");
         }
         if (!member.getDirectory().hasCompleteClientRecords()) {
-            printWarning("an earlier release created this directory, and 0.2.0 recorded no client numbers; make sure that it did not issue " + number);
+            printWarning(
+                    "an earlier release created this directory, and 0.2.0 recorded no client numbers; make sure that it did not issue "
+                            + number);
         }
     }
 
@@ -200,10 +205,10 @@ public final class MemberCommand {
     }
 
     private void printWarning(String message) {
- spec.commandLine().getErr().println("auditlog: " + message);
- }
+        spec.commandLine().getErr().println("auditlog: " + message);
+    }
 
- private void printLine(Object line) {
+    private void printLine(Object line) {
         spec.commandLine().getOut().println(line);
     }
 }

@@ -75,19 +75,22 @@ final class VoteCollector {
                 throw new FormatException(
                         file + " holds an endorsement or confirmation; expected an output of 'configuration sign'");
             }
-            Votes votes = new Votes(signed.configuration(), 0, signed.configuration().getSignedMessage(), signed.signatures());
+            Votes votes = new Votes(
+                    signed.configuration(), 0, signed.configuration().getSignedMessage(), signed.signatures());
             votesByFile.put(file, votes);
             return votes;
         });
         SignedConfiguration successor = new SignedConfiguration(quorum.successor, quorum.signatures);
         VoteCollector extended = new VoteCollector(chain.extendAll(List.of(successor)), printWarning);
         List<Path> laterFiles = votesByFile.entrySet().stream()
-                .filter(entry -> entry.getValue().successor.epoch() > quorum.successor.epoch() && extended.isSigned(entry.getKey(), entry.getValue()))
+                .filter(entry -> entry.getValue().successor.epoch() > quorum.successor.epoch()
+                        && extended.isSigned(entry.getKey(), entry.getValue()))
                 .map(Map.Entry::getKey)
                 .toList();
         if (!laterFiles.isEmpty()) {
-            throw new FormatException("the only quorum is for epoch " + quorum.successor.epoch() + ", but " + laterFiles
-                    + " hold a later epoch; expected the files of one change. 'configuration fetch' updates configurations.json");
+            throw new FormatException(
+                    "the only quorum is for epoch " + quorum.successor.epoch() + ", but " + laterFiles
+                            + " hold a later epoch; expected the files of one change. 'configuration fetch' updates configurations.json");
         }
         return successor;
     }

@@ -1,12 +1,12 @@
 package org.balvane.auditlog.cli.operations;
 
-import java.nio.file.Files;
-import java.util.List;
 import java.io.IOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.FileSystemException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.cert.CertificateException;
+import java.util.List;
 import java.util.stream.Stream;
 import org.balvane.auditlog.format.ConfigurationChain;
 import org.balvane.auditlog.format.FormatException;
@@ -67,17 +67,17 @@ final class NodeChecks {
             DirectWriteCheck.checkDirectory(CheckReport.findExistingDirectory(dataDirectory));
             return CheckReport.checkDisk(dataDirectory);
         });
-        report.run(
-                "ownership",
-                () -> ServiceAccountChecks.checkOwnership(
-                        dataDirectory,
-                        listInputPaths()));
+        report.run("ownership", () -> ServiceAccountChecks.checkOwnership(dataDirectory, listInputPaths()));
     }
 
     private List<Path> listInputPaths() {
         Path genesisFile = file.resolveSibling(settings.genesisFile());
-        return Stream.of(file, genesisFile, genesisFile.resolveSibling(GenesisFile.SUCCESSORS_FILE_NAME),
-                        file.resolveSibling(settings.signingKeyDirectory()), file.resolveSibling(settings.tlsFile()))
+        return Stream.of(
+                        file,
+                        genesisFile,
+                        genesisFile.resolveSibling(GenesisFile.SUCCESSORS_FILE_NAME),
+                        file.resolveSibling(settings.signingKeyDirectory()),
+                        file.resolveSibling(settings.tlsFile()))
                 .filter(Files::exists)
                 .toList();
     }

@@ -1,12 +1,12 @@
 package org.balvane.auditlog.cli.operations;
 
-import java.nio.file.attribute.PosixFileAttributes;
-import java.nio.file.NoSuchFileException;
-import java.nio.file.DirectoryStream;
 import java.io.IOException;
+import java.nio.file.DirectoryStream;
 import java.nio.file.FileVisitOption;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFileAttributes;
 import java.nio.file.attribute.PosixFilePermission;
 import java.nio.file.attribute.UserPrincipal;
 import java.util.Collections;
@@ -19,8 +19,10 @@ import org.balvane.auditlog.transport.Sockets;
 final class ServiceAccountChecks {
     static final Path ALLOWED_CONGESTION_CONTROL_FILE = Path.of("/proc/sys/net/ipv4/tcp_allowed_congestion_control");
 
-    private static final Set<PosixFilePermission> READ_PERMISSIONS = Set.of(PosixFilePermission.GROUP_READ, PosixFilePermission.OTHERS_READ);
-    private static final Set<PosixFilePermission> WRITE_PERMISSIONS = Set.of(PosixFilePermission.GROUP_WRITE, PosixFilePermission.OTHERS_WRITE);
+    private static final Set<PosixFilePermission> READ_PERMISSIONS =
+            Set.of(PosixFilePermission.GROUP_READ, PosixFilePermission.OTHERS_READ);
+    private static final Set<PosixFilePermission> WRITE_PERMISSIONS =
+            Set.of(PosixFilePermission.GROUP_WRITE, PosixFilePermission.OTHERS_WRITE);
 
     private ServiceAccountChecks() {}
 
@@ -62,7 +64,8 @@ final class ServiceAccountChecks {
             checkAccess(account, path, "read", READ_PERMISSIONS);
             if (Files.isDirectory(path)) {
                 checkAccess(account, path, "write", WRITE_PERMISSIONS);
-                try (DirectoryStream<Path> children = Files.newDirectoryStream(path, child -> !child.endsWith("lost+found"))) {
+                try (DirectoryStream<Path> children =
+                        Files.newDirectoryStream(path, child -> !child.endsWith("lost+found"))) {
                     for (Path child : children) {
                         checkDataFiles(account, child);
                     }
@@ -73,7 +76,9 @@ final class ServiceAccountChecks {
         }
     }
 
-    private static void checkAccess(UserPrincipal account, Path path, String action, Set<PosixFilePermission> sharedPermissions) throws IOException {
+    private static void checkAccess(
+            UserPrincipal account, Path path, String action, Set<PosixFilePermission> sharedPermissions)
+            throws IOException {
         PosixFileAttributes attributes = Files.readAttributes(path, PosixFileAttributes.class);
         if (!attributes.owner().equals(account) && Collections.disjoint(attributes.permissions(), sharedPermissions)) {
             throw new IOException("only " + attributes.owner().getName() + " can " + action + " " + path + ", but "

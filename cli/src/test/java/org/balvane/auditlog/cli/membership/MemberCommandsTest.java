@@ -32,12 +32,25 @@ class MemberCommandsTest {
     void createGenesis() {
         genesis = directory.resolve("genesis.json");
         home = directory.resolve("m0");
-        runCommand(0, "genesis", "--output", genesis, IntStream.range(0, 4).mapToObj(this::createMember).toList());
+        runCommand(
+                0,
+                "genesis",
+                "--output",
+                genesis,
+                IntStream.range(0, 4).mapToObj(this::createMember).toList());
     }
 
     @Test
     void proposeRefusesToReplaceMoreMembersThanAQuorumCanSpare() {
-        List<Object> arguments = List.of("configuration", "propose", "--genesis", genesis, "--output", directory.resolve("p.json"), "--member", "3=" + createMember(4));
+        List<Object> arguments = List.of(
+                "configuration",
+                "propose",
+                "--genesis",
+                genesis,
+                "--output",
+                directory.resolve("p.json"),
+                "--member",
+                "3=" + createMember(4));
         runCommand(0, arguments);
 
         assertThat(runCommand(2, arguments, "--member", "2=" + createMember(5))).contains("replaces 2 members");
@@ -56,9 +69,16 @@ class MemberCommandsTest {
         runMemberCommand(0, "rotate");
         issueClient(0, "ward");
 
-        assertThat(ClientConfig.read(directory.resolve("ward/client.toml")).getConfigurations().getNewest().members().getFirst().adminKey())
-                .isEqualTo(AdminKeyExtension.findKey(Credentials.read(directory.resolve("ward/client.pem")).certificate()))
-                .isEqualTo(Descriptors.readMember(home.resolve("descriptor.json")).adminKey());
+        assertThat(ClientConfig.read(directory.resolve("ward/client.toml"))
+                        .getConfigurations()
+                        .getNewest()
+                        .members()
+                        .getFirst()
+                        .adminKey())
+                .isEqualTo(AdminKeyExtension.findKey(
+                        Credentials.read(directory.resolve("ward/client.pem")).certificate()))
+                .isEqualTo(
+                        Descriptors.readMember(home.resolve("descriptor.json")).adminKey());
     }
 
     @Test
@@ -79,15 +99,20 @@ class MemberCommandsTest {
     @Test
     void renewKeepsThePermissions() throws Exception {
         runMemberCommand(0, "join");
-        Path file = Files.setPosixFilePermissions(home.resolve("shards/0/node.pem"), PosixFilePermissions.fromString("rw-r-----"));
+        Path file = Files.setPosixFilePermissions(
+                home.resolve("shards/0/node.pem"), PosixFilePermissions.fromString("rw-r-----"));
 
         runCommand(0, "renew", "--authority", home.resolve("authority.pem"), file);
 
-        assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(file))).isEqualTo("rw-r-----");
+        assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(file)))
+                .isEqualTo("rw-r-----");
     }
 
     @Test
-    @EnabledIfSystemProperty(named = "user.name", matches = "root", disabledReason = "only root can change a file's owner")
+    @EnabledIfSystemProperty(
+            named = "user.name",
+            matches = "root",
+            disabledReason = "only root can change a file's owner")
     void checkNamesEachFileThatTheServiceCannotRead() throws Exception {
         runMemberCommand(0, "join", "--new-cluster");
         GenesisFile.writeSuccessors(home.resolve("genesis.json"), GenesisFile.read(genesis));
@@ -100,13 +125,17 @@ class MemberCommandsTest {
         for (String name : List.of("configurations.json", "shards/0/node.toml", "shards/0/data/votes")) {
             Path file = Files.setPosixFilePermissions(home.resolve(name), PosixFilePermissions.fromString("rw-------"));
             Files.setAttribute(file, "unix:uid", 0);
-            assertThat(runCommand(2, "check", "--node", home.resolve("shards/0/node.toml"))).containsPattern("only root can read .*" + file.getFileName());
+            assertThat(runCommand(2, "check", "--node", home.resolve("shards/0/node.toml")))
+                    .containsPattern("only root can read .*" + file.getFileName());
             Files.setAttribute(file, "unix:uid", SERVICE_ID);
         }
     }
 
     @Test
-    @EnabledIfSystemProperty(named = "user.name", matches = "root", disabledReason = "only root can change a file's owner")
+    @EnabledIfSystemProperty(
+            named = "user.name",
+            matches = "root",
+            disabledReason = "only root can change a file's owner")
     void rotatedKeyHasTheOwnerOfTheEarlierOne() throws Exception {
         try (Stream<Path> keys = Files.list(home.resolve("signing-keys"))) {
             Files.setAttribute(keys.findFirst().orElseThrow(), "unix:uid", SERVICE_ID);
@@ -115,7 +144,10 @@ class MemberCommandsTest {
         runMemberCommand(0, "rotate");
 
         try (Stream<Path> keys = Files.list(home.resolve("signing-keys"))) {
-            assertThat(keys).hasSize(2).allSatisfy(key -> assertThat(Files.getAttribute(key, "unix:uid")).isEqualTo(SERVICE_ID));
+            assertThat(keys)
+                    .hasSize(2)
+                    .allSatisfy(key ->
+                            assertThat(Files.getAttribute(key, "unix:uid")).isEqualTo(SERVICE_ID));
         }
     }
 
@@ -123,33 +155,69 @@ class MemberCommandsTest {
     void submitRefusesTheCredentialThatTheChangeRevokes() throws Exception {
         issueClient(0, "ward");
         Path proposal = directory.resolve("proposal.json");
-        String output = runCommand(0, "configuration", "propose", "--genesis", genesis, "--revoke=0:5", "--output", proposal);
+        String output =
+                runCommand(0, "configuration", "propose", "--genesis", genesis, "--revoke=0:5", "--output", proposal);
         List<Path> files = List.of(proposal);
         for (String step : List.of("endorse", "confirm", "sign")) {
             List<Path> inputs = files;
-            files = IntStream.range(0, 3).mapToObj(member -> directory.resolve(step + member)).toList();
+            files = IntStream.range(0, 3)
+                    .mapToObj(member -> directory.resolve(step + member))
+                    .toList();
             for (int member = 0; member < 3; member++) {
-                runCommand(0, List.of("configuration", step, "--genesis", genesis, "--directory", directory.resolve("m" + member)),
-                        List.of("--hash", output.substring(output.lastIndexOf(' ')).strip(), "--output", files.get(member)), inputs);
+                runCommand(
+                        0,
+                        List.of(
+                                "configuration",
+                                step,
+                                "--genesis",
+                                genesis,
+                                "--directory",
+                                directory.resolve("m" + member)),
+                        List.of(
+                                "--hash",
+                                output.substring(output.lastIndexOf(' ')).strip(),
+                                "--output",
+                                files.get(member)),
+                        inputs);
             }
         }
 
-        assertThat(runCommand(2, "configuration", "submit", "--genesis", genesis, "--timeout=1", "--client", directory.resolve("ward/client.toml"), files))
+        assertThat(runCommand(
+                        2,
+                        "configuration",
+                        "submit",
+                        "--genesis",
+                        genesis,
+                        "--timeout=1",
+                        "--client",
+                        directory.resolve("ward/client.toml"),
+                        files))
                 .contains("expected another credential");
     }
 
     private String issueClient(int expectedExitCode, String name) {
-        return runMemberCommand(expectedExitCode, "client", "--number", 5, "--output", directory.resolve(name + "/client.toml"));
+        return runMemberCommand(
+                expectedExitCode, "client", "--number", 5, "--output", directory.resolve(name + "/client.toml"));
     }
 
     private String runMemberCommand(int expectedExitCode, String command, Object... arguments) {
-        return runCommand(expectedExitCode, "member", command, "--directory", home, "--genesis", genesis, List.of(arguments));
+        return runCommand(
+                expectedExitCode, "member", command, "--directory", home, "--genesis", genesis, List.of(arguments));
     }
 
     /** Returns the descriptor's file. */
     private Path createMember(int number) {
         Path memberDirectory = directory.resolve("m" + number);
-        runCommand(0, "member", "create", "--directory", memberDirectory, "--name", "m" + number, "--address", "127.0.0.1:" + (7000 + 2 * number));
+        runCommand(
+                0,
+                "member",
+                "create",
+                "--directory",
+                memberDirectory,
+                "--name",
+                "m" + number,
+                "--address",
+                "127.0.0.1:" + (7000 + 2 * number));
         return memberDirectory.resolve("descriptor.json");
     }
 }

@@ -1,7 +1,7 @@
 package org.balvane.auditlog.cli.membership;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -199,9 +199,13 @@ class RivalProposalsTest {
     void submitFailsIfOnlyAnEarlierChangeHasAQuorum() throws Exception {
         List<Path> earlier = signProposal(first);
         ConfigurationChain known = GenesisFile.read(genesis);
-        ConfigurationChain extended = known.extend(new VoteCollector(known, Assertions::fail).collectSignatures(earlier));
+        ConfigurationChain extended =
+                known.extend(new VoteCollector(known, Assertions::fail).collectSignatures(earlier));
         GenesisFile.writeSuccessors(genesis, extended);
-        List<Path> files = Stream.concat(earlier.stream(), signProposal(createProposal("1:7")).stream().limit(1)).toList();
+        List<Path> files = Stream.concat(
+                        earlier.stream(),
+                        signProposal(createProposal("1:7")).stream().limit(1))
+                .toList();
 
         for (ConfigurationChain chain : List.of(known, extended)) {
             assertThatThrownBy(() -> new VoteCollector(chain, _ -> {}).collectSignatures(files))

@@ -37,8 +37,8 @@ public final class Forwarder {
     /** What a node holds for one other member: its clients' bundles as their home node, or its node's escalations. */
     static final long OTHER_MEMBER_BYTES = 4 * 1024 * 1024;
 
- /** What each other member may queue however much the rest hold: above the weight of any bundle of the client library. */
- private static final long RESERVED_MEMBER_BYTES = 1024 * 1024;
+    /** What each other member may queue however much the rest hold: above the weight of any bundle of the client library. */
+    private static final long RESERVED_MEMBER_BYTES = 1024 * 1024;
 
     private static final long EXPIRY_MILLIS = 30_000;
     private static final long MAX_PACING_MILLIS = 2 * Timeouts.IDLE_INTERVAL_MILLIS;
@@ -411,7 +411,11 @@ public final class Forwarder {
     /** A full queue must take the bundle that its other bundles wait for. */
     private boolean isNextInSequence(@Nullable ProducerQueue queue, Bundle bundle) {
         return queue != null
-                && totalWeight < 2 * DeliveryWindow.MAX_BYTES + OTHER_MEMBER_BYTES + context.others.size() * RESERVED_MEMBER_BYTES && tree.getRoot().findContinuation(bundle) != null
+                && totalWeight
+                        < 2 * DeliveryWindow.MAX_BYTES
+                                + OTHER_MEMBER_BYTES
+                                + context.others.size() * RESERVED_MEMBER_BYTES
+                && tree.getRoot().findContinuation(bundle) != null
                 && queue.findRun(tree.getRoot(), bundle.getProducer(), 1).isEmpty();
     }
 

@@ -1,18 +1,18 @@
 package org.balvane.auditlog.format.json;
 
-import java.nio.file.attribute.PosixFileAttributeView;
-import java.nio.file.attribute.PosixFileAttributes;
-import java.nio.file.LinkOption;
-import java.util.List;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.FileAttribute;
+import java.nio.file.attribute.PosixFileAttributeView;
+import java.nio.file.attribute.PosixFileAttributes;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
 import java.util.Set;
 import java.util.UUID;
 import org.balvane.auditlog.format.Bytes;
@@ -22,9 +22,9 @@ public final class AtomicFiles {
     private AtomicFiles() {}
 
     /** A new file that root writes belongs to the owner of its directory. */
- public static void write(Path file, String text) throws IOException {
+    public static void write(Path file, String text) throws IOException {
         replace(file, text, file);
- }
+    }
 
     /** Writes a file that, if it is new, only its owner can read. */
     public static void writePrivate(Path file, String text) throws IOException {
@@ -33,7 +33,11 @@ public final class AtomicFiles {
 
     /** Like {@link #writePrivate(Path, String)}, with the owner, group and permissions of {@code template} if that exists. */
     public static void writePrivate(Path file, String text, Path template) throws IOException {
-        replace(file, text, template, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
+        replace(
+                file,
+                text,
+                template,
+                PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
     }
 
     /** Like {@link Files#createDirectories}, but the new directories survive a power loss. */
@@ -64,7 +68,8 @@ public final class AtomicFiles {
 
     private static void copyAccess(Path template, Path file) throws IOException {
         PosixFileAttributes expected = Files.readAttributes(template, PosixFileAttributes.class);
-        PosixFileAttributeView view = Files.getFileAttributeView(file, PosixFileAttributeView.class, LinkOption.NOFOLLOW_LINKS);
+        PosixFileAttributeView view =
+                Files.getFileAttributeView(file, PosixFileAttributeView.class, LinkOption.NOFOLLOW_LINKS);
         if (copyOwner(template, file) || view.readAttributes().group().equals(expected.group())) {
             view.setPermissions(expected.permissions());
         }
@@ -81,16 +86,17 @@ public final class AtomicFiles {
         return true;
     }
 
-    private static void replace(Path file, String text, Path template, FileAttribute<?>... attributes) throws IOException {
+    private static void replace(Path file, String text, Path template, FileAttribute<?>... attributes)
+            throws IOException {
         Path temporaryFile = file.resolveSibling(file.getFileName() + "." + UUID.randomUUID() + ".tmp");
         try (FileChannel channel = FileChannel.open(
                 temporaryFile, Set.of(StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE), attributes)) {
             if (Files.isRegularFile(template)) {
- copyAccess(template, temporaryFile);
- } else if (attributes.length == 0) {
- copyOwner(temporaryFile.toAbsolutePath().resolveSibling("."), temporaryFile);
- }
- ByteBuffer content = Bytes.fromUtf8(text).asByteBuffer();
+                copyAccess(template, temporaryFile);
+            } else if (attributes.length == 0) {
+                copyOwner(temporaryFile.toAbsolutePath().resolveSibling("."), temporaryFile);
+            }
+            ByteBuffer content = Bytes.fromUtf8(text).asByteBuffer();
             while (content.hasRemaining()) {
                 channel.write(content);
             }

@@ -49,7 +49,7 @@ public final class ClientService implements Acceptor, AutoCloseable {
     private final PageServer pages;
     private final WorkQueue proofs;
     private final RecordAdmission records;
- private final ResponseBudget responseBudget = new ResponseBudget();
+    private final ResponseBudget responseBudget = new ResponseBudget();
     private final Set<ClientSession> sessions = new HashSet<>();
     private final Map<ClientSession, BundleAdmission> producers = new LinkedHashMap<>();
     private final Future<?> ticker;
@@ -136,7 +136,7 @@ public final class ClientService implements Acceptor, AutoCloseable {
     private void removeSession(ClientSession session) {
         sessions.remove(session);
         responseBudget.removeSession(session);
- pages.removeSession(session);
+        pages.removeSession(session);
         BundleAdmission admission = producers.remove(session);
         if (admission != null) {
             admission.close();

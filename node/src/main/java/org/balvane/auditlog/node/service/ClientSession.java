@@ -1,16 +1,16 @@
 package org.balvane.auditlog.node.service;
 
 import java.security.cert.CertificateParsingException;
-import org.jspecify.annotations.Nullable;
-import org.balvane.auditlog.transport.tls.AdminKeyExtension;
-import org.balvane.auditlog.transport.RejectedConnectionException;
-import org.balvane.auditlog.format.PublicKey;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.ConfigurationChain;
+import org.balvane.auditlog.format.PublicKey;
 import org.balvane.auditlog.transport.Connection;
+import org.balvane.auditlog.transport.RejectedConnectionException;
 import org.balvane.auditlog.transport.api.Envelope;
 import org.balvane.auditlog.transport.api.Response;
+import org.balvane.auditlog.transport.tls.AdminKeyExtension;
 import org.balvane.auditlog.transport.tls.Identity;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One client's connection. It stops reading requests while the client has too many outstanding or does not read its
@@ -21,16 +21,17 @@ final class ClientSession {
 
     private final Connection connection;
     private final ServiceHost host;
- private final ResponseBudget responseBudget;
- private final @Nullable PublicKey adminKey;
+    private final ResponseBudget responseBudget;
+    private final @Nullable PublicKey adminKey;
     private int knownEpoch = Integer.MAX_VALUE;
     private int openRequestCount;
     private boolean appendQueueFull;
 
-    ClientSession(Connection connection, ServiceHost host, ResponseBudget responseBudget) throws RejectedConnectionException {
+    ClientSession(Connection connection, ServiceHost host, ResponseBudget responseBudget)
+            throws RejectedConnectionException {
         this.connection = connection;
         this.host = host;
- this.responseBudget = responseBudget;
+        this.responseBudget = responseBudget;
         try {
             this.adminKey = AdminKeyExtension.findKey(connection.getPeerCertificate());
         } catch (CertificateParsingException e) {
@@ -39,7 +40,8 @@ final class ClientSession {
     }
 
     /** Returns the admin key that the client's TLS certificate names, or null. */
-    @Nullable PublicKey getAdminKey() {
+    @Nullable
+    PublicKey getAdminKey() {
         return adminKey;
     }
 
@@ -57,10 +59,10 @@ final class ClientSession {
     }
 
     long getHeldBytes() {
- return connection.getHeldBytes();
- }
+        return connection.getHeldBytes();
+    }
 
- void watchConfigurations(int clientEpoch) {
+    void watchConfigurations(int clientEpoch) {
         knownEpoch = clientEpoch;
     }
 
@@ -116,7 +118,7 @@ final class ClientSession {
     private void send(Bytes frame) {
         ConfigurationChain chain = host.configurations().get();
         for (; knownEpoch < chain.getEpoch() && isOpen(); knownEpoch++) {
- queueFrame(encode(
+            queueFrame(encode(
                     Envelope.NO_REQUEST,
                     new Response.NewConfiguration(chain.getSuccessors().get(knownEpoch))));
         }

@@ -22,8 +22,8 @@ final class ReceiptTracker {
 
     private static final int WAITER_OVERHEAD_BYTES = 256;
 
- /** Keeps a message far below the transport's limit, with proofs of at most 4 KiB. */
- private static final int MAX_RUNS_PER_MESSAGE = 1024;
+    /** Keeps a message far below the transport's limit, with proofs of at most 4 KiB. */
+    private static final int MAX_RUNS_PER_MESSAGE = 1024;
 
     /** A bundle in the log, and the index of its first leaf. */
     record LoggedBundle(Bundle bundle, long firstIndex) {}

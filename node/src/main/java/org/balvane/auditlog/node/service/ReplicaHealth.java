@@ -17,8 +17,8 @@ public final class ReplicaHealth {
     private final LongSupplier clockMillis;
     private long checkpointMillis;
 
- /** The checkpoints that a node replays or fetches while it recovers may have any age. */
- private boolean hasNewCheckpoint;
+    /** The checkpoints that a node replays or fetches while it recovers may have any age. */
+    private boolean hasNewCheckpoint;
 
     /** {@code clockMillis} is the clock of the replica's timers. */
     public ReplicaHealth(Replica replica, Predicate<Configuration> hasSigningKey, LongSupplier clockMillis) {
@@ -29,7 +29,7 @@ public final class ReplicaHealth {
     }
 
     public void recordCheckpoint() {
- hasNewCheckpoint = hasNewCheckpoint || replica.getStatus().recovered();
+        hasNewCheckpoint = hasNewCheckpoint || replica.getStatus().recovered();
         checkpointMillis = clockMillis.getAsLong();
     }
 

@@ -18,7 +18,9 @@ final class RetiredAdminKeys {
     /** A credential that names no {@code adminKey} counts as one of the member's first key. */
     boolean isRetired(ConfigurationChain chain, int member, @Nullable PublicKey adminKey) {
         for (; epoch < chain.getEpoch(); epoch++) {
-            recordChanges(chain.getConfiguration(epoch).members(), chain.getConfiguration(epoch + 1).members());
+            recordChanges(
+                    chain.getConfiguration(epoch).members(),
+                    chain.getConfiguration(epoch + 1).members());
         }
         Set<PublicKey> keys = keysByMember.getOrDefault(member, Set.of());
         return adminKey == null ? !keys.isEmpty() : keys.contains(adminKey);

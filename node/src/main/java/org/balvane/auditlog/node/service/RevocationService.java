@@ -17,7 +17,7 @@ final class RevocationService {
 
     private final ServiceContext context;
     private final RetiredAdminKeys retiredKeys = new RetiredAdminKeys();
- private long tickCount;
+    private long tickCount;
 
     RevocationService(ServiceContext context) {
         this.context = context;

@@ -1,11 +1,11 @@
 package org.balvane.auditlog.node.service;
 
-import java.util.LinkedHashMap;
-import java.util.SequencedMap;
-import java.util.Map;
 import io.netty.channel.EventLoop;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.SequencedMap;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -37,15 +37,16 @@ final class WorkQueue {
     /** Runs {@code task} and then, on the event loop, one of the callbacks. Nothing more runs once {@code session} closes. */
     <T> void submit(
             ClientSession session, Supplier<T> task, Consumer<T> onResult, Consumer<Response.Refusal> onRefusal) {
-        waiting.computeIfAbsent(session.getPeer().getLimitKey(), _ -> new ArrayDeque<>()).addLast(() -> {
-            if (session.isOpen()) {
-                runningCount++;
-                executor.execute(() -> {
-                    Runnable callback = runTask(task, onResult, onRefusal);
-                    loop.execute(() -> finishTask(session, callback));
+        waiting.computeIfAbsent(session.getPeer().getLimitKey(), _ -> new ArrayDeque<>())
+                .addLast(() -> {
+                    if (session.isOpen()) {
+                        runningCount++;
+                        executor.execute(() -> {
+                            Runnable callback = runTask(task, onResult, onRefusal);
+                            loop.execute(() -> finishTask(session, callback));
+                        });
+                    }
                 });
-            }
-        });
         startTasks();
     }
 

@@ -1,10 +1,5 @@
 package org.balvane.auditlog.node.service;
 
-import org.balvane.auditlog.transport.tls.Credentials;
-import org.balvane.auditlog.transport.tls.CertificateAuthority;
-import org.balvane.auditlog.format.PublicKey;
-import org.balvane.auditlog.format.Member;
-import java.util.concurrent.CompletableFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
@@ -13,13 +8,16 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import org.balvane.auditlog.format.Bundle;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.Ed25519;
 import org.balvane.auditlog.format.Evidence;
+import org.balvane.auditlog.format.Member;
 import org.balvane.auditlog.format.ProducerId;
 import org.balvane.auditlog.format.ProducerState;
+import org.balvane.auditlog.format.PublicKey;
 import org.balvane.auditlog.format.SignedHeader;
 import org.balvane.auditlog.format.Signer;
 import org.balvane.auditlog.ledger.TestChain;
@@ -34,6 +32,8 @@ import org.balvane.auditlog.transport.api.Freshness;
 import org.balvane.auditlog.transport.api.RefusalReason;
 import org.balvane.auditlog.transport.api.Request;
 import org.balvane.auditlog.transport.api.Response;
+import org.balvane.auditlog.transport.tls.CertificateAuthority;
+import org.balvane.auditlog.transport.tls.Credentials;
 import org.balvane.auditlog.transport.tls.Identity;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -135,11 +135,14 @@ final class ClientServiceTest implements ConnectionHandler {
 
         assertThat(requestEvidence(authority.issueClient(1, old.adminKey()))).isInstanceOf(Response.Refusal.class);
         assertThat(requestEvidence(authority.issueClient(1))).isInstanceOf(Response.Refusal.class);
-        assertThat(requestEvidence(authority.renew(authority.issueClient(1, newKey)))).isInstanceOf(Response.EvidenceList.class);
-        assertThat(requestEvidence(network.authorities.get(1).issueClient(1))).isInstanceOf(Response.EvidenceList.class);
+        assertThat(requestEvidence(authority.renew(authority.issueClient(1, newKey))))
+                .isInstanceOf(Response.EvidenceList.class);
+        assertThat(requestEvidence(network.authorities.get(1).issueClient(1)))
+                .isInstanceOf(Response.EvidenceList.class);
     }
 
-    @Test void readerIsPacedOnlyWhileTheShardIsCongested() throws Exception {
+    @Test
+    void readerIsPacedOnlyWhileTheShardIsCongested() throws Exception {
         replica.congested = true;
         long startNanos = System.nanoTime();
         for (int count = 0; count < 4; count++) {
@@ -164,17 +167,19 @@ final class ClientServiceTest implements ConnectionHandler {
     /** The node closes a denied client's connection periodically, which counts as a refusal. */
     private Response requestEvidence(Credentials credentials) throws Exception {
         CompletableFuture<Response> result = new CompletableFuture<>();
-        Connection other = network.createEndpoint(credentials).connect(0, 0, new ConnectionHandler() {
-            @Override
-            public void onMessage(Connection source, int channel, Bytes frame) {
-                result.complete(Envelope.decode(frame, Response.CODEC).message());
-            }
+        Connection other = network.createEndpoint(credentials)
+                .connect(0, 0, new ConnectionHandler() {
+                    @Override
+                    public void onMessage(Connection source, int channel, Bytes frame) {
+                        result.complete(Envelope.decode(frame, Response.CODEC).message());
+                    }
 
-            @Override
-            public void onClosed(Connection source, String reason) {
-                result.complete(new Response.Refusal(RefusalReason.FORBIDDEN, reason));
-            }
-        }).get();
+                    @Override
+                    public void onClosed(Connection source, String reason) {
+                        result.complete(new Response.Refusal(RefusalReason.FORBIDDEN, reason));
+                    }
+                })
+                .get();
         network.runOnLoop(() -> other.send(new Envelope<Request>(1, new Request.GetEvidence()).encode(Request.CODEC)));
         return result.get();
     }

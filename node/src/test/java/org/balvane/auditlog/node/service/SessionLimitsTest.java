@@ -25,7 +25,8 @@ final class SessionLimitsTest implements ConnectionHandler {
 
     @BeforeEach
     void startServer() throws Exception {
-        ServiceHost host = new ServiceHost(0, network.getEventLoop(), Runnable::run, Runnable::run, () -> network.chain, _ -> {});
+        ServiceHost host =
+                new ServiceHost(0, network.getEventLoop(), Runnable::run, Runnable::run, () -> network.chain, _ -> {});
         ResponseBudget budget = new ResponseBudget();
         Acceptor acceptor = connection -> {
             accepted.add(new ClientSession(connection, host, budget));
@@ -52,7 +53,8 @@ final class SessionLimitsTest implements ConnectionHandler {
         network.runOnLoop(() -> {
             sessions.forEach(session -> session.respond(response));
 
-            assertThat(sessions.stream().mapToLong(ClientSession::getHeldBytes).sum()).isBetween(ResponseBudget.MAX_BYTES / 2, ResponseBudget.MAX_BYTES);
+            assertThat(sessions.stream().mapToLong(ClientSession::getHeldBytes).sum())
+                    .isBetween(ResponseBudget.MAX_BYTES / 2, ResponseBudget.MAX_BYTES);
             assertThat(sessions.getFirst().isOpen()).isTrue();
         });
     }
@@ -71,7 +73,8 @@ final class SessionLimitsTest implements ConnectionHandler {
             queue.submit(other, () -> "other", results::add, _ -> {});
         });
 
-        assertThat(List.of(TestNetwork.takeNext(results), TestNetwork.takeNext(results), TestNetwork.takeNext(results))).contains("other");
+        assertThat(List.of(TestNetwork.takeNext(results), TestNetwork.takeNext(results), TestNetwork.takeNext(results)))
+                .contains("other");
     }
 
     @Override
@@ -81,7 +84,9 @@ final class SessionLimitsTest implements ConnectionHandler {
     public void onClosed(Connection source, String reason) {}
 
     private ClientSession openSession(int member) throws Exception {
-        network.createEndpoint(network.authorities.get(member).issueClient(0)).connect(0, 0, this).get();
+        network.createEndpoint(network.authorities.get(member).issueClient(0))
+                .connect(0, 0, this)
+                .get();
         return TestNetwork.takeNext(accepted);
     }
 }

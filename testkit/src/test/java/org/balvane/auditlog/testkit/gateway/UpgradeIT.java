@@ -1,12 +1,10 @@
 package org.balvane.auditlog.testkit.gateway;
 
-import org.balvane.auditlog.format.Bytes;
-import java.nio.ByteBuffer;
-import org.rocksdb.RocksIterator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.net.http.HttpResponse;
+import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.channels.FileLock;
 import java.nio.file.Files;
@@ -19,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.Encoder;
 import org.balvane.auditlog.launcher.ClusterGenerator;
 import org.balvane.auditlog.launcher.LaunchHooks;
@@ -36,6 +35,7 @@ import org.rocksdb.ColumnFamilyDescriptor;
 import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.Options;
 import org.rocksdb.RocksDB;
+import org.rocksdb.RocksIterator;
 import tools.jackson.databind.JsonNode;
 
 /** Continues everything that an earlier release left behind in a crash. testkit/fixtures/create writes the fixtures. */
@@ -203,7 +203,7 @@ final class UpgradeIT {
         byte[] oldKey = encodeCursorKey(Long.parseLong(
                 Files.readString(directory.resolve("expected/inode")).strip()));
         long inode = (long) Files.getAttribute(getSourceFile(), "unix:ino");
- byte[] newKey = encodeCursorKey(inode);
+        byte[] newKey = encodeCursorKey(inode);
         String path = getMember(GATEWAY_MEMBER)
                 .getGatewayDirectory()
                 .resolve("gateway-data/database")
@@ -222,8 +222,9 @@ final class UpgradeIT {
                 if (cursor != null) {
                     database.delete(table, oldKey);
                     database.put(table, newKey, cursor);
-                    cursorCount++; }
- cursorCount += replaceCursorIdentity(database, table, inode);
+                    cursorCount++;
+                }
+                cursorCount += replaceCursorIdentity(database, table, inode);
             }
             assertThat(cursorCount).isOne();
         }
@@ -234,8 +235,13 @@ final class UpgradeIT {
         Bytes prefix = new Encoder().writeU8(1).writeString("file").toBytes();
         int rowCount = 0;
         try (RocksIterator rows = database.newIterator(table)) {
-            for (rows.seek(prefix.toByteArray()); rows.isValid() && Bytes.wrap(rows.key()).startsWith(prefix); rows.next()) {
-                database.put(table, rows.key(), ByteBuffer.wrap(rows.value()).putLong(inode).putLong(0).array());
+            for (rows.seek(prefix.toByteArray());
+                    rows.isValid() && Bytes.wrap(rows.key()).startsWith(prefix);
+                    rows.next()) {
+                database.put(
+                        table,
+                        rows.key(),
+                        ByteBuffer.wrap(rows.value()).putLong(inode).putLong(0).array());
                 rowCount++;
             }
         }

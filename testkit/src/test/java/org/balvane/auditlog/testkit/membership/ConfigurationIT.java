@@ -1,9 +1,7 @@
 package org.balvane.auditlog.testkit.membership;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import org.balvane.auditlog.launcher.NodeProbe;
-import java.time.Duration;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.balvane.auditlog.testkit.Auditlog.runSuccessfully;
 import static org.balvane.auditlog.transport.TestNetwork.waitUntil;
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
@@ -11,6 +9,7 @@ import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
@@ -22,6 +21,7 @@ import org.balvane.auditlog.launcher.HostAssignment;
 import org.balvane.auditlog.launcher.LaunchHooks;
 import org.balvane.auditlog.launcher.LocalCluster;
 import org.balvane.auditlog.launcher.NodeId;
+import org.balvane.auditlog.launcher.NodeProbe;
 import org.balvane.auditlog.testkit.Auditlog;
 import org.balvane.auditlog.testkit.ProposalSigning;
 import org.balvane.auditlog.testkit.liar.Conspiracy;
@@ -186,12 +186,22 @@ final class ConfigurationIT {
     void replacementWaitsForIntactDisksAndARestartDoesNotStrandIt() throws Exception {
         startCluster(4, 1, LaunchHooks.NONE);
         int port = ClusterGenerator.findFreeBasePort(HostAssignment.createLoopback(4, 1));
-        String descriptor = runSuccessfully("member", "create", "--directory", directory.resolve("newcomer"), "--name=newcomer", "--address=127.0.0.1:" + port);
+        String descriptor = runSuccessfully(
+                "member",
+                "create",
+                "--directory",
+                directory.resolve("newcomer"),
+                "--name=newcomer",
+                "--address=127.0.0.1:" + port);
         List<Path> signed = signProposal(listMembers(3), List.of("--member=3=" + descriptor.strip()));
         cluster.kill(List.of(new NodeId(2, 0)));
 
-        Stream<Object> submit = Stream.of("configuration", "submit", "--genesis", genesis, "--client", getClient(0), "--timeout=2");
-        assertThat(Auditlog.run(Stream.concat(submit, signed.stream()).toArray()).expectExitCode(3).errors()).contains("nothing was submitted");
+        Stream<Object> submit =
+                Stream.of("configuration", "submit", "--genesis", genesis, "--client", getClient(0), "--timeout=2");
+        assertThat(Auditlog.run(Stream.concat(submit, signed.stream()).toArray())
+                        .expectExitCode(3)
+                        .errors())
+                .contains("nothing was submitted");
 
         // As if another shard had activated it, and saved it in the file that a member's nodes share.
         List<NodeId> quorum = cluster.selectNodes(node -> node.member() != 2);
@@ -201,7 +211,10 @@ final class ConfigurationIT {
             cluster.launch(node);
         }
         NodeProbe probe = cluster.getProbe(quorum.getFirst());
-        waitUntil("the old quorum activates epoch 1", () -> probe.readHealth().isPresent() && probe.readMetricValues().getOrDefault("auditlog_epoch", 0.0) == 1);
+        waitUntil(
+                "the old quorum activates epoch 1",
+                () -> probe.readHealth().isPresent()
+                        && probe.readMetricValues().getOrDefault("auditlog_epoch", 0.0) == 1);
     }
 
     @Test
@@ -209,8 +222,14 @@ final class ConfigurationIT {
         startCluster(4, 1, LaunchHooks.NONE);
         Path offline = Files.createDirectory(directory.resolve("offline"));
         Files.copy(getHome(3).resolve("admin.key"), offline.resolve("admin.key"));
-        changeConfiguration(listMembers(3), List.of("--member=3=" + runSuccessfully("member", "rotate", "--directory", offline, "--genesis", genesis).strip()));
-        waitUntil("the shard is available", () -> readStatus().get(0).get("available").asBoolean());
+        changeConfiguration(
+                listMembers(3),
+                List.of("--member=3="
+                        + runSuccessfully("member", "rotate", "--directory", offline, "--genesis", genesis)
+                                .strip()));
+        waitUntil(
+                "the shard is available",
+                () -> readStatus().get(0).get("available").asBoolean());
         int leader = readStatus().get(0).get("leader").asInt(0);
         List<NodeId> followers = cluster.selectNodes(node -> node.member() != leader && node.member() != 3);
         cluster.kill(followers.subList(0, 1));
@@ -219,8 +238,13 @@ final class ConfigurationIT {
         cluster.launch(followers.get(1));
         NodeProbe probe = cluster.getProbe(followers.get(1));
 
-        waitUntil("the node has recovered", () -> probe.readHealth().filter(health -> !health.reason().contains("recovering")).isPresent());
-        assertThatThrownBy(() -> cluster.waitUntilReady(followers.subList(1, 2), Duration.ofSeconds(2))).hasMessageContaining("is not ready");
+        waitUntil(
+                "the node has recovered",
+                () -> probe.readHealth()
+                        .filter(health -> !health.reason().contains("recovering"))
+                        .isPresent());
+        assertThatThrownBy(() -> cluster.waitUntilReady(followers.subList(1, 2), Duration.ofSeconds(2)))
+                .hasMessageContaining("is not ready");
     }
 
     @Test
@@ -228,12 +252,14 @@ final class ConfigurationIT {
         startCluster(4, 2, LaunchHooks.NONE);
         cluster.kill(List.of(new NodeId(0, 0)));
 
-        Auditlog.Result result = Auditlog.run("handover", "--client", getHome(0).resolve("operator.toml")).expectExitCode(3);
+        Auditlog.Result result = Auditlog.run("handover", "--client", getHome(0).resolve("operator.toml"))
+                .expectExitCode(3);
 
         assertThat(result.output()).contains("shard 1: member");
     }
 
-    @Test void aLogWithABanRotationsAReplacementAndPruningVerifiesFromGenesisAlone() throws Exception {
+    @Test
+    void aLogWithABanRotationsAReplacementAndPruningVerifiesFromGenesisAlone() throws Exception {
         startCluster(4, 2, SWITCHABLE_LIARS);
         Path originalGenesis = Files.copy(
                 genesis, Files.createDirectory(directory.resolve("auditor")).resolve("genesis.json"));

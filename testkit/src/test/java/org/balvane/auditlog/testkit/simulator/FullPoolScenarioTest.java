@@ -1,12 +1,10 @@
 package org.balvane.auditlog.testkit.simulator;
 
-import org.balvane.auditlog.format.MemberSet;
-import org.balvane.auditlog.consensus.Admission;
-import org.balvane.auditlog.consensus.Replica;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import org.balvane.auditlog.consensus.Admission;
+import org.balvane.auditlog.consensus.Replica;
 import org.balvane.auditlog.consensus.message.Forward;
 import org.balvane.auditlog.format.Bundle;
 import org.balvane.auditlog.format.Bytes;
@@ -14,9 +12,11 @@ import org.balvane.auditlog.format.ClientCertificate;
 import org.balvane.auditlog.format.Entry;
 import org.balvane.auditlog.format.Hash;
 import org.balvane.auditlog.format.Limits;
+import org.balvane.auditlog.format.MemberSet;
 import org.balvane.auditlog.format.ProducerId;
 import org.balvane.auditlog.format.ProducerState;
 import org.balvane.auditlog.format.Signer;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -68,7 +68,8 @@ class FullPoolScenarioTest {
             }
         }
 
-        assertThat(replica.submitBundle(issueCertificate(guest, key), signAfterGap(guest, 0, key))).isEqualTo(Admission.ACCEPTED);
+        assertThat(replica.submitBundle(issueCertificate(guest, key), signAfterGap(guest, 0, key)))
+                .isEqualTo(Admission.ACCEPTED);
     }
 
     private ClientCertificate issueCertificate(int liar, Signer key) {

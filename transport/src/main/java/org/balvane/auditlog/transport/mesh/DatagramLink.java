@@ -39,7 +39,7 @@ final class DatagramLink {
     private int exchangeCount;
 
     private int receivedKeyCount;
- private @Nullable String sessionAddress;
+    private @Nullable String sessionAddress;
     private @Nullable DatagramSession session;
 
     DatagramLink(Endpoint endpoint, DatagramTransport transport, Identity.Node target, SessionListener listener) {
@@ -74,7 +74,8 @@ final class DatagramLink {
         }
     }
 
-    @Nullable PathMonitor findPath() {
+    @Nullable
+    PathMonitor findPath() {
         return session == null ? null : session.getPath();
     }
 
@@ -95,7 +96,7 @@ final class DatagramLink {
         InetAddress localAddress = control.getLocalAddress().getAddress();
         InetAddress remoteAddress = control.getRemoteAddress().getAddress();
         sessionAddress = endpoint.getAddress(target);
- HostAddresses.resolveAllAsync(sessionAddress)
+        HostAddresses.resolveAllAsync(sessionAddress)
                 .thenApply(addresses -> HostAddresses.selectConnected(addresses, remoteAddress))
                 .thenAcceptAsync(
                         address -> {
@@ -109,7 +110,7 @@ final class DatagramLink {
 
     void closeSession() {
         exchangeCount++;
- sessionAddress = null;
+        sessionAddress = null;
         session = null;
         transport.closeSession(target.member());
     }

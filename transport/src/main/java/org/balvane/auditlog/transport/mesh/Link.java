@@ -1,8 +1,8 @@
 package org.balvane.auditlog.transport.mesh;
 
-import java.util.List;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.transport.Acceptor;
 import org.balvane.auditlog.transport.Connection;
@@ -40,8 +40,8 @@ final class Link {
     private boolean isDialing;
     private boolean isRejectionLogged;
     private int ticksSinceDial = RETRY_TICKS;
- private int standbyTickCount;
- private int failedDialCount;
+    private int standbyTickCount;
+    private int failedDialCount;
 
     /** Creates a link whose {@code acceptor} may veto each new connection, and supplies its handler. */
     Link(Endpoint endpoint, Identity.Node target, Purpose purpose, Acceptor acceptor) {
@@ -123,7 +123,7 @@ final class Link {
             LOGGER.warn("{}", failure.getMessage());
         }
         if (failure != null && !endpoint.isClosed()) {
- failedDialCount++;
+            failedDialCount++;
             dialIfNeeded();
         }
     }

@@ -163,12 +163,12 @@ public final class Mesh {
         livePeerCount = getConnectedPeers().intersect(votingPeers).size();
         for (int member = 0; member < peers.length; member++) {
             if (member != self.member()) {
-            peers[member].maintainLinks(member > self.member());
+                peers[member].maintainLinks(member > self.member());
             }
         }
         for (int shard = 0; shard < siblings.length; shard++) {
             if (shard != self.shard()) {
-            siblings[shard].advanceTick(shard > self.shard());
+                siblings[shard].advanceTick(shard > self.shard());
             }
         }
     }

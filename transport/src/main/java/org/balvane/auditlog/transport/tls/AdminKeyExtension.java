@@ -21,7 +21,9 @@ public final class AdminKeyExtension {
     private AdminKeyExtension() {}
 
     static Extension encodeKey(PublicKey adminKey) throws IOException {
-        GeneralName name = new GeneralName(GeneralName.uniformResourceIdentifier, URI_PREFIX + adminKey.bytes().toBase64());
+        GeneralName name = new GeneralName(
+                GeneralName.uniformResourceIdentifier,
+                URI_PREFIX + adminKey.bytes().toBase64());
         return Extension.create(Extension.issuerAlternativeName, false, new GeneralNames(name));
     }
 
@@ -33,7 +35,8 @@ public final class AdminKeyExtension {
                 try {
                     return new PublicKey(Bytes.fromBase64(uri.substring(URI_PREFIX.length())));
                 } catch (FormatException e) {
-                    throw new CertificateParsingException("the certificate's admin key is malformed: " + e.getMessage(), e);
+                    throw new CertificateParsingException(
+                            "the certificate's admin key is malformed: " + e.getMessage(), e);
                 }
             }
         }

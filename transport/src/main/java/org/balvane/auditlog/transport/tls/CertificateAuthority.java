@@ -1,6 +1,5 @@
 package org.balvane.auditlog.transport.tls;
 
-import org.balvane.auditlog.format.PublicKey;
 import java.io.IOException;
 import java.math.BigInteger;
 import java.nio.file.Path;
@@ -21,6 +20,7 @@ import java.util.List;
 import java.util.Objects;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.FormatException;
+import org.balvane.auditlog.format.PublicKey;
 import org.balvane.auditlog.transport.tls.Subject.Role;
 import org.bouncycastle.asn1.x509.BasicConstraints;
 import org.bouncycastle.asn1.x509.Extension;
@@ -93,7 +93,8 @@ public final class CertificateAuthority {
 
     /** Issues a certificate that ends when {@code adminKey} is rotated. */
     public Credentials issueClient(int clientNumber, PublicKey adminKey) {
-        return issue(new Subject(subject.owner(), Role.CLIENT, clientNumber), validity, credentials, List.of(), adminKey);
+        return issue(
+                new Subject(subject.owner(), Role.CLIENT, clientNumber), validity, credentials, List.of(), adminKey);
     }
 
     public Credentials issueOperator() {
@@ -121,7 +122,8 @@ public final class CertificateAuthority {
                 oldSubject,
                 validity,
                 credentials,
-                names.stream().map(name -> String.valueOf(name.get(1))).toList(), AdminKeyExtension.findKey(certificate));
+                names.stream().map(name -> String.valueOf(name.get(1))).toList(),
+                AdminKeyExtension.findKey(certificate));
     }
 
     /** Issues a certificate for ordinary TLS clients, which check that it names the host. */
@@ -148,7 +150,11 @@ public final class CertificateAuthority {
     }
 
     private static Credentials issue(
-            Subject subject, Duration validity, @Nullable Credentials issuer, List<String> hosts, @Nullable PublicKey adminKey) {
+            Subject subject,
+            Duration validity,
+            @Nullable Credentials issuer,
+            List<String> hosts,
+            @Nullable PublicKey adminKey) {
         try {
             // A certificate that names hosts serves syslog, whose mandatory cipher suites (RFC 9662) need an RSA key.
             KeyPairGenerator generator =
@@ -197,9 +203,9 @@ public final class CertificateAuthority {
                                 .toArray(GeneralName[]::new)));
             }
             if (adminKey != null) {
- builder.addExtension(AdminKeyExtension.encodeKey(adminKey));
- }
- byte[] der = builder.build(new JcaContentSignerBuilder(Credentials.SIGNATURE_ALGORITHM)
+                builder.addExtension(AdminKeyExtension.encodeKey(adminKey));
+            }
+            byte[] der = builder.build(new JcaContentSignerBuilder(Credentials.SIGNATURE_ALGORITHM)
                             .setProvider(Credentials.PROVIDER)
                             .build(issuer == null ? keyPair.getPrivate() : issuer.privateKey()))
                     .getEncoded();

@@ -18,7 +18,8 @@ public record EpochTrust(Configuration peers, Configuration newest) {
     }
 
     public Identity authenticate(X509Certificate certificate, int holderEpoch) throws CertificateException {
-        if (peers.epoch() < newest.epoch() && TrustStore.parseSubject(certificate).role() == Subject.Role.NODE) {
+        if (peers.epoch() < newest.epoch()
+                && TrustStore.parseSubject(certificate).role() == Subject.Role.NODE) {
             try {
                 return new TrustStore(peers).authenticate(certificate);
             } catch (CertificateException e) {

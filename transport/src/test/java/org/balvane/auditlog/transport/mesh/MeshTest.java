@@ -188,7 +188,8 @@ class MeshTest {
     @Test
     void movedNodeReachesLowerMemberThatKnowsOnlyItsOldAddress() throws Exception {
         TestNode outdated = startNode(0);
-        TestNode moved = new TestNode(network, 2, 0, new MeshSettings(TestNetwork.findFreeAddresses(1).getFirst(), false));
+        TestNode moved = new TestNode(
+                network, 2, 0, new MeshSettings(TestNetwork.findFreeAddresses(1).getFirst(), false));
 
         outdated.waitForPeers(2);
         outdated.send(2, TrafficClass.BULK, MESSAGE);
@@ -196,7 +197,8 @@ class MeshTest {
         assertThat(takeNext(moved.messages).message()).isEqualTo(MESSAGE);
     }
 
-    @Test void rejectsNodeOfAnotherShardOrMemberAndClientsAsPeers() throws Exception {
+    @Test
+    void rejectsNodeOfAnotherShardOrMemberAndClientsAsPeers() throws Exception {
         startNode(0);
         Map<Credentials, Purpose> attempts = Map.of(
                 network.authorities.get(1).issueNode(1), Purpose.CONTROL,

@@ -25,8 +25,14 @@ class PendingEpochTest {
     @BeforeEach
     void createChain() throws Exception {
         List<Member> members = new ArrayList<>(network.chain.getNewest().members());
-        members.set(3, new Member("newcomer", Ed25519.generate().getPublicKey(), Ed25519.generate().getPublicKey(),
-                newcomer.getEncodedCertificate(), TestNetwork.findFreeAddresses(1)));
+        members.set(
+                3,
+                new Member(
+                        "newcomer",
+                        Ed25519.generate().getPublicKey(),
+                        Ed25519.generate().getPublicKey(),
+                        newcomer.getEncodedCertificate(),
+                        TestNetwork.findFreeAddresses(1)));
         chain = network.createSuccessor(members, List.of());
     }
 
