@@ -305,10 +305,18 @@ public final class AuditLogClient implements AutoCloseable {
         call(shard, null, new Request.SubmitConfiguration(configuration));
     }
 
-    /** Offers a proof of equivocation to one node of {@code shard}. The ban is in force once a checkpoint lists it. */
+    /** Submits a proof of equivocation, first to the node of {@code member} if given, and returns once more than f nodes of {@code shard} have logged the ban. */
     public void submitEvidence(int shard, @Nullable Integer member, Evidence evidence)
             throws IOException, VerificationException, InterruptedException {
-        call(shard, member, new Request.SubmitEvidence(evidence));
+        Request.SubmitEvidence request = new Request.SubmitEvidence(evidence);
+        if (member != null) {
+            call(shard, member, request);
+        }
+        AgreementQuery.awaitAnswer(
+                getShard(shard),
+                new AgreementQuery.Question<>(
+                        "the ban of member " + evidence.getAccused(),
+                        connection -> connection.call(request, Response.Accepted.class)));
     }
 
     /**

@@ -77,12 +77,14 @@ final class LateEvidenceIT {
                         exportDirectory,
                         dataDirectory))
                 .contains("member-" + follower + " signed conflicting headers");
-        runSuccessfully(
-                "evidence",
-                "--client",
-                clientFile,
-                "--submit",
-                exportDirectory.resolve("evidence-member-" + follower + "-epoch-0.json"));
+        Path proofFile = exportDirectory.resolve("evidence-member-" + follower + "-epoch-0.json");
+        // Two nodes accept the proof, but cannot log it.
+        List<NodeId> quorumNode = List.of(new NodeId(2, 0));
+        cluster.stop(quorumNode);
+        Auditlog.run("evidence", "--client", clientFile, "--timeout", 3, "--submit", proofFile)
+                .expectExitCode(3);
+        cluster.start(quorumNode);
+        runSuccessfully("evidence", "--client", clientFile, "--timeout", 60, "--submit", proofFile);
         waitUntil("the submitted proof bans member " + follower, () -> isBanned(follower));
         assertThat(isBanned(committed.leader())).isFalse();
 

@@ -3,12 +3,16 @@ package org.balvane.auditlog.cli.client;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.Callable;
+import org.balvane.auditlog.cli.CommandException;
 import org.balvane.auditlog.cli.ExitCode;
 import org.balvane.auditlog.client.AuditLogClient;
+import org.balvane.auditlog.client.UnavailableException;
 import org.balvane.auditlog.format.Evidence;
 import org.balvane.auditlog.format.VerificationException;
 import org.balvane.auditlog.format.json.EvidenceFile;
@@ -42,7 +46,7 @@ public final class EvidenceCommand implements Callable<Integer> {
         @Option(
                 names = "--submit",
                 paramLabel = "FILE",
-                description = "Verify this evidence file and offer it to every shard.")
+                description = "Verify this evidence file, submit it, and wait until every shard has logged the ban.")
         @Nullable
         Path submittedFile;
     }
@@ -64,13 +68,24 @@ public final class EvidenceCommand implements Callable<Integer> {
     private void submitProof(Path file) throws IOException, VerificationException, InterruptedException {
         try (AuditLogClient client = clientOptions.openClient()) {
             EvidenceFile.Conviction conviction = EvidenceFile.verify(file, client.getConfigurations());
+            List<Integer> unconfirmedShards = new ArrayList<>();
             for (int shard = 0; shard < client.getShardCount(); shard++) {
-                client.submitEvidence(shard, member, conviction.evidence());
+                try {
+                    client.submitEvidence(shard, member, conviction.evidence());
+                } catch (UnavailableException e) {
+                    spec.commandLine().getErr().println(e.getMessage());
+                    unconfirmedShards.add(shard);
+                }
+            }
+            if (!unconfirmedShards.isEmpty()) {
+                throw new CommandException(
+                        ExitCode.UNAVAILABLE,
+                        "shards " + unconfirmedShards + " have not confirmed the ban; submit the proof again");
             }
             spec.commandLine()
                     .getOut()
-                    .println("a node of every shard accepted the proof against member "
-                            + conviction.member().name() + "; 'auditlog status' shows the ban once it is logged");
+                    .println("every shard has logged the ban of member "
+                            + conviction.member().name());
         }
     }
 

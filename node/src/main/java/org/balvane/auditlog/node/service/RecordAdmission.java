@@ -79,7 +79,12 @@ final class RecordAdmission {
                 record -> {
                     submittersByOwner.remove(owner);
                     record.ifPresent(context.replica()::submitRecord);
-                    session.respond(requestId, new Response.Accepted());
+                    // A node can still lose a proof that it holds, so only a logged ban is confirmed.
+                    session.respond(
+                            requestId,
+                            record.orElse(null) instanceof Evidence
+                                    ? new Response.Refusal(RefusalReason.BEHIND, "the log does not hold the ban yet")
+                                    : new Response.Accepted());
                 },
                 refusal -> {
                     submittersByOwner.remove(owner);
