@@ -1,8 +1,10 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"io/fs"
+	"os"
 	"path/filepath"
 	"sort"
 )
@@ -17,19 +19,19 @@ func (e logError) Error() string {
 	return fmt.Sprintf("first bad index %d: %v", e.firstBadIndex, e.cause)
 }
 
-// verifyLog verifies all segments of one shard under directory, and returns the last header. If the
-// segments start after genesis, it also returns the expiry record from which they continue.
+// verifyLog verifies all segments of one shard under directory, and returns the last header. If an
+// expiry record excuses missing segments, it also returns that record, from which the log continues.
 func verifyLog(genesis configurationChain, directory string) (blockHeader, *expiry) {
 	var records []expiry
 	var segments []segmentResult
 	var startErr error
-	requireNoError(filepath.WalkDir(directory, func(path string, entry fs.DirEntry, err error) error {
-		if err == nil && filepath.Ext(path) == ".expired" {
+	for _, path := range listFiles(directory) {
+		if filepath.Ext(path) == ".expired" {
 			err := catchFailure(func() { records = append(records, verifyExpiry(genesis, path)) })
 			require(err == nil, "%s: %w", path, err)
 		}
-		if err != nil || entry.IsDir() || filepath.Ext(path) != ".segment" {
-			return err
+		if filepath.Ext(path) != ".segment" {
+			continue
 		}
 		if err := catchFailure(func() {
 			result := verifySegment(genesis, readFile(path))
@@ -40,14 +42,27 @@ func verifyLog(genesis configurationChain, directory string) (blockHeader, *expi
 		}); err != nil {
 			startErr = fmt.Errorf("%s: %w", path, err)
 		}
-		return nil
-	}))
+	}
 	require(len(segments) > 0 || startErr != nil, "%s has no .segment file", directory)
 	sort.SliceStable(segments, func(i, j int) bool { return segments[i].startHeight < segments[j].startHeight })
 
 	var expired *expiry
-	if len(segments) > 0 && segments[0].startHeight > 0 {
-		expired = findExpiry(records, segments[0].startHeight)
+	newest := genesis.getNewest()
+	for _, result := range segments {
+		if result.chain.getNewest().epoch > newest.epoch {
+			newest = result.chain.getNewest()
+		}
+	}
+	var coveredHeight uint64
+	for _, result := range segments {
+		if result.startHeight > coveredHeight {
+			if record := findExpiry(records, result.startHeight, newest); record != nil {
+				expired = record
+			}
+		}
+		if count := len(result.headers); count > 0 && result.headers[count-1].height > coveredHeight {
+			coveredHeight = result.headers[count-1].height
+		}
 	}
 	var base blockHeader
 	if expired != nil {
@@ -86,4 +101,25 @@ func verifyLog(genesis configurationChain, directory string) (blockHeader, *expi
 	}
 	require(expired == nil || len(headers) > 1, "no segment continues from the expiry record at height %d", base.height)
 	return last, expired
+}
+
+// listFiles returns the files at or below path, following symbolic links.
+func listFiles(path string) (files []string) {
+	info, err := os.Stat(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil // Another process has renamed or deleted it since the listing.
+	}
+	requireNoError(err)
+	if !info.IsDir() {
+		return []string{path}
+	}
+	entries, err := os.ReadDir(path)
+	if errors.Is(err, fs.ErrPermission) && info.Name() == "lost+found" {
+		return nil
+	}
+	requireNoError(err)
+	for _, entry := range entries {
+		files = append(files, listFiles(filepath.Join(path, entry.Name()))...)
+	}
+	return files
 }

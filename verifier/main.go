@@ -34,7 +34,10 @@ var verifiers = map[string]func(genesisPath, path string) string{
 		last, expired := verifyLog(readGenesis(genesisPath), path)
 		result := fmt.Sprintf("%d %s", last.treeSize, encodeBase64(last.treeRoot[:]))
 		if expired != nil {
-			result += fmt.Sprintf(" from index %d; %s expired the earlier entries", expired.header.treeSize, expired.memberName)
+			result += fmt.Sprintf(" from index %d; %s expired the earlier entries", expired.header.treeSize, expired.getMemberName())
+			if expired.isRetired {
+				result += " with an admin key that is now retired"
+			}
 		}
 		return result
 	},

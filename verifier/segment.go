@@ -18,13 +18,16 @@ var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
 type storedBlock struct {
 	header            signedHeader
 	prefixes, payload []byte
+	recordIndex       int
+	isRepeated        bool
 }
 
 type segment struct {
-	state       *shardState
-	blocks      map[hash]storedBlock
-	checkpoints map[uint64][]certifiedHeader
-	last        *certifiedHeader
+	state           *shardState
+	blocks          map[hash]storedBlock
+	checkpoints     map[uint64][]certifiedHeader
+	last            *certifiedHeader
+	lastRecordIndex int // Of the last record that holds the checkpoint last.
 }
 
 // segmentResult describes the verified part of a segment.
@@ -33,6 +36,7 @@ type segmentResult struct {
 	startHeight uint64
 	headers     []blockHeader // The snapshot's header, if any, then each verified block's.
 	damagedLeaf uint64        // The offset of the damage in the first block that is not verified.
+	chain       configurationChain
 	err         error
 }
 
@@ -51,7 +55,7 @@ func (d *decoder) readSegmentRecord() (recordType uint64, body []byte) {
 }
 
 func (s *segment) readRecords(genesis configurationChain, d *decoder) {
-	for s.state == nil || len(d.remaining) > 0 {
+	for recordIndex := 0; s.state == nil || len(d.remaining) > 0; recordIndex++ {
 		recordType, body := d.readSegmentRecord()
 		require((recordType == typeStart) == (s.state == nil), "exactly the first record must be START")
 		switch recordType {
@@ -60,13 +64,16 @@ func (s *segment) readRecords(genesis configurationChain, d *decoder) {
 		case typeBlock:
 			fields := &decoder{body}
 			header, prefixes := fields.readSignedHeader(), fields.readBytes()
-			s.blocks[header.hash] = storedBlock{header, prefixes, fields.remaining}
+			_, isRepeated := s.blocks[header.hash]
+			s.blocks[header.hash] = storedBlock{header, prefixes, fields.remaining, recordIndex, isRepeated}
 		case typeCheckpoint:
 			certified := decodeAll(body, (*decoder).readCertifiedHeader)
 			s.checkpoints[certified.height] = append(s.checkpoints[certified.height], certified)
-			if s.last == nil || certified.height > s.last.height {
-				s.last = &certified
+			if s.last == nil || certified.height >= s.last.height {
+				s.last, s.lastRecordIndex = &certified, recordIndex
 			}
+		case typeSnapshot:
+			decodeAll(body, createGenesisState(genesis, s.state.origin).restoreSnapshot)
 		}
 	}
 }
@@ -74,7 +81,11 @@ func (s *segment) readRecords(genesis configurationChain, d *decoder) {
 // findCommittedBlocks returns the block of the highest checkpoint and its ancestors, highest first.
 func (s *segment) findCommittedBlocks() (committed []storedBlock) {
 	require(s.last != nil, "the segment has no checkpoint")
+	endRecordIndex := s.lastRecordIndex
 	for block, exists := s.blocks[s.last.hash]; exists; block, exists = s.blocks[block.header.parentHash] {
+		require(!block.isRepeated && block.recordIndex < endRecordIndex,
+			"the block at height %d is repeated, or follows its child or checkpoint", block.header.height)
+		endRecordIndex = block.recordIndex
 		committed = append(committed, block)
 	}
 	require(len(committed) > 0, "the block of the checkpoint at height %d is missing", s.last.height)
@@ -119,6 +130,7 @@ func verifySegment(genesis configurationChain, data []byte) (result segmentResul
 			result.headers = append(result.headers, s.state.header)
 		}
 	})
+	result.chain = s.state.chain
 	if readErr != nil {
 		result.err = readErr
 	}

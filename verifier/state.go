@@ -20,12 +20,22 @@ type shardState struct {
 
 // readStart decodes and verifies the body of a START record.
 func readStart(d *decoder, genesis configurationChain) *shardState {
-	s := &shardState{origin: d.readOrigin(), chain: genesis, clientKeys: map[clientID]publicKey{}, producers: map[producerID]producerState{}}
-	s.ledgerVersion, s.revokedClients = genesis.getInitialLedgerVersion(), map[clientID]bool{}
-	genesis.verifyOrigin(s.origin)
+	s := createGenesisState(genesis, d.readOrigin())
 	if !d.readBool() {
 		return s
 	}
+	return s.restoreSnapshot(d)
+}
+
+func createGenesisState(genesis configurationChain, shardOrigin origin) *shardState {
+	s := &shardState{origin: shardOrigin, chain: genesis, clientKeys: map[clientID]publicKey{}, producers: map[producerID]producerState{}}
+	s.ledgerVersion, s.revokedClients = genesis.getInitialLedgerVersion(), map[clientID]bool{}
+	genesis.verifyOrigin(s.origin)
+	return s
+}
+
+// restoreSnapshot decodes and verifies a Snapshot into the genesis state s, which it returns.
+func (s *shardState) restoreSnapshot(d *decoder) *shardState {
 	certified := d.readCertifiedHeader()
 	s.header, s.tree = certified.blockHeader, merkleTree{d.readU64(), readList(d, 62, (*decoder).readHash)}
 	for _, next := range readList(d, anyCount, (*decoder).readSignedConfiguration) {
