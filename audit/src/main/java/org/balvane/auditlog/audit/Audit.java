@@ -5,8 +5,11 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -35,6 +38,7 @@ public final class Audit implements Closeable {
 
     private final AuditOptions options;
     private final SortedMap<Integer, ShardAudit> shards = new TreeMap<>();
+    private final Map<SegmentFile, ShardAudit> shardsByFile = new HashMap<>();
     private final ScratchFile anchorRows = new ScratchFile(ANCHOR_ROW_LENGTH);
     private final List<Finding> findings = new ArrayList<>();
     private final List<String> warnings = new ArrayList<>();
@@ -59,8 +63,8 @@ public final class Audit implements Closeable {
             ConfigurationChain genesis, SegmentInventory inventory, AuditOptions options, LongConsumer onProgress)
             throws IOException, VerificationException {
         try (Audit audit = new Audit(genesis, options)) {
-            audit.addSegments(genesis, inventory, onProgress);
-            audit.addExpiryRecords(inventory.getExpiryRecords());
+            SegmentInventory current = audit.addInventory(genesis, inventory, onProgress);
+            audit.addExpiryRecords(current.getExpiryRecords());
             audit.addRetainedHeaders(inventory);
             audit.checkAnchors();
             for (Path file : options.receiptFiles()) {
@@ -94,7 +98,14 @@ public final class Audit implements Closeable {
     public static VerifiedSegment verifySegment(
             ConfigurationChain genesis, int shard, SegmentFile file, Consumer<Block> onBlock)
             throws VerificationException {
-        SegmentResult result = SegmentVerifier.verify(genesis, file, false, onBlock);
+        return verifySegment(genesis, shard, file, false, onBlock);
+    }
+
+    /** {@code allSignatures} is as in {@link AuditOptions}. */
+    public static VerifiedSegment verifySegment(
+            ConfigurationChain genesis, int shard, SegmentFile file, boolean allSignatures, Consumer<Block> onBlock)
+            throws VerificationException {
+        SegmentResult result = SegmentVerifier.verify(genesis, file, allSignatures, onBlock);
         if (result instanceof SegmentResult.Invalid invalid) {
             throw new VerificationException(invalid.finding().toString());
         }
@@ -120,9 +131,41 @@ public final class Audit implements Closeable {
         }
     }
 
-    private void addSegments(ConfigurationChain genesis, SegmentInventory inventory, LongConsumer onProgress)
-            throws IOException {
+    /**
+     * Adds the segments of {@code inventory}, and then those that appeared meanwhile in place of missing ones, as when an archive and
+     * a prune run beside the audit. Returns the last listing, whose markers and records explain what is still missing.
+     */
+    private SegmentInventory addInventory(
+            ConfigurationChain genesis, SegmentInventory inventory, LongConsumer onProgress) throws IOException {
+        SegmentInventory current = inventory;
+        Set<Path> listedPaths = new HashSet<>();
         List<SegmentFile> files = inventory.getFiles();
+        while (!files.isEmpty()) {
+            files.forEach(file -> listedPaths.add(file.path()));
+            addSegments(genesis, files, onProgress);
+            if (shards.isEmpty() || shards.values().stream().anyMatch(shard -> shard.hasGapIn(1, Long.MAX_VALUE))) {
+                current = current.scanAgain();
+            }
+            files = current.getFiles().stream()
+                    .filter(file -> !listedPaths.contains(file.path()) && mayFillGap(file))
+                    .toList();
+        }
+        for (Map.Entry<SegmentFile, ShardAudit> valid : shardsByFile.entrySet()) {
+            valid.getValue().addPrunedHeight(current.getPrunedHeight(valid.getKey()));
+        }
+        return current;
+    }
+
+    private boolean mayFillGap(SegmentFile file) {
+        SegmentRange range = file.range();
+        return range != null
+                && (shards.isEmpty()
+                        || shards.values().stream()
+                                .anyMatch(shard -> shard.hasGapIn(range.firstHeight(), range.lastHeight())));
+    }
+
+    private void addSegments(ConfigurationChain genesis, List<SegmentFile> files, LongConsumer onProgress)
+            throws IOException {
         try (Stream<SegmentResult> results = Parallel.mapInOrder(files.stream(), file -> {
             SegmentResult result = SegmentVerifier.verify(genesis, file, options.allSignatures());
             onProgress.accept(file.syncedLength());
@@ -132,7 +175,7 @@ public final class Audit implements Closeable {
             for (SegmentFile file : files) {
                 switch (iterator.next()) {
                     case SegmentResult.Valid valid -> {
-                        getShard(valid.start().origin().shard()).addPrunedHeight(inventory.getPrunedHeight(file));
+                        shardsByFile.put(file, getShard(valid.start().origin().shard()));
                         addValid(file, valid);
                     }
                     case SegmentResult.Vanished _ -> {}
@@ -185,7 +228,7 @@ public final class Audit implements Closeable {
     private ShardAudit getShard(int shard) throws IOException {
         ShardAudit audit = shards.get(shard);
         if (audit == null) {
-            audit = new ShardAudit(chain, shard);
+            audit = new ShardAudit(chain, shard, options.until());
             shards.put(shard, audit);
         }
         return audit;
@@ -213,9 +256,9 @@ public final class Audit implements Closeable {
                 AnchorRow row = AnchorRow.readFrom(rows);
                 ShardAudit target = shards.get(row.checkpoint().origin().shard());
                 if (target != null) {
-                    boolean required =
-                            !Instant.ofEpochMilli(row.sourceTimeMillis()).isAfter(options.until());
-                    target.checkAnchor(new Claim.OfAnchor(row, getShard(row.sourceShard())), required);
+                    ShardAudit source = getShard(row.sourceShard());
+                    target.checkAnchor(
+                            new Claim.OfAnchor(row, source), source.isInAuditedPeriod(row.sourceTimeMillis()));
                 }
             }
         }
@@ -250,7 +293,7 @@ public final class Audit implements Closeable {
             if (audit != null) {
                 List<Finding> shardFindings = audit.collectFindings(chain);
                 shardFindings.forEach(this::addFinding);
-                reports.add(audit.createReport(shardFindings.isEmpty()));
+                reports.add(audit.createReport(shardFindings.isEmpty(), chain));
                 evidence.addAll(audit.getEvidence());
                 addWarnings(reports.getLast(), audit);
             } else if (options.wholeCluster()) {
@@ -288,6 +331,10 @@ public final class Audit implements Closeable {
         if (audit.getClaimedSize() > report.size() && !options.until().equals(Instant.MAX)) {
             warnings.add("shard " + report.shard() + " ends at size " + report.size() + ", but an anchor gives it size "
                     + audit.getClaimedSize() + ": the later entries were not audited");
+        }
+        Expiry expiry = audit.findExpiry(chain);
+        if (expiry != null && !expiry.isSignerCurrent(chain)) {
+            warnings.add("shard " + report.shard() + ": " + expiry.describeRetiredSigner());
         }
         long uncheckedCount = audit.getUncheckedCount();
         if (uncheckedCount > 0) {

@@ -9,9 +9,9 @@ import java.util.List;
  *
  * @param receiptFiles every receipt of a shard found must be in the log
  * @param wholeCluster whether every shard must be present and contain what the other shards anchored
- * @param until a shard may end before anchors that were logged after this log time
+ * @param until a shard may end before anchors that may have been logged after this time
  * @param allSignatures whether to verify the signatures that a later one in the same hash chain makes redundant
- * @param allowPruned whether a start that a data directory marks as pruned is a warning instead of a finding
+ * @param allowPruned whether a range that a data directory marks as pruned is a warning instead of a finding
  */
 public record AuditOptions(
         List<Path> receiptFiles, boolean wholeCluster, Instant until, boolean allSignatures, boolean allowPruned) {}

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.TreeMap;
 import org.balvane.auditlog.format.BlockHeader;
 
@@ -47,9 +48,13 @@ final class Coverage {
         return gaps;
     }
 
-    long getFirstIndex() {
+    /** Returns the first covered index after all gaps that end at or below {@code excusedHeight}. */
+    long getFirstIndex(long excusedHeight) {
         return spansByStart.isEmpty()
                 ? 0
-                : spansByStart.firstEntry().getValue().start().size();
+                : Objects.requireNonNullElse(spansByStart.floorEntry(excusedHeight), spansByStart.firstEntry())
+                        .getValue()
+                        .start()
+                        .size();
     }
 }

@@ -11,10 +11,17 @@ import org.jspecify.annotations.Nullable;
  * @param shard null if the file is too damaged to tell
  * @param height the first block that is not proved
  * @param index the first entry that is not proved
- * @param doubleSigners for a conflict, the members that signed both checkpoints
+ * @param doubleSigners for a conflict, the members whose own signatures on two conflicting headers prove that they lied
+ * @param commonSigners for a conflict, the members that signed both checkpoints. Enough liars can make an honest member do that
  */
 public record Finding(
-        Kind kind, @Nullable Integer shard, long height, long index, String message, List<String> doubleSigners) {
+        Kind kind,
+        @Nullable Integer shard,
+        long height,
+        long index,
+        String message,
+        List<String> doubleSigners,
+        List<String> commonSigners) {
     static final Comparator<Finding> ORDER = Comparator.comparing(
                     Finding::shard, Comparator.nullsLast(Comparator.<Integer>naturalOrder()))
             .thenComparingLong(Finding::index)
@@ -42,7 +49,7 @@ public record Finding(
     }
 
     Finding(Kind kind, @Nullable Integer shard, long height, long index, String message) {
-        this(kind, shard, height, index, message, List.of());
+        this(kind, shard, height, index, message, List.of(), List.of());
     }
 
     @Override
@@ -59,6 +66,9 @@ public record Finding(
         }
         return (shard == null ? "" : "shard " + shard + ", ") + "index " + index + ", height " + height + ": "
                 + kind.name().toLowerCase(Locale.ROOT).replace('_', ' ') + ": " + message
-                + (doubleSigners.isEmpty() ? "" : "; signed both: " + String.join(", ", doubleSigners));
+                + (doubleSigners.isEmpty() ? "" : "; signed conflicting headers: " + String.join(", ", doubleSigners))
+                + (commonSigners.isEmpty()
+                        ? ""
+                        : "; signed both checkpoints, which alone proves no lie: " + String.join(", ", commonSigners));
     }
 }

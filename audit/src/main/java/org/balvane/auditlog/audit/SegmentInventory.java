@@ -2,34 +2,36 @@ package org.balvane.auditlog.audit;
 
 import java.io.IOException;
 import java.nio.file.FileSystemException;
-import java.nio.file.FileVisitOption;
 import java.nio.file.FileVisitResult;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.nio.file.SimpleFileVisitor;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import org.balvane.auditlog.storage.ChangingTreeVisitor;
 import org.balvane.auditlog.storage.Expiry;
 import org.balvane.auditlog.storage.SegmentFile;
 import org.balvane.auditlog.storage.SegmentFiles;
 
 /** The segment files, prune markers and expiry records below some paths: any mix of data directories, archives and single segments. */
 public final class SegmentInventory {
+    private final List<Path> roots;
     private final List<SegmentFile> files = new ArrayList<>();
     private final List<Path> dataDirectories = new ArrayList<>();
     private final Map<Path, Long> prunedHeightsByDirectory = new HashMap<>();
     private final List<Path> expiryRecords = new ArrayList<>();
     private long byteCount;
 
-    private SegmentInventory() {}
+    private SegmentInventory(List<Path> roots) {
+        this.roots = roots;
+    }
 
     /** Throws {@link FileSystemException} if one of {@code paths} holds no segment. */
     public static SegmentInventory scan(List<Path> paths) throws IOException {
-        SegmentInventory inventory = new SegmentInventory();
+        SegmentInventory inventory = new SegmentInventory(paths);
         for (Path path : paths) {
             int previousCount = inventory.files.size();
             inventory.addTree(path);
@@ -39,6 +41,10 @@ public final class SegmentInventory {
             }
         }
         return inventory;
+    }
+
+    SegmentInventory scanAgain() throws IOException {
+        return scan(roots);
     }
 
     public List<SegmentFile> getFiles() {
@@ -67,7 +73,10 @@ public final class SegmentInventory {
     }
 
     private void addTree(Path root) throws IOException {
-        Files.walkFileTree(root, Set.of(FileVisitOption.FOLLOW_LINKS), Integer.MAX_VALUE, new SimpleFileVisitor<>() {
+        if (Files.notExists(root)) {
+            throw new NoSuchFileException(root.toString());
+        }
+        new ChangingTreeVisitor() {
             @Override
             public FileVisitResult preVisitDirectory(Path directory, BasicFileAttributes attributes)
                     throws IOException {
@@ -90,7 +99,7 @@ public final class SegmentInventory {
                 }
                 return FileVisitResult.CONTINUE;
             }
-        });
+        }.walkTree(root);
     }
 
     private void addFiles(Path path) throws IOException {

@@ -10,7 +10,7 @@ import org.balvane.auditlog.ledger.LedgerState;
 
 /** The outcome of verifying one segment by itself. */
 sealed interface SegmentResult {
-    /** An open segment without blocks that its node deleted after it was listed. */
+    /** A segment that was deleted after it was listed: by a prune, an expiry or a repair, or because it was open and held no block. */
     record Vanished() implements SegmentResult {}
 
     record Invalid(Finding finding) implements SegmentResult {}
@@ -22,6 +22,7 @@ sealed interface SegmentResult {
      * @param checkpointDigests one {@link CheckpointTable#computeDigest} per height, from {@code start} to {@code end}
      * @param uncommitted the checkpoints that would certify the intact blocks after {@code end}
      * @param uncommittedHeaders the unverified headers of the stored blocks that the segment does not commit
+     * @param windowTimes the distinct log times of the blocks
      */
     record Valid(
             BlockHeader start,
@@ -30,6 +31,7 @@ sealed interface SegmentResult {
             Set<Checkpoint> uncommitted,
             List<SignedHeader> uncommittedHeaders,
             List<AnchorRow> anchors,
+            Set<Long> windowTimes,
             ShardHistory history)
             implements SegmentResult {}
 }

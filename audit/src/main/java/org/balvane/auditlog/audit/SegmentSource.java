@@ -25,9 +25,11 @@ final class SegmentSource {
         if (file.range() != null) {
             return file;
         }
+        // A node that lost an open segment starts a new one at the first height of a sealed one, so the open file comes
+        // first.
         return SegmentFiles.list(file.path().resolveSibling(".").normalize().toAbsolutePath()).stream()
                 .filter(candidate -> candidate.firstHeight() == file.firstHeight())
-                .reduce((_, last) -> last)
+                .reduce((first, second) -> first.range() == null ? first : second)
                 .orElse(null);
     }
 
@@ -43,10 +45,12 @@ final class SegmentSource {
         throw createChangedException(file, height);
     }
 
-    /** Returns no header if the file is an open segment without blocks that its node has deleted. */
+    /** Returns no header if the file has been deleted, as by a concurrent prune. */
     static List<SignedHeader> readCommittedHeaders(SegmentFile file) throws IOException, VerificationException {
         try (SegmentReader reader = openCurrent(file)) {
             return reader == null ? List.of() : reader.readSignedHeaders(true);
+        } catch (NoSuchFileException _) {
+            return List.of();
         }
     }
 

@@ -53,6 +53,7 @@ final class SegmentVerifier {
     private final Consumer<Block> onBlock;
     private final List<Hash> checkpointDigests = new ArrayList<>();
     private final List<AnchorRow> anchors = new ArrayList<>();
+    private final Set<Long> windowTimes = new HashSet<>();
     private final ShardHistory history = new ShardHistory();
     private final Map<ProducerId, SignedTip> uncheckedTips = new HashMap<>();
     private @Nullable Integer shard;
@@ -100,8 +101,8 @@ final class SegmentVerifier {
     private SegmentResult run() throws IOException {
         try (SegmentReader reader = SegmentSource.openListed(file)) {
             return reader == null ? new SegmentResult.Vanished() : replay(reader);
-        } catch (NoSuchFileException e) {
-            return createInvalid(currentHeight, currentIndex, file.path() + " was removed during verification");
+        } catch (NoSuchFileException _) {
+            return new SegmentResult.Vanished();
         } catch (DamagedSegmentException e) {
             return createInvalid(e.getHeight(), e.getLeafIndex(), String.valueOf(e.getMessage()));
         } catch (VerificationException | FormatException e) {
@@ -138,6 +139,13 @@ final class SegmentVerifier {
         if (previous != null) {
             verifyChainEnds(previous, state);
         }
+        if (allSignatures) {
+            ConfigurationChain chain = state.getConfigurations();
+            reader.checkRedundantRecords(
+                    certified -> certified.verify(
+                            chain.findCommittee(origin, certified.header().epoch())),
+                    stored -> LedgerState.restore(genesis, origin.shard(), stored));
+        }
         return new SegmentResult.Valid(
                 start,
                 state,
@@ -145,6 +153,7 @@ final class SegmentVerifier {
                 findUncommitted(reader, state),
                 reader.readSignedHeaders(false),
                 anchors,
+                windowTimes,
                 history);
     }
 
@@ -198,6 +207,7 @@ final class SegmentVerifier {
             }
         }
         checkpointDigests.add(CheckpointTable.computeDigest(header.toCheckpoint()));
+        windowTimes.add(header.summary().timeMillis());
         history.addBlock(parent.getHeader(), block, state);
         return state;
     }

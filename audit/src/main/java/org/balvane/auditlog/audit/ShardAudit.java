@@ -2,12 +2,18 @@ package org.balvane.auditlog.audit;
 
 import java.io.Closeable;
 import java.io.IOException;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.IntStream;
 import org.balvane.auditlog.format.Anchor;
 import org.balvane.auditlog.format.BlockHeader;
@@ -17,6 +23,7 @@ import org.balvane.auditlog.format.ConfigurationChain;
 import org.balvane.auditlog.format.ControlRecord;
 import org.balvane.auditlog.format.Evidence;
 import org.balvane.auditlog.format.Member;
+import org.balvane.auditlog.format.SignedHeader;
 import org.balvane.auditlog.format.VerificationException;
 import org.balvane.auditlog.ledger.LedgerState;
 import org.balvane.auditlog.ledger.Standing;
@@ -26,16 +33,25 @@ import org.jspecify.annotations.Nullable;
 
 /** Joins the verified segments of one shard into one chain, and then compares claims with it. Not thread-safe. */
 final class ShardAudit implements Closeable {
+    /** A block was saved before the log time of the second window after its own. */
+    private static final int UPPER_BOUND_WINDOW_COUNT = 2;
+
     private final int shard;
     private final CheckpointTable table = new CheckpointTable();
     private final Coverage coverage = new Coverage();
     private final ShardHistory history = new ShardHistory();
     private final List<Finding> invalidSegments = new ArrayList<>();
     private final Set<Checkpoint> uncommitted = new HashSet<>();
+    private final List<Expiry> expiries = new ArrayList<>();
+    private final Instant until;
+
+    /** The log times of the last windows up to {@link #until}. */
+    private final NavigableSet<Long> lastWindowTimes = new TreeSet<>();
+
     private LedgerState newest;
     private long segmentCount;
     private long prunedHeight;
-    private @Nullable Expiry expiry;
+
     private @Nullable Fork firstFork;
     private @Nullable Claim firstConflict;
     private @Nullable Claim longestExtension;
@@ -48,28 +64,51 @@ final class ShardAudit implements Closeable {
     /** A segment that is valid by itself and differs from {@code existing}. */
     private record Fork(CheckpointTable.Row existing, SegmentFile file) {}
 
-    ShardAudit(ConfigurationChain genesis, int shard) throws IOException {
+    ShardAudit(ConfigurationChain genesis, int shard, Instant until) throws IOException {
         this.shard = shard;
+        this.until = until;
         newest = LedgerState.createGenesis(genesis, shard);
     }
 
-    /** Has a missing start up to {@code height} reported as pruned. */
+    /** Has the gaps up to {@code height} reported as pruned. */
     void addPrunedHeight(long height) {
         prunedHeight = Math.max(prunedHeight, height);
     }
 
-    /** Lets {@code record} excuse the missing start if the log continues from its checkpoint. Call it after the last segment was added. */
+    /** Lets {@code record} excuse the gaps that it covers if the log continues from its checkpoint. Call it after the last segment was added. */
     void addExpiry(Expiry record) throws IOException, VerificationException {
         CheckpointTable.Row row = table.findRow(record.header().height());
         if (row != null && !row.digest().equals(VerifiedSegment.computeDigest(record.header()))) {
             throw new VerificationException(
                     "the expiry record and the log certify different blocks at height " + row.height());
         }
-        if (row != null
-                && table.findRow(0) == null
-                && (expiry == null || row.height() < expiry.header().height())) {
-            expiry = record;
+        if (row != null) {
+            expiries.add(record);
         }
+    }
+
+    /** Returns a record that covers every gap that any covers: the lowest under a current key, or else the lowest. Null if none covers a gap. */
+    @Nullable
+    Expiry findExpiry(ConfigurationChain chain) {
+        return coverage.findGaps().reversed().stream()
+                .flatMap(gap -> expiries.stream()
+                        .filter(record -> record.header().height() >= gap.end().height())
+                        .min(Comparator.comparing((Expiry record) -> !record.isSignerCurrent(chain))
+                                .thenComparingLong(record -> record.header().height()))
+                        .stream())
+                .findFirst()
+                .orElse(null);
+    }
+
+    boolean hasGapIn(long firstHeight, long lastHeight) {
+        return coverage.findGaps().stream()
+                .anyMatch(gap -> gap.start().height() < lastHeight && gap.end().height() >= firstHeight);
+    }
+
+    /** Returns whether a block with the log time {@code timeMillis}, which is only a lower bound, was certainly saved by {@link #until}. */
+    boolean isInAuditedPeriod(long timeMillis) {
+        return until.equals(Instant.MAX)
+                || lastWindowTimes.tailSet(timeMillis, false).size() >= UPPER_BOUND_WINDOW_COUNT;
     }
 
     void addInvalid(Finding finding) {
@@ -91,6 +130,13 @@ final class ShardAudit implements Closeable {
         coverage.add(segment.start(), segment.end().getHeader());
         history.merge(segment.history());
         uncommitted.addAll(segment.uncommitted());
+        for (long timeMillis : segment.windowTimes()) {
+            if (!Instant.ofEpochMilli(timeMillis).isAfter(until)
+                    && lastWindowTimes.add(timeMillis)
+                    && lastWindowTimes.size() > UPPER_BOUND_WINDOW_COUNT) {
+                lastWindowTimes.removeFirst();
+            }
+        }
         if (segment.end().getHeader().height() > newest.getHeader().height()) {
             newest = segment.end();
         }
@@ -175,11 +221,13 @@ final class ShardAudit implements Closeable {
 
     List<Finding> collectFindings(ConfigurationChain chain) throws IOException, VerificationException {
         List<Finding> findings = new ArrayList<>(invalidSegments);
+        Expiry expiry = findExpiry(chain);
         for (Coverage.Span gap : coverage.findGaps()) {
-            boolean expired = gap.start().height() == 0 && expiry != null;
+            boolean expired =
+                    expiry != null && gap.end().height() <= expiry.header().height();
             if (!expired
                     && !hasInvalidSegmentAt(gap.start().height() + 1, gap.end().height())) {
-                boolean pruned = gap.start().height() == 0 && gap.end().height() <= prunedHeight;
+                boolean pruned = gap.end().height() <= prunedHeight;
                 findings.add(new Finding(
                         pruned ? Finding.Kind.PRUNED : Finding.Kind.MISSING_SEGMENT,
                         shard,
@@ -211,12 +259,14 @@ final class ShardAudit implements Closeable {
         return findings;
     }
 
-    ShardReport createReport(boolean complete) {
+    ShardReport createReport(boolean complete, ConfigurationChain chain) {
+        Expiry expiry = findExpiry(chain);
         BlockHeader header = newest.getHeader();
         List<Member> members = newest.getConfigurations().getNewest().members();
         return new ShardReport(
                 shard,
-                coverage.getFirstIndex(),
+                coverage.getFirstIndex(Math.max(
+                        prunedHeight, expiry == null ? 0 : expiry.header().height())),
                 header.treeSize(),
                 header.summary().treeRoot().toBytes().toBase64(),
                 header.height(),
@@ -269,7 +319,8 @@ final class ShardAudit implements Closeable {
                         ? SegmentSource.readBlock(blockSource, height).getFirstIndex()
                         : 0,
                 existingFile.path() + " and " + fork.file().path() + " certify different blocks at this height",
-                findDoubleSigners(
+                findDoubleSigners(existingFile, fork.file(), chain),
+                findCommonSigners(
                         SegmentSource.readCheckpoint(existingFile, height),
                         SegmentSource.readCheckpoint(fork.file(), height),
                         chain));
@@ -291,11 +342,34 @@ final class ShardAudit implements Closeable {
                         + logged.checkpoint().treeSize() + " at height "
                         + logged.checkpoint().height() + " in epoch "
                         + logged.checkpoint().epoch(),
-                findDoubleSigners(claim.readCertified(), logged, chain));
+                List.of(),
+                findCommonSigners(claim.readCertified(), logged, chain));
+    }
+
+    /** Returns the leaders that signed conflicting headers at one height of two segments. */
+    private static List<String> findDoubleSigners(SegmentFile first, SegmentFile second, ConfigurationChain chain)
+            throws IOException, VerificationException {
+        Map<Long, SignedHeader> headersByHeight = new HashMap<>();
+        SegmentSource.readCommittedHeaders(first)
+                .forEach(signed -> headersByHeight.put(signed.header().height(), signed));
+        Set<String> names = new TreeSet<>();
+        for (SignedHeader signed : SegmentSource.readCommittedHeaders(second)) {
+            SignedHeader other = headersByHeight.get(signed.header().height());
+            if (other != null && Evidence.isConflict(other.header(), signed.header())) {
+                Evidence proof = new Evidence(other, signed);
+                try {
+                    proof.verify(chain);
+                    names.add(proof.getAccusedName(chain));
+                } catch (VerificationException _) {
+                    // A header without its leader's signature accuses nobody.
+                }
+            }
+        }
+        return List.copyOf(names);
     }
 
     /** Names nobody if a checkpoint's signatures do not verify in {@code chain}, as under a forked configuration. */
-    private List<String> findDoubleSigners(
+    private List<String> findCommonSigners(
             CertifiedCheckpoint first, CertifiedCheckpoint second, ConfigurationChain chain) {
         try {
             List<String> names = new ArrayList<>(verifySigners(first, chain));

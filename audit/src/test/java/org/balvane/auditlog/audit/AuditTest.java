@@ -243,7 +243,9 @@ class AuditTest {
                 TestLogs.writeLog(directory.resolve("a"), chain), TestLogs.writeLog(directory.resolve("b"), fork));
 
         assertSingleFinding(report, Kind.CONFLICTING_CHECKPOINTS, 0, 50);
-        assertThat(report.findings().getFirst().doubleSigners()).containsExactly("member-0", "member-1", "member-2");
+        assertThat(report.findings().getFirst().doubleSigners())
+                .containsExactly("member-" + chain.getState().getHeader().leader());
+        assertThat(report.findings().getFirst().toString()).endsWith("proves no lie: member-0, member-1, member-2");
     }
 
     @Test
@@ -305,6 +307,90 @@ class AuditTest {
             writer.join();
         }
         assertThat(verifyLog(directory).shards().getFirst().size()).isEqualTo(3000);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"reverse", "swap", "repeat"})
+    void rejectsReorderedAndRepeatedBlockRecords(String edit) throws Exception {
+        Path segment = findSegment(writeLongLog(), 1).path();
+        SegmentEditor.editRecords(segment, records -> {
+            switch (edit) {
+                case "reverse" -> Collections.reverse(records.subList(1, records.size()));
+                case "swap" ->
+                    Collections.swap(records, 1, SegmentEditor.findRecords(records, SegmentEditor.BLOCK_TYPE)[1]);
+                default -> records.add(1, records.get(1));
+            }
+        });
+        assertSingleFinding(verifyLog(segment), Kind.INVALID_SEGMENT, 0, 0);
+    }
+
+    @Test
+    void verifiesAnOpenSegmentThatStartsWithASealedOne() throws Exception {
+        Path sealedLog = writeLongLog();
+        Path sealed = findSegment(sealedLog, 1).path();
+        Path log = directory.resolve("recovered");
+        try (LogStore store = TestLogs.openStore(log, chain.getOrigin(), LogStore.DEFAULT_SEGMENT_BYTES)) {
+            for (long height = 1; height <= chain.getHeight(); height++) {
+                TestLogs.storeBlock(store, chain.getBlock(height), chain.createSnapshot(height));
+            }
+            Path copy = log.resolve(sealedLog.relativize(sealed));
+            Files.createDirectories(copy.getParent());
+            Files.copy(sealed, copy);
+            // The last checkpoint may not be written yet.
+            assertThat(verifyLog(log).shards().getFirst().size()).isGreaterThanOrEqualTo(230);
+        }
+    }
+
+    @Test
+    void acceptsPrunedRangesAroundARestoredSegment() throws Exception {
+        Path log = writeLongLog();
+        List<SegmentFile> files = SegmentFiles.list(log);
+        DataDirectory.open(log).prune(files.get(0).range(), "archive");
+        DataDirectory.open(log).prune(files.get(2).range(), "archive");
+        AuditReport report = runAudit(new AuditOptions(List.of(), false, Instant.MAX, false, true), log);
+        assertThat(report.findings()).isEmpty();
+        assertThat(report.shards().getFirst().firstIndex())
+                .isEqualTo(files.get(2).range().endIndex());
+    }
+
+    @Test
+    void findsASegmentThatIsArchivedAndPrunedAfterTheListing() throws Exception {
+        Path log = writeLongLog();
+        List<SegmentFile> files = SegmentFiles.list(log);
+        Path archive = Files.createDirectory(directory.resolve("archive"));
+        Files.copy(files.get(0).path(), archive.resolve(files.get(0).path().getFileName()));
+        SegmentInventory inventory = SegmentInventory.scan(List.of(log, archive));
+        Files.copy(files.get(1).path(), archive.resolve(files.get(1).path().getFileName()));
+        DataDirectory.open(log).prune(files.get(0).range(), "archive");
+        DataDirectory.open(log).prune(files.get(1).range(), "archive");
+        AuditOptions options = new AuditOptions(List.of(), false, Instant.MAX, false, false);
+        assertThat(Audit.run(cluster.chain, inventory, options, _ -> {}).findings())
+                .isEmpty();
+
+        Files.delete(files.get(2).path());
+        assertSingleFinding(
+                Audit.run(cluster.chain, inventory, options, _ -> {}),
+                Kind.MISSING_SEGMENT,
+                0,
+                files.get(2).range().firstIndex());
+    }
+
+    @Test
+    void anAnchorIsRequiredOnlyIfTwoLaterWindowsBeganInTheAuditedPeriod() throws Exception {
+        appendBlocks(chain, 10);
+        otherShard.appendRecords(List.of(createAnchor(chain, chain.getHeight())));
+        TestLogs.closeWindow(cluster, otherShard, 1000);
+        TestLogs.closeWindow(cluster, otherShard, 9000);
+        TestLogs.writeLog(directory.resolve("0"), chain, 8);
+        TestLogs.writeLog(directory.resolve("1"), otherShard);
+        assertThat(runAudit(new AuditOptions(List.of(), true, Instant.ofEpochMilli(8999), false, false), directory)
+                        .findings())
+                .isEmpty();
+        assertSingleFinding(
+                runAudit(new AuditOptions(List.of(), true, Instant.ofEpochMilli(9000), false, false), directory),
+                Kind.CUT_TAIL,
+                0,
+                70);
     }
 
     private static void appendBlocks(TestChain target, int blockCount) {

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
 import org.balvane.auditlog.format.BlockHeader;
 import org.balvane.auditlog.format.Bundle;
@@ -19,9 +20,19 @@ import org.balvane.auditlog.format.Payload;
 import org.balvane.auditlog.format.SignedHeader;
 
 /** Edits the records of a segment file and repairs their checksums, so that only hashes and signatures can object. */
-final class SegmentEditor {
+public final class SegmentEditor {
     private static final int FRAME_BYTES = 14;
-    private static final int BLOCK_TYPE = 1;
+    public static final int BLOCK_TYPE = 1;
+    public static final int CHECKPOINT_TYPE = 2;
+    public static final int SNAPSHOT_TYPE = 3;
+
+    public record RawRecord(int type, Bytes body) {
+        public RawRecord flipLastBit() {
+            byte[] altered = body.toByteArray();
+            altered[altered.length - 1] ^= 1;
+            return new RawRecord(type, Bytes.wrap(altered));
+        }
+    }
 
     private SegmentEditor() {}
 
@@ -49,20 +60,40 @@ final class SegmentEditor {
 
     /** Replaces the record body of the block at {@code height}; an empty result removes the record. */
     static void editBlock(Path file, long height, UnaryOperator<Bytes> edit) throws IOException {
+        editRecords(
+                file,
+                records -> records.replaceAll(record -> record.type() == BLOCK_TYPE
+                                && BlockHeader.readFrom(new Decoder(record.body()))
+                                                .height()
+                                        == height
+                        ? new RawRecord(BLOCK_TYPE, edit.apply(record.body()))
+                        : record));
+    }
+
+    /** Returns the positions of the records of {@code type}. */
+    public static int[] findRecords(List<RawRecord> records, int type) {
+        return IntStream.range(0, records.size())
+                .filter(index -> records.get(index).type() == type)
+                .toArray();
+    }
+
+    public static void editRecords(Path file, Consumer<List<RawRecord>> edit) throws IOException {
         Bytes content = Bytes.wrap(Files.readAllBytes(file));
-        Encoder output = new Encoder();
+        List<RawRecord> records = new ArrayList<>();
         for (int offset = 0; offset < content.length(); ) {
-            int type = content.array()[offset + 1];
             Bytes body =
                     content.slice(offset + FRAME_BYTES, content.asByteBuffer().getInt(offset + 2));
+            records.add(new RawRecord(content.array()[offset + 1], body));
             offset += FRAME_BYTES + body.length();
-            if (type == BLOCK_TYPE && BlockHeader.readFrom(new Decoder(body)).height() == height) {
-                body = edit.apply(body);
-            }
+        }
+        edit.accept(records);
+        Encoder output = new Encoder();
+        for (RawRecord record : records) {
+            Bytes body = record.body();
             if (body.length() > 0) {
                 ByteBuffer frame = ByteBuffer.allocate(FRAME_BYTES)
                         .put((byte) 1)
-                        .put((byte) type)
+                        .put((byte) record.type())
                         .putInt(body.length())
                         .putInt(computeChecksum(body));
                 frame.putInt(computeChecksum(Bytes.wrap(frame.array(), 0, frame.position())));

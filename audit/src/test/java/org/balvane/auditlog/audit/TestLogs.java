@@ -14,6 +14,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.balvane.auditlog.format.Block;
+import org.balvane.auditlog.format.BlockHeader;
 import org.balvane.auditlog.format.Bundle;
 import org.balvane.auditlog.format.CertifiedCheckpoint;
 import org.balvane.auditlog.format.ConfigurationChain;
@@ -21,6 +22,8 @@ import org.balvane.auditlog.format.Ed25519;
 import org.balvane.auditlog.format.Handover;
 import org.balvane.auditlog.format.Leaf;
 import org.balvane.auditlog.format.Member;
+import org.balvane.auditlog.format.MemberSet;
+import org.balvane.auditlog.format.Observation;
 import org.balvane.auditlog.format.Origin;
 import org.balvane.auditlog.format.ProducerId;
 import org.balvane.auditlog.format.Snapshot;
@@ -32,6 +35,7 @@ import org.balvane.auditlog.format.receipt.ReceiptJson;
 import org.balvane.auditlog.ledger.InvalidBlockException;
 import org.balvane.auditlog.ledger.LedgerState;
 import org.balvane.auditlog.ledger.TestChain;
+import org.balvane.auditlog.ledger.TestReports;
 import org.balvane.auditlog.ledger.Validation;
 import org.balvane.auditlog.storage.LogStore;
 import org.balvane.auditlog.storage.StoreListener;
@@ -102,7 +106,7 @@ public final class TestLogs {
     }
 
     /** Writes {@code chain} and its certified child {@code block} into one segment, without validating the block. */
-    static Path writeLogWithInvalidBlock(Path directory, TestChain chain, Block block, Snapshot snapshot)
+    public static Path writeLogWithInvalidBlock(Path directory, TestChain chain, Block block, Snapshot snapshot)
             throws IOException {
         try (LogStore store = openStore(directory, chain.getOrigin(), LogStore.DEFAULT_SEGMENT_BYTES)) {
             chain.getBlocks()
@@ -161,5 +165,22 @@ public final class TestLogs {
         }
         chains.forEach(chain -> chain.activateConfiguration(members, List.of()));
         Collections.copy(cluster.signingKeys, keys);
+    }
+
+    /** Has a quorum of four members report, which sets the log time to {@code timeMillis}. */
+    public static void closeWindow(TestCluster cluster, TestChain chain, long timeMillis) {
+        BlockHeader last = chain.getState().getHeader();
+        Observation observation = new Observation(
+                last.epoch(),
+                last.summary().window(),
+                timeMillis,
+                MemberSet.ofAll(4),
+                MemberSet.EMPTY,
+                last.term(),
+                false,
+                false);
+        chain.appendRecords(IntStream.range(0, 3)
+                .mapToObj(member -> new TestReports(cluster, chain).sign(member, observation))
+                .toList());
     }
 }

@@ -2,6 +2,7 @@ package org.balvane.auditlog.storage;
 
 import java.io.Closeable;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.Path;
 import java.util.List;
 
@@ -9,6 +10,11 @@ import java.util.List;
 public interface Archive extends Closeable {
     /** A listed file. Its {@code version} changes whenever the file is written. */
     record StoredFile(String key, long size, String version) {}
+
+    /** Reads a local file, which exists only during the call. */
+    interface FileUser<T, E extends Exception> {
+        T apply(Path path) throws IOException, E;
+    }
 
     /** Returns the common prefix of a shard's keys. */
     static String getPrefix(int shard) {
@@ -29,19 +35,31 @@ public interface Archive extends Closeable {
     /** Returns what {@link #listFiles} would return for one file. */
     StoredFile describeFile(String key) throws IOException;
 
-    /** Stores {@code source} atomically and durably. */
-    void upload(String key, Path source) throws IOException;
+    /** Stores {@code source} atomically and durably. Returns false, and changes nothing, if {@code key} exists. */
+    boolean upload(String key, Path source) throws IOException;
 
-    /** Copies a file to the new file {@code target}. */
-    void download(String key, Path target) throws IOException;
+    /** Creates or replaces a file atomically and durably. */
+    void writeFile(String key, byte[] content) throws IOException;
 
-    /** Returns a local path with the content of a file: its own, or else {@code target}, to which it is downloaded. */
-    default Path fetchFile(String key, Path target) throws IOException {
-        download(key, target);
-        return target;
-    }
+    /** Passes a local path with the content of a file to {@code user}: its own, or else that of a temporary copy. */
+    <T, E extends Exception> T useFile(String key, FileUser<T, E> user) throws IOException, E;
+
+    /** Reads a whole file without a temporary copy. */
+    InputStream openStream(String key) throws IOException;
+
+    /** Makes a file durable, whichever program wrote it. Throws if it does not exist. */
+    void syncFile(String key) throws IOException;
+
+    /** Returns whether {@code key} exists and is {@code path} itself under another name. */
+    boolean isSameFile(String key, Path path) throws IOException;
 
     ReadableFile openFile(StoredFile file) throws IOException;
 
+    /** Lists the keys below {@code prefix} that have any stored version, including those that {@link #listFiles} treats as deleted. */
+    default List<String> listVersionedKeys(String prefix) throws IOException {
+        return listFiles(prefix).stream().map(StoredFile::key).toList();
+    }
+
+    /** Deletes every stored version of a file. */
     void deleteFile(String key) throws IOException;
 }

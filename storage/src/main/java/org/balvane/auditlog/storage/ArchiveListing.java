@@ -1,21 +1,28 @@
 package org.balvane.auditlog.storage;
 
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
 import java.util.SortedMap;
+import java.util.SortedSet;
 import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.BinaryOperator;
+import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
+import org.balvane.auditlog.format.BlockHeader;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.ConfigurationChain;
+import org.balvane.auditlog.format.FormatException;
 import org.balvane.auditlog.format.Hash;
+import org.balvane.auditlog.format.Origin;
 import org.balvane.auditlog.format.VerificationException;
 import org.balvane.auditlog.format.json.TextFiles;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +31,11 @@ import org.jspecify.annotations.Nullable;
 public final class ArchiveListing {
     private static final Pattern MARKER_KEY =
             Pattern.compile("(.*\\.[0-9a-f]{16})-([0-9a-f]{16})-([0-9a-f]{16})\\.verified");
+    private static final Pattern SEGMENT_FILE_KEY =
+            Pattern.compile(".*/([0-9-]+)\\.(segment|index|[0-9a-f-]+\\.verified)");
+    private static final Pattern EXPIRY_KEY =
+            Pattern.compile(".*/[0-9]{12}(?:-[0-9]+){3}((?:\\.[0-9]+-[0-9]+)?)\\.expired");
+    private static final String MEMBER_SUFFIX = ".member";
     private static final HexFormat HEX = HexFormat.of();
 
     private final SortedMap<SegmentRange, Archive.StoredFile> segments =
@@ -33,8 +45,10 @@ public final class ArchiveListing {
                     .thenComparingLong(SegmentRange::endIndex));
     private final Map<SegmentRange, Archive.StoredFile> indexes = new HashMap<>();
     private final Map<String, Marker> markersByPrefix = new HashMap<>();
-    private final List<String> markerKeys = new ArrayList<>();
-    private final NavigableMap<Long, Archive.StoredFile> expiryRecords = new TreeMap<>();
+    /** The record that reaches furthest, by the part of its file name that identifies the signer. */
+    private final Map<String, String> expiryKeysBySigner = new TreeMap<>();
+
+    private final SortedSet<String> memberNames = new TreeSet<>();
     private final Archive archive;
     private final int shard;
 
@@ -88,53 +102,125 @@ public final class ArchiveListing {
         return segment == null ? null : markersByPrefix.get(getMarkerPrefix(segment));
     }
 
-    /** Reads and verifies the expiry record that reaches furthest, if there is one. */
-    public @Nullable Expiry readExpiry(ConfigurationChain genesis) throws IOException, VerificationException {
-        if (expiryRecords.isEmpty()) {
-            return null;
-        }
-        String key = expiryRecords.lastEntry().getValue().key();
-        try (TemporaryDirectory directory = TemporaryDirectory.create()) {
-            Expiry expiry = Expiry.verify(
-                    TextFiles.read(archive.fetchFile(key, directory.path().resolve("record"))), genesis);
-            if (expiry.header().origin().shard() != shard) {
-                throw new VerificationException(
-                        "the record is of shard " + expiry.header().origin().shard());
+    /** Returns the ranges that have an index and no segment. */
+    List<SegmentRange> listLostSegments() {
+        return indexes.keySet().stream()
+                .filter(range -> !segments.containsKey(range))
+                .sorted(segments.comparator())
+                .toList();
+    }
+
+    /** Reads and verifies each signer's furthest expiry record, and returns them by height and then by the signer's epoch. */
+    public List<Expiry> readExpiries(ConfigurationChain genesis) throws IOException, VerificationException {
+        List<Expiry> records = new ArrayList<>();
+        for (String key : expiryKeysBySigner.values()) {
+            try {
+                Expiry expiry = archive.useFile(key, path -> Expiry.verify(TextFiles.read(path), genesis));
+                if (expiry.header().origin().shard() != shard) {
+                    throw new VerificationException(
+                            "the record is of shard " + expiry.header().origin().shard());
+                }
+                records.add(expiry);
+            } catch (VerificationException e) {
+                throw new VerificationException(key + " in " + archive + ": " + e.getMessage(), e);
             }
-            return expiry;
-        } catch (VerificationException e) {
-            throw new VerificationException(key + " in " + archive + ": " + e.getMessage(), e);
+        }
+        records.sort(Comparator.comparingLong((Expiry expiry) -> expiry.header().height())
+                .thenComparingInt(Expiry::signerEpoch));
+        return records;
+    }
+
+    /** Returns the names of the members whose nodes archive this shard here. */
+    public SortedSet<String> getMemberNames() {
+        return Collections.unmodifiableSortedSet(memberNames);
+    }
+
+    /** Returns the common prefix of the empty files that name those members. */
+    private static String getMemberPrefix(int shard) {
+        return Archive.getPrefix(shard) + "members/";
+    }
+
+    /** Records that the member {@code name} relies on this archive, so that no other member's expiry deletes its copies. */
+    public void registerMember(String name) throws IOException {
+        if (!memberNames.contains(name)) {
+            archive.writeFile(getMemberPrefix(shard) + name + MEMBER_SUFFIX, new byte[0]);
+            memberNames.add(name);
         }
     }
 
-    /** Returns the segments, indexes and markers that {@code expiry} covers, oldest first. */
-    public List<String> listExpiredKeys(Expiry expiry) {
-        return Stream.concat(
-                        Stream.concat(segments.values().stream(), indexes.values().stream())
-                                .map(Archive.StoredFile::key),
-                        markerKeys.stream())
-                .filter(key -> {
-                    int nameStart = key.lastIndexOf('/') + 1;
-                    SegmentRange range =
-                            SegmentRange.parse(key.substring(nameStart, key.indexOf('.', nameStart)) + ".segment");
-                    return range != null && expiry.covers(range);
+    /** Adds the members that have registered since the listing was read. */
+    public void reloadMembers() throws IOException {
+        archive.listFiles(getMemberPrefix(shard)).forEach(this::addFile);
+    }
+
+    /** Returns the keys of the segments, indexes and markers that {@code expiry} covers, oldest first, with their ranges. */
+    public SortedMap<String, SegmentRange> listExpiredKeys(Expiry expiry) throws IOException {
+        SortedMap<String, SegmentRange> rangesByKey = new TreeMap<>();
+        for (String key : archive.listVersionedKeys(Archive.getPrefix(shard))) {
+            Matcher file = SEGMENT_FILE_KEY.matcher(key);
+            SegmentRange range = file.matches() ? SegmentRange.parse(file.group(1) + ".segment") : null;
+            if (range != null && expiry.covers(range)) {
+                rangesByKey.put(key, range);
+            }
+        }
+        return rangesByKey;
+    }
+
+    /** Returns the unverified header that ends a segment by its index, or null if it has no readable index of {@code origin}. */
+    public @Nullable BlockHeader readIndexedEnd(Origin origin, SegmentRange range) {
+        return queryIndex(origin, range, index -> index.end().header());
+    }
+
+    /** Returns whether a segment has a readable index that holds {@code header}, whose height must lie in {@code range}. */
+    public boolean isHeaderIndexed(SegmentRange range, BlockHeader header) {
+        return queryIndex(header.origin(), range, index -> {
+                    index.checkHeader(header.height(), header);
+                    return header;
                 })
-                .sorted()
-                .toList();
+                != null;
+    }
+
+    /** Returns whether there are segments, and all of them start with another origin than {@code origin}. */
+    public boolean isForeignTo(Origin origin) throws IOException {
+        for (Map.Entry<SegmentRange, Archive.StoredFile> segment : segments.entrySet()) {
+            try (ReadableFile input = archive.openFile(indexes.getOrDefault(segment.getKey(), segment.getValue()))) {
+                if (SegmentStart.read(input).origin().equals(origin)) {
+                    return false;
+                }
+            } catch (FormatException | ColdStorageException _) {
+                // The verification of that segment reports it.
+                return false;
+            }
+        }
+        return !segments.isEmpty();
+    }
+
+    private @Nullable BlockHeader queryIndex(
+            Origin origin, SegmentRange range, Function<SegmentIndex, BlockHeader> query) {
+        Archive.StoredFile file = indexes.get(range);
+        try {
+            return file == null
+                    ? null
+                    : query.apply(IndexFile.open(Path.of(file.key()), () -> archive.openFile(file), origin, range));
+        } catch (IndexFile.DamagedIndexException | FormatException _) {
+            return null;
+        }
     }
 
     private void addFile(Archive.StoredFile file) {
         String key = file.key();
         SegmentRange range = SegmentRange.parse(key.substring(key.lastIndexOf('/') + 1));
         Matcher marker = MARKER_KEY.matcher(key);
+        Matcher expiry = EXPIRY_KEY.matcher(key);
         if (range != null && key.equals(Archive.getKey(shard, range))) {
             segments.put(range, file);
         } else if (range != null && key.equals(Archive.getIndexKey(shard, range))) {
             indexes.put(range, file);
-        } else if (range != null && Expiry.isRecord(key)) {
-            expiryRecords.put(range.lastHeight(), file);
+        } else if (expiry.matches()) {
+            expiryKeysBySigner.merge(expiry.group(1), key, BinaryOperator.maxBy(Comparator.<String>naturalOrder()));
+        } else if (key.startsWith(getMemberPrefix(shard)) && key.endsWith(MEMBER_SUFFIX)) {
+            memberNames.add(key.substring(getMemberPrefix(shard).length(), key.length() - MEMBER_SUFFIX.length()));
         } else if (marker.matches()) {
-            markerKeys.add(key);
             markersByPrefix.put(
                     marker.group(1),
                     new Marker(

@@ -8,7 +8,6 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.Objects;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
@@ -30,6 +29,9 @@ public final class ArchivedSegments implements Closeable {
     private final ArchiveListing listing;
     private final Origin origin;
     private final NavigableMap<Long, SegmentRange> rangesByLastHeight = new TreeMap<>();
+    /** Also holds the lost segments whose index remains: it still has the hashes that prove the entries before them. */
+    private final NavigableMap<Long, SegmentRange> indexedRanges = new TreeMap<>();
+
     private final LruCache<Archive.StoredFile, SegmentIndex> indexes = new LruCache<>(CACHED_INDEX_COUNT);
     private final Map<SegmentRange, IndexLocation> derivedIndexes = new ConcurrentHashMap<>();
     private final TemporaryDirectory temporary = TemporaryDirectory.create();
@@ -59,6 +61,15 @@ public final class ArchivedSegments implements Closeable {
                     rangesByLastHeight.tailMap(predecessor, false).clear();
                 }
                 rangesByLastHeight.put(range.lastHeight(), range);
+            }
+        }
+        indexedRanges.putAll(rangesByLastHeight);
+        for (SegmentRange lost : listing.listLostSegments()) {
+            Map.Entry<Long, SegmentRange> next = indexedRanges.ceilingEntry(lost.firstHeight());
+            if (next != null
+                    && next.getValue().firstHeight() > lost.lastHeight()
+                    && listing.readIndexedEnd(origin, lost) != null) {
+                indexedRanges.put(lost.lastHeight(), lost);
             }
         }
     }
@@ -104,13 +115,8 @@ public final class ArchivedSegments implements Closeable {
     }
 
     public <T, E extends Exception> T useSegment(SegmentRange range, SegmentUser<T, E> user) throws IOException, E {
-        Path copy = temporary.path().resolve(UUID.randomUUID() + "-" + range.getFileName("segment"));
-        try {
-            return user.apply(
-                    SegmentFile.ofSealed(archive.fetchFile(Archive.getKey(origin.shard(), range), copy), range));
-        } finally {
-            Files.deleteIfExists(copy);
-        }
+        return archive.<T, E>useFile(
+                Archive.getKey(origin.shard(), range), path -> user.apply(SegmentFile.ofSealed(path, range)));
     }
 
     @Override
@@ -138,7 +144,7 @@ public final class ArchivedSegments implements Closeable {
         return useSegment(range, file -> {
             String key = UUID.randomUUID() + ".index";
             SegmentStart.read(file.path()).checkOrigin(file.path(), origin);
-            SegmentFiles.writeIndex(file.path(), range, temporary.path().resolve(key));
+            Files.write(temporary.path().resolve(key), SegmentFiles.buildIndex(file.path(), range));
             Archive holder = new DirectoryArchive(temporary.path());
             IndexLocation location = new IndexLocation(holder, holder.describeFile(key));
             derivedIndexes.put(range, location);
@@ -159,7 +165,7 @@ public final class ArchivedSegments implements Closeable {
 
         @Override
         public SegmentRange findCeiling(long height) {
-            Map.Entry<Long, SegmentRange> entry = rangesByLastHeight.ceilingEntry(height);
+            Map.Entry<Long, SegmentRange> entry = indexedRanges.ceilingEntry(height);
             if (entry == null) {
                 throw createGapException("height " + height);
             }
@@ -177,6 +183,7 @@ public final class ArchivedSegments implements Closeable {
                     if (e.getCause() instanceof ColdStorageException cold) {
                         throw cold;
                     }
+                    requireSegment(range);
                     deriveIndex(range);
                     return query.run(segment, openIndex(range));
                 }
@@ -191,9 +198,17 @@ public final class ArchivedSegments implements Closeable {
 
         @Override
         public <T> T readFile(SegmentCatalog.Segment segment, long lastOffset, FileQuery<T> query) throws IOException {
-            try (ReadableFile input = archive.openFile(Objects.requireNonNull(listing.findSegment(segment.range())))) {
+            try (ReadableFile input = archive.openFile(requireSegment(segment.range()))) {
                 return query.run(input);
             }
+        }
+
+        private Archive.StoredFile requireSegment(SegmentRange range) {
+            Archive.StoredFile file = listing.findSegment(range);
+            if (file == null) {
+                throw createGapException(range.toString());
+            }
+            return file;
         }
     }
 }

@@ -2,8 +2,10 @@ package org.balvane.auditlog.storage;
 
 import java.io.IOException;
 import java.nio.channels.FileChannel;
+import java.nio.file.AccessDeniedException;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -17,30 +19,38 @@ import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.CertifiedHeader;
 import org.balvane.auditlog.format.FormatException;
 import org.balvane.auditlog.format.Origin;
+import org.balvane.auditlog.format.SignedConfiguration;
+import org.balvane.auditlog.format.Snapshot;
 import org.balvane.auditlog.format.VerificationException;
 import org.balvane.auditlog.format.json.AtomicFiles;
+import org.jspecify.annotations.Nullable;
 
 /** Operator actions on a data directory from another process. They are safe while its node runs. */
 public final class DataDirectory {
-    private final Disk disk = new Disk();
+    private final Disk disk;
     private final DataLayout layout;
     private final Origin origin;
     private final int member;
 
-    private DataDirectory(DataLayout layout, Origin origin, int member) {
+    private DataDirectory(Disk disk, DataLayout layout, Origin origin, int member) {
+        this.disk = disk;
         this.member = member;
         this.layout = layout;
         this.origin = origin;
     }
 
     public static DataDirectory open(Path directory) throws IOException {
+        return open(new Disk(), directory);
+    }
+
+    static DataDirectory open(Disk disk, Path directory) throws IOException {
         DataLayout layout = new DataLayout(directory);
         VoteSlot slot = VoteFile.read(layout.getVoteFile()).newest();
         if (slot == null) {
             throw new FileSystemException(
                     directory.toString(), null, "not a data directory: it has no valid vote file");
         }
-        return new DataDirectory(layout, slot.origin(), slot.member());
+        return new DataDirectory(disk, layout, slot.origin(), slot.member());
     }
 
     public int getMember() {
@@ -59,16 +69,43 @@ public final class DataDirectory {
 
     /** Returns the log before the open segment, whether or not this directory holds all of it. */
     public SegmentRange readSealedRange() throws IOException {
+        Snapshot end = readSealedEnd();
+        return end == null
+                ? SegmentRange.EMPTY
+                : new SegmentRange(1, end.header().height(), 0, end.header().treeSize());
+    }
+
+    /** Returns the state before the open segment, or null for genesis. An epoch's end starts a segment, so it has the node's newest configuration. */
+    public @Nullable Snapshot readSealedEnd() throws IOException {
         for (Path openSegment : layout.listOpenSegments().values()) {
             try {
-                SegmentStart start = SegmentStart.read(openSegment);
-                return new SegmentRange(
-                        1, start.getHeight(), 0, start.getFrontier().size());
-            } catch (NoSuchFileException _) {
-                // The node has sealed it, so a later listing of the sealed segments has it.
+                return SegmentStart.read(openSegment).snapshot();
+            } catch (NoSuchFileException e) {
+                if (Files.exists(openSegment, LinkOption.NOFOLLOW_LINKS)) {
+                    throw e;
+                }
+                // The node has sealed it since the listing.
+                return readSealedEnd();
             }
         }
-        return SegmentRange.EMPTY;
+        return null;
+    }
+
+    public List<SegmentRange> listPruned() throws IOException {
+        return SegmentFiles.listPruned(layout.directory());
+    }
+
+    /** Returns the successors of genesis that the node has activated. */
+    public List<SignedConfiguration> readSuccessors() throws IOException {
+        List<SegmentFile> files = listSealedSegments();
+        Snapshot newest = readSealedEnd();
+        // A node that lost its open segment may have restarted below its sealed ones.
+        if (!files.isEmpty()
+                && files.getLast().firstHeight()
+                        > (newest == null ? 0 : newest.header().height())) {
+            newest = SegmentStart.read(files.getLast().path()).snapshot();
+        }
+        return newest == null ? List.of() : newest.configurations();
     }
 
     /** Returns the header of a sealed segment's last block, from its index. */
@@ -87,22 +124,20 @@ public final class DataDirectory {
             return true;
         }
         // An archive must hold a segment even of an empty log: an audit cannot tell an absent shard from a hidden one.
-        boolean mustSeal = newest.getKey() == 0 || holdsEntries(newest.getValue());
+        boolean mustSeal = newest.getKey() == 0 || holdsEntries(newest.getKey(), newest.getValue());
         long deadlineNanos = System.nanoTime() + timeout.toNanos();
-        try {
-            if (mustSeal) {
-                Files.write(layout.getSealRequestFile(), new byte[0]);
-            }
-            while (!layout.listOpenSegments().headMap(newest.getKey(), mustSeal).isEmpty()) {
-                if (System.nanoTime() - deadlineNanos > 0) {
-                    return false;
-                }
-                Thread.sleep(50);
-            }
-            return true;
-        } finally {
-            disk.delete(layout.getSealRequestFile());
+        if (mustSeal && !requestSeal()) {
+            return false;
         }
+        while (!layout.listOpenSegments().headMap(newest.getKey(), mustSeal).isEmpty()) {
+            if (System.nanoTime() - deadlineNanos > 0) {
+                // Otherwise the node deletes the request, which may be that of a concurrent run.
+                disk.delete(layout.getSealRequestFile());
+                return false;
+            }
+            Thread.sleep(50);
+        }
+        return true;
     }
 
     /**
@@ -114,6 +149,10 @@ public final class DataDirectory {
         if (!IndexFile.isIntact(layout.getIndex(range), origin, range)) {
             throw createIndexException(range);
         }
+        deleteWithRecord(List.of(layout.getSegment(range)), () -> writePruneMarker(range, archiveLocation));
+    }
+
+    private void writePruneMarker(SegmentRange range, String archiveLocation) throws IOException {
         Path marker = layout.getPruneMarker(range);
         try (FileChannel channel = disk.open(
                 marker, StandardOpenOption.CREATE, StandardOpenOption.WRITE, StandardOpenOption.TRUNCATE_EXISTING)) {
@@ -125,7 +164,6 @@ public final class DataDirectory {
             disk.sync(channel);
         }
         disk.syncDirectory(Disk.getParent(marker));
-        disk.delete(layout.getSegment(range));
     }
 
     /** Keeps the record of {@code expiry}, and deletes the segments, indexes and prune markers that it covers. Returns the freed bytes. */
@@ -141,16 +179,46 @@ public final class DataDirectory {
         }
         if (layout.readExpiredHeight() < expiry.header().height()) {
             checkHeader(expiry.header(), files.values());
-            AtomicFiles.write(layout.getExpiryRecord(expiry.getRange()), expiry.text());
         }
+        files.values().removeIf(range -> !expiry.covers(range));
         long byteCount = 0;
-        for (Map.Entry<Path, SegmentRange> file : files.entrySet()) {
-            if (expiry.covers(file.getValue())) {
-                byteCount += Files.size(file.getKey());
-                disk.delete(file.getKey());
-            }
+        for (Path file : files.keySet()) {
+            byteCount += Files.size(file);
         }
+        deleteWithRecord(
+                files.keySet(), () -> AtomicFiles.write(layout.getExpiryRecord(expiry.getRange()), expiry.text()));
         return byteCount;
+    }
+
+    /**
+     * Deletes {@code files} after {@code writeRecord}, which keeps the node from fetching them again. If that fails, as on a full disk,
+     * it is repeated after the deletion; a crash in between costs only such a fetch.
+     */
+    private void deleteWithRecord(Collection<Path> files, SegmentCatalog.Change writeRecord) throws IOException {
+        boolean isWritten = tryWrite(writeRecord);
+        for (Path file : files) {
+            disk.delete(file);
+        }
+        if (!isWritten) {
+            writeRecord.apply();
+        }
+    }
+
+    /** Returns false if the disk is full or failing; the sealed segments can still be archived then. */
+    private boolean requestSeal() throws AccessDeniedException {
+        return tryWrite(() -> Files.write(layout.getSealRequestFile(), new byte[0]));
+    }
+
+    private static boolean tryWrite(SegmentCatalog.Change write) throws AccessDeniedException {
+        try {
+            write.apply();
+            return true;
+        } catch (AccessDeniedException e) {
+            throw e;
+        } catch (IOException _) {
+            // Java reports ENOSPC only in a localized message.
+            return false;
+        }
     }
 
     /** Throws unless the sealed log has reached {@code header} and, if it holds that height, has that header. */
@@ -173,12 +241,16 @@ public final class DataDirectory {
         }
     }
 
-    private static boolean holdsEntries(Path openSegment) throws IOException {
+    private boolean holdsEntries(long startHeight, Path openSegment) throws IOException {
         try (ReadableFile input = ReadableFile.open(openSegment)) {
+            long syncedLength = VoteFile.read(layout.getVoteFile()).getSyncedLength(startHeight, openSegment);
             SegmentScan scan = new SegmentScan(input, Long.MAX_VALUE);
             CertifiedHeader end = scan.readCheckpoint(scan.getCommittedHeight());
-            return end != null
-                    && end.header().treeSize() > scan.getStart().getFrontier().size();
+            // Damage hides the records after it.
+            return scan.findDamage(syncedLength) != null
+                    || (end != null
+                            && end.header().treeSize()
+                                    > scan.getStart().getFrontier().size());
         } catch (NoSuchFileException | FormatException e) {
             // The node is sealing it, or will find the damage when it does.
             return true;

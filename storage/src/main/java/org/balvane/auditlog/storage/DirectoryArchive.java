@@ -1,23 +1,37 @@
 package org.balvane.auditlog.storage;
 
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.io.InputStream;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
+import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
 
 /** An archive in a local or mounted directory. */
 public final class DirectoryArchive implements Archive {
-    private final Disk disk = new Disk();
+    private final Disk disk;
     private final Path root;
 
     /** Refuses a {@code root} inside a data directory, where it would be lost with the data that it protects. */
     public DirectoryArchive(Path root) throws IOException {
+        this(new Disk(), root);
+    }
+
+    DirectoryArchive(Disk disk, Path root) throws IOException {
+        this.disk = disk;
         this.root = root.toAbsolutePath().normalize();
         Path existing = this.root;
         while (!Files.exists(existing)) {
@@ -34,7 +48,11 @@ public final class DirectoryArchive implements Archive {
             if (Files.isDirectory(path)) {
                 files.addAll(listFiles(key + "/"));
             } else if (!key.endsWith(".tmp")) {
-                files.add(describeFile(key));
+                try {
+                    files.add(describeFile(key));
+                } catch (NoSuchFileException _) {
+                    // Another process has renamed or deleted it since the listing.
+                }
             }
         }
         return files;
@@ -48,28 +66,63 @@ public final class DirectoryArchive implements Archive {
     }
 
     @Override
-    public void upload(String key, Path source) throws IOException {
+    public boolean upload(String key, Path source) throws IOException {
         Path target = root.resolve(key);
-        disk.createDirectories(Disk.getParent(target));
-        Path temporary = target.resolveSibling(UUID.randomUUID() + ".tmp");
-        try {
-            disk.copy(source, temporary, target);
-        } finally {
-            disk.delete(temporary);
+        try (InputStream content = Files.newInputStream(source)) {
+            return storeFile(target, content, temporary -> publishIfAbsent(temporary, target));
         }
     }
 
     @Override
-    public void download(String key, Path target) throws IOException {
-        Path source = root.resolve(key);
-        // A symbolic link could lead to the very file that is about to be pruned.
-        refuseDataDirectory(source);
-        Files.copy(source, target);
+    public void writeFile(String key, byte[] content) throws IOException {
+        Path target = root.resolve(key);
+        storeFile(target, new ByteArrayInputStream(content), temporary -> {
+            disk.rename(temporary, target);
+            return true;
+        });
     }
 
     @Override
-    public Path fetchFile(String key, Path target) {
-        return root.resolve(key);
+    public <T, E extends Exception> T useFile(String key, FileUser<T, E> user) throws IOException, E {
+        Path path = root.resolve(key);
+        // A symbolic link could lead to a file that another node is about to prune.
+        refuseDataDirectory(path);
+        return user.apply(path);
+    }
+
+    @Override
+    public InputStream openStream(String key) throws IOException {
+        return useFile(key, path -> Files.newInputStream(path));
+    }
+
+    @Override
+    public void syncFile(String key) throws IOException {
+        Path path = root.resolve(key);
+        try (FileChannel channel = disk.open(path, StandardOpenOption.READ)) {
+            disk.sync(channel);
+        }
+        // Any directory on the way may be as new as the file. Those above the mount point may not support a sync.
+        Object device = Files.getAttribute(path, "unix:dev");
+        Set<Path> directories = new LinkedHashSet<>();
+        for (Path file : List.of(path, path.toRealPath())) {
+            for (Path parent = file.getParent(); parent != null; parent = parent.getParent()) {
+                if (Files.isReadable(parent) && device.equals(Files.getAttribute(parent, "unix:dev"))) {
+                    directories.add(parent);
+                }
+            }
+        }
+        for (Path directory : directories) {
+            disk.syncDirectory(directory);
+        }
+    }
+
+    @Override
+    public boolean isSameFile(String key, Path path) throws IOException {
+        try {
+            return Files.isSameFile(root.resolve(key), path);
+        } catch (NoSuchFileException _) {
+            return false;
+        }
     }
 
     @Override
@@ -88,6 +141,39 @@ public final class DirectoryArchive implements Archive {
     @Override
     public String toString() {
         return root.toString();
+    }
+
+    /** Writes and syncs a temporary file, and returns the result of {@code publisher}, which gives it the name {@code target}. */
+    private boolean storeFile(Path target, InputStream content, FileUser<Boolean, IOException> publisher)
+            throws IOException {
+        disk.createDirectories(Disk.getParent(target));
+        Path temporary = target.resolveSibling(UUID.randomUUID() + ".tmp");
+        boolean isPublished;
+        try {
+            try (FileChannel channel = disk.open(temporary, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE)) {
+                content.transferTo(Channels.newOutputStream(channel));
+                disk.sync(channel);
+            }
+            isPublished = publisher.apply(temporary);
+        } finally {
+            disk.delete(temporary);
+        }
+        disk.syncDirectory(Disk.getParent(target));
+        return isPublished;
+    }
+
+    private static boolean publishIfAbsent(Path temporary, Path target) throws IOException {
+        try {
+            try {
+                Files.createLink(target, temporary);
+            } catch (FileSystemException | UnsupportedOperationException _) {
+                // Some file systems have no hard links. This move also refuses an existing target, but not atomically.
+                Files.move(temporary, target);
+            }
+            return true;
+        } catch (FileAlreadyExistsException _) {
+            return false;
+        }
     }
 
     private static void refuseDataDirectory(Path path) throws IOException {

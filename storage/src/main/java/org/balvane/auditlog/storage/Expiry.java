@@ -11,6 +11,7 @@ import org.balvane.auditlog.format.Domain;
 import org.balvane.auditlog.format.FormatException;
 import org.balvane.auditlog.format.Member;
 import org.balvane.auditlog.format.Signature;
+import org.balvane.auditlog.format.SignedConfiguration;
 import org.balvane.auditlog.format.Signer;
 import org.balvane.auditlog.format.VerificationException;
 import org.balvane.auditlog.format.json.Json;
@@ -20,10 +21,11 @@ import org.balvane.auditlog.format.json.SignedConfigurationJson;
  * A member's verified statement that it deleted its copy of a shard up to a certified block on purpose. The member's admin key
  * signs it, so write access to an archive is not enough to excuse a deletion.
  *
- * @param header of the last expired block
+ * @param last the checkpoint of the last expired block
+ * @param signer the occupant of the number {@code member} in {@code signerEpoch}
  * @param text the content of the record's file
  */
-public record Expiry(BlockHeader header, int member, String memberName, Instant signedAt, String text) {
+public record Expiry(CertifiedHeader last, int member, int signerEpoch, Member signer, Instant signedAt, String text) {
     static final String EXTENSION = "expired";
 
     /** {@code checkpoint} is a {@link CertifiedHeader} in base64, and the last of {@code configurations} holds the signer's key. */
@@ -60,16 +62,20 @@ public record Expiry(BlockHeader header, int member, String memberName, Instant 
         try {
             Document document = Json.parse(json, Document.class);
             Json.checkVersion(document.version());
-            ConfigurationChain chain = genesis.extendAll(document.configurations().stream()
+            List<SignedConfiguration> configurations = document.configurations().stream()
                     .map(SignedConfigurationJson::toSignedConfiguration)
-                    .toList());
+                    .toList();
+            ConfigurationChain chain = genesis.extendAll(configurations);
             CertifiedHeader last = Decoder.decode(Bytes.fromBase64(document.checkpoint()), CertifiedHeader::readFrom);
             BlockHeader header = last.header();
             last.verify(chain.findCommittee(header.origin(), header.epoch()));
             // An admin key that was retired before the block does not count.
-            List<Member> members = chain.getConfiguration(
-                            Math.max(header.epoch(), document.configurations().size()))
-                    .members();
+            int signerEpoch = Math.max(
+                    header.epoch(),
+                    configurations.isEmpty()
+                            ? 0
+                            : configurations.getLast().configuration().epoch());
+            List<Member> members = chain.getConfiguration(signerEpoch).members();
             Member signer = members.get(FormatException.checkRange("member", document.member(), 0, members.size() - 1));
             if (!chain.getVerifier()
                     .verify(
@@ -79,9 +85,10 @@ public record Expiry(BlockHeader header, int member, String memberName, Instant 
                 throw new VerificationException("it lacks the signature of member " + document.member());
             }
             return new Expiry(
-                    header,
+                    last,
                     document.member(),
-                    signer.name(),
+                    signerEpoch,
+                    signer,
                     Instant.ofEpochMilli(document.signedAtMillis()),
                     json.toUtf8());
         } catch (FormatException | VerificationException e) {
@@ -89,22 +96,42 @@ public record Expiry(BlockHeader header, int member, String memberName, Instant 
         }
     }
 
+    public BlockHeader header() {
+        return last.header();
+    }
+
+    /** Returns false if a later epoch of {@code chain} has replaced the signer or its admin key, which may then have signed afterwards. */
+    public boolean isSignerCurrent(ConfigurationChain chain) {
+        Member current = chain.getNewest().members().get(member);
+        return signerEpoch >= chain.getEpoch()
+                || (current.name().equals(signer.name()) && current.adminKey().equals(signer.adminKey()));
+    }
+
+    /** Returns the warning for a record whose signer is not current. */
+    public String describeRetiredSigner() {
+        return "the expiry record of " + signer.name() + " up to index " + header().treeSize()
+                + " has the signature of a retired admin key, so it does not prove that the member chose the deletion; 'auditlog expire' signs it again with a current key";
+    }
+
     public SegmentRange getRange() {
-        return new SegmentRange(1, header.height(), 0, header.treeSize());
+        return new SegmentRange(1, header().height(), 0, header().treeSize());
     }
 
     public boolean covers(SegmentRange range) {
         return getRange().contains(range);
     }
 
+    /** The key names the signer, so that no record replaces that of another member or admin key. */
     public String getArchiveKey() {
-        return Archive.getPrefix(header.origin().shard()) + getRange().getFileName(EXTENSION);
+        return Archive.getPrefix(header().origin().shard())
+                + getRange().getFileName(member + "-" + signerEpoch + "." + EXTENSION);
     }
 
     @Override
     public String toString() {
-        return "the entries before index " + header.treeSize() + " (up to height " + header.height() + " and log time "
-                + Instant.ofEpochMilli(header.summary().timeMillis()) + ") were expired by " + memberName + " at "
+        return "the entries before index " + header().treeSize() + " (up to height " + header().height()
+                + " and log time "
+                + Instant.ofEpochMilli(header().summary().timeMillis()) + ") were expired by " + signer.name() + " at "
                 + signedAt;
     }
 

@@ -1,19 +1,19 @@
 package org.balvane.auditlog.storage;
 
-import java.io.BufferedOutputStream;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
-import java.io.OutputStream;
-import java.io.UncheckedIOException;
-import java.nio.file.FileVisitOption;
+import java.nio.file.FileVisitResult;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
-import java.util.stream.Stream;
 import org.balvane.auditlog.format.FormatException;
 
 /** Finds segment files without locking or modifying anything. */
@@ -40,7 +40,11 @@ public final class SegmentFiles {
         for (Path file : findFiles(path, ".segment")) {
             SegmentRange range = SegmentRange.parse(file);
             if (range != null) {
-                files.add(SegmentFile.ofSealed(file, range));
+                try {
+                    files.add(SegmentFile.ofSealed(file, range));
+                } catch (NoSuchFileException _) {
+                    // It has been pruned, expired or replaced since the listing.
+                }
             }
         }
         files.sort(Comparator.comparingLong(SegmentFile::firstHeight));
@@ -48,20 +52,22 @@ public final class SegmentFiles {
     }
 
     /** Derives the index of the sealed {@code segment}; throws {@link FormatException} if that is damaged. */
-    public static void writeIndex(Path segment, SegmentRange range, Path target) throws IOException {
-        try (ReadableFile input = ReadableFile.open(segment);
-                OutputStream output = new BufferedOutputStream(Files.newOutputStream(target))) {
+    public static byte[] buildIndex(Path segment, SegmentRange range) throws IOException {
+        try (ReadableFile input = ReadableFile.open(segment)) {
+            ByteArrayOutputStream output = new ByteArrayOutputStream();
             SegmentScan scan = new SegmentScan(input, Long.MAX_VALUE);
             IndexFile.write(
                     bytes -> output.write(bytes.array(), bytes.offset(), bytes.length()),
                     scan.getStart(),
                     scan.buildSealedIndex(range));
+            return output.toByteArray();
         }
     }
 
     public static boolean isDataDirectory(Path directory) throws IOException {
         DataLayout layout = new DataLayout(directory);
-        return Files.exists(layout.getVoteFile()) || !layout.listOpenSegments().isEmpty();
+        return Files.isRegularFile(layout.getVoteFile())
+                || !layout.listOpenSegments().isEmpty();
     }
 
     /** Lists the ranges that were pruned from a data directory, by first height. */
@@ -83,12 +89,17 @@ public final class SegmentFiles {
         if (!searched.equals(root) && Files.notExists(searched)) {
             return List.of();
         }
-        try (Stream<Path> paths = Files.walk(searched, FileVisitOption.FOLLOW_LINKS)) {
-            return paths.filter(path -> path.toString().endsWith(suffix))
-                    .sorted()
-                    .toList();
-        } catch (UncheckedIOException e) {
-            throw e.getCause();
-        }
+        List<Path> paths = new ArrayList<>();
+        new ChangingTreeVisitor() {
+            @Override
+            public FileVisitResult visitFile(Path file, BasicFileAttributes attributes) {
+                if (file.toString().endsWith(suffix)) {
+                    paths.add(file);
+                }
+                return FileVisitResult.CONTINUE;
+            }
+        }.walkTree(searched);
+        Collections.sort(paths);
+        return paths;
     }
 }

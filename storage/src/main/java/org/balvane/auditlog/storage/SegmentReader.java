@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.LongStream;
 import org.balvane.auditlog.format.Block;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.CertifiedHeader;
@@ -14,6 +15,7 @@ import org.balvane.auditlog.format.Hash;
 import org.balvane.auditlog.format.Origin;
 import org.balvane.auditlog.format.SignedHeader;
 import org.balvane.auditlog.format.Snapshot;
+import org.balvane.auditlog.format.VerificationException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,6 +33,11 @@ public final class SegmentReader implements Closeable {
     private long height;
     private long treeSize;
     private @Nullable Hash hash;
+
+    /** Verifies the content of one record. */
+    public interface RecordCheck<T> {
+        void verify(T content) throws VerificationException;
+    }
 
     private SegmentReader(SegmentFile file, ReadableFile input) throws IOException {
         this.file = file;
@@ -84,6 +91,7 @@ public final class SegmentReader implements Closeable {
     /** Like {@link #readNext}, but the block's entries are valid only until the next call, which reuses their memory. */
     public @Nullable StoredBlock readNextInPlace() throws IOException, DamagedSegmentException {
         if (height >= lastHeight && damage == null) {
+            checkRecordOrder();
             checkUncommittedBlocks();
             return null;
         }
@@ -136,6 +144,28 @@ public final class SegmentReader implements Closeable {
         return headers;
     }
 
+    /** Passes on the records that {@link #readNext} skips: each SNAPSHOT, and each CHECKPOINT that a later one of its height repeats. */
+    public void checkRedundantRecords(RecordCheck<CertifiedHeader> onCheckpoint, RecordCheck<Snapshot> onSnapshot)
+            throws IOException, VerificationException {
+        for (long offset = 0; offset < scan.getValidLength(); ) {
+            DiskRecord.Frame frame = DiskRecord.Frame.read(input, offset);
+            if (frame.type() == DiskRecord.Type.SNAPSHOT) {
+                onSnapshot.verify(frame.decodeBody(input, frame.type(), Snapshot::readFrom));
+            } else if (frame.type() == DiskRecord.Type.CHECKPOINT) {
+                CertifiedHeader certified = frame.decodeBody(input, frame.type(), CertifiedHeader::readFrom);
+                CertifiedHeader last = scan.readCheckpoint(certified.header().height());
+                if (last == null || !last.header().equals(certified.header())) {
+                    throw new VerificationException("two checkpoints differ at height "
+                            + certified.header().height());
+                }
+                if (!last.encode().equals(certified.encode())) {
+                    onCheckpoint.verify(certified);
+                }
+            }
+            offset = frame.getEndOffset();
+        }
+    }
+
     @Override
     public void close() throws IOException {
         input.close();
@@ -151,6 +181,25 @@ public final class SegmentReader implements Closeable {
                                 && (hash == null || block.parentHash().equals(hash)))
                         .findFirst()
                         .orElse(null);
+    }
+
+    /** An index needs each committed block once, after its parent and before a checkpoint that covers it. */
+    private void checkRecordOrder() throws DamagedSegmentException {
+        List<Long> heights = scan.getBlocks().stream()
+                .filter(block -> {
+                    SegmentScan.BlockLocation committed = scan.findCommittedBlock(block.height());
+                    return committed != null && committed.hash().equals(block.hash());
+                })
+                .map(SegmentScan.BlockLocation::height)
+                .toList();
+        if (!heights.equals(
+                LongStream.rangeClosed(file.firstHeight(), height).boxed().toList())) {
+            throw new DamagedSegmentException(
+                    file.path(),
+                    file.firstHeight(),
+                    scan.getStart().getFrontier().size(),
+                    "a committed block is repeated, precedes its parent or follows its checkpoint");
+        }
     }
 
     private void checkUncommittedBlocks() throws IOException, DamagedSegmentException {

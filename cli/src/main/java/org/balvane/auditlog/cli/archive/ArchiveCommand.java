@@ -10,8 +10,11 @@ import java.util.concurrent.Callable;
 import org.balvane.auditlog.audit.Audit;
 import org.balvane.auditlog.cli.CommandException;
 import org.balvane.auditlog.cli.ExitCode;
+import org.balvane.auditlog.format.BlockHeader;
+import org.balvane.auditlog.format.Snapshot;
 import org.balvane.auditlog.format.VerificationException;
 import org.balvane.auditlog.storage.DataDirectory;
+import org.balvane.auditlog.storage.Expiry;
 import org.balvane.auditlog.storage.SegmentFile;
 import org.balvane.auditlog.storage.SegmentRange;
 import picocli.CommandLine.Command;
@@ -54,32 +57,45 @@ public final class ArchiveCommand implements Callable<Integer> {
     private void archiveDirectory(DataDirectory directory, VerifiedArchive archive)
             throws IOException, InterruptedException, VerificationException {
         int shard = directory.getOrigin().shard();
-        ShardTransfer transfer =
-                new ShardTransfer(archive, shard, spec.commandLine().getErr());
         if (!directory.sealEntries(SEAL_TIMEOUT)) {
             addFailure(
                     shard,
                     "the entries in the open segment are not archived, since the node did not seal it within "
-                            + SEAL_TIMEOUT.toSeconds() + " s; start the node and run the command again");
+                            + SEAL_TIMEOUT.toSeconds()
+                            + " s; start the node, or run 'auditlog prune' if its disk is full, and run the command again");
         }
         SegmentRange expected = directory.readSealedRange();
+        Snapshot sealedEnd = directory.readSealedEnd();
         List<SegmentFile> files = directory.listSealedSegments();
+        List<BlockHeader> headers = sealedEnd == null ? List.of() : List.of(sealedEnd.header());
+        ShardTransfer transfer =
+                new ShardTransfer(archive, shard, headers, spec.commandLine().getErr());
+        NodeExpiries expiries = NodeExpiries.read(
+                directory,
+                transfer.getListing(),
+                archive.getGenesis(),
+                spec.commandLine().getErr());
+        transfer.getListing().registerMember(expiries.memberName());
+        Expiry ownExpiry = expiries.own();
         for (SegmentFile file : files) {
             SegmentRange range = Objects.requireNonNull(file.range());
-            if (!transfer.isExpiredBy(directory.getMember(), range)) {
+            if (ownExpiry == null || !ownExpiry.covers(range)) {
                 transfer.copySegment(
                         range, user -> user.accept(file, Audit.verifySegment(archive.getGenesis(), shard, file)));
             }
             expected = expected.extendTo(List.of(range));
         }
         transfer.verifyExistingSegments();
+        for (BlockHeader header : headers) {
+            transfer.checkHeader(header);
+        }
         if (!files.isEmpty()) {
             transfer.checkHeader(directory.readLastHeader(
                     Objects.requireNonNull(files.getLast().range())));
         }
         failures.addAll(transfer.listFailures());
-        List<SegmentRange> gaps =
-                transfer.printVerdict("archived", expected, spec.commandLine().getOut());
+        List<SegmentRange> gaps = transfer.printVerdict(
+                "archived", expected, expiries.excusing(), spec.commandLine().getOut());
         if (!gaps.isEmpty()) {
             addFailure(
                     shard,

@@ -2,6 +2,7 @@ package org.balvane.auditlog.cli.archive;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import org.balvane.auditlog.cli.source.ArchiveSource;
 import org.balvane.auditlog.cli.source.LogSource;
@@ -28,8 +29,8 @@ public final class ArchiveOptions extends GenesisOption {
                     "For an s3:// location: a TOML file with version = 1, endpoint, region, access_key_id, secret_access_key and, if temporary, session_token.")
     private @Nullable Path s3ConfigFile;
 
-    public LogSource openSource() throws IOException {
-        return new ArchiveSource(readChain(), openStore(UnaryOperator.identity()));
+    public LogSource openSource(Consumer<String> onWarning) throws IOException {
+        return new ArchiveSource(readChain(), openStore(UnaryOperator.identity()), onWarning);
     }
 
     VerifiedArchive open() throws IOException {

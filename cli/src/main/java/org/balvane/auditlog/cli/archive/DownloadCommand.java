@@ -3,10 +3,13 @@ package org.balvane.auditlog.cli.archive;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.Callable;
 import org.balvane.auditlog.cli.CommandException;
 import org.balvane.auditlog.cli.ExitCode;
+import org.balvane.auditlog.format.BlockHeader;
 import org.balvane.auditlog.format.FormatException;
 import org.balvane.auditlog.format.VerificationException;
 import org.balvane.auditlog.storage.ArchiveListing;
@@ -54,19 +57,26 @@ public final class DownloadCommand implements Callable<Integer> {
                     continue;
                 }
                 foundSegment = true;
-                Expiry expiry = listing.readExpiry(source.getGenesis());
-                if (expiry != null) {
+                List<Expiry> expiries = listing.readExpiries(source.getGenesis());
+                BlockHeader end = listing.readIndexedEnd(
+                        source.getGenesis().getOrigin(shard),
+                        Collections.max(ranges, Comparator.comparingLong(SegmentRange::lastHeight)));
+                ShardTransfer transfer = new ShardTransfer(
+                        target, shard, List.of(), spec.commandLine().getErr());
+                for (Expiry expiry : expiries) {
                     target.uploadExpiry(expiry);
                 }
-                ShardTransfer transfer =
-                        new ShardTransfer(target, shard, spec.commandLine().getErr());
                 for (SegmentRange range : ranges) {
-                    transfer.copySegment(range, user -> source.useVerifiedCopy(shard, range, user));
+                    transfer.copySegment(range, user -> source.useVerifiedCopy(shard, range, null, user));
                 }
                 transfer.verifyExistingSegments();
+                if (end != null) {
+                    transfer.checkHeader(end);
+                }
                 transfer.printVerdict(
                         "downloaded",
                         listing.getExpectedRange(),
+                        expiries.isEmpty() ? null : expiries.getLast(),
                         spec.commandLine().getOut());
                 failures.addAll(transfer.listFailures());
             }

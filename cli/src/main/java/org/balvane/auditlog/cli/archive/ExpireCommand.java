@@ -2,8 +2,15 @@ package org.balvane.auditlog.cli.archive;
 
 import java.io.IOException;
 import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.Callable;
+import org.balvane.auditlog.cli.CommandException;
 import org.balvane.auditlog.cli.ExitCode;
 import org.balvane.auditlog.cli.membership.MemberOption;
 import org.balvane.auditlog.cli.source.ArchivedShard;
@@ -11,8 +18,11 @@ import org.balvane.auditlog.format.CertifiedHeader;
 import org.balvane.auditlog.format.ConfigurationChain;
 import org.balvane.auditlog.format.Ed25519;
 import org.balvane.auditlog.format.FormatException;
+import org.balvane.auditlog.format.Member;
 import org.balvane.auditlog.format.VerificationException;
+import org.balvane.auditlog.storage.ArchiveListing;
 import org.balvane.auditlog.storage.Expiry;
+import org.balvane.auditlog.storage.SegmentRange;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
@@ -50,6 +60,8 @@ public final class ExpireCommand implements Callable<Integer> {
             description = "Delete the segments. Without it, the command only says what it would delete.")
     private boolean delete;
 
+    private final List<CommandException> failures = new ArrayList<>();
+
     @Override
     public Integer call() throws IOException, VerificationException, InterruptedException {
         if (cutoff.index != null && selectedShard == null) {
@@ -65,6 +77,7 @@ public final class ExpireCommand implements Callable<Integer> {
                 }
             }
         }
+        CommandException.throwMostSevere(failures);
         return ExitCode.SUCCESS;
     }
 
@@ -72,14 +85,24 @@ public final class ExpireCommand implements Callable<Integer> {
             throws IOException, VerificationException, InterruptedException {
         ConfigurationChain chain = source.getConfigurations();
         int number = member.findNumber(chain.getNewest());
+        Member signer = chain.getNewest().members().get(number);
         CertifiedHeader last = findLastExpiredBlock(source);
-        Expiry expiry = source.getExpiry();
+        // If the last block of an earlier record is gone, that record supplies the checkpoint to sign again.
+        for (Expiry earlier : source.listExpiries()) {
+            long height = earlier.header().height();
+            boolean isHeld = source.getSegments().listRanges().stream()
+                    .anyMatch(range -> range.firstHeight() <= height && height <= range.lastHeight());
+            if (!isHeld
+                    && cutoff.isAfter(earlier.header())
+                    && (last == null || height > last.header().height())) {
+                last = earlier.last();
+            }
+        }
+        Expiry expiry = findCurrentExpiry(source, signer.name());
         if (last != null
                 && (expiry == null || last.header().height() > expiry.header().height())) {
             source.proveConsistency(last.header().toCheckpoint());
-            Ed25519 adminKey = member.getDirectory()
-                    .readAdminKeys()
-                    .get(chain.getNewest().members().get(number).adminKey());
+            Ed25519 adminKey = member.getDirectory().readAdminKeys().get(signer.adminKey());
             expiry = Expiry.sign(last, chain, number, Objects.requireNonNull(adminKey), Instant.now());
             if (!delete) {
                 return "--delete would delete the entries before index "
@@ -92,10 +115,61 @@ public final class ExpireCommand implements Callable<Integer> {
             return "no segment lies before the cutoff";
         }
         // An earlier run may have stopped between the record and the last deletion.
-        if (delete && expiry.member() == number && cutoff.isAfter(expiry.header())) {
-            archive.deleteExpiredFiles(expiry);
+        if (delete && cutoff.isAfter(expiry.header())) {
+            return deleteExpiredFiles(archive, source, expiry);
         }
         return expiry.toString();
+    }
+
+    /** Deletes the files that {@code expiry} covers and no other member relies on, and returns the result as text. */
+    private String deleteExpiredFiles(VerifiedArchive archive, ArchivedShard source, Expiry expiry) throws IOException {
+        int shard = expiry.header().origin().shard();
+        ArchiveListing listing = archive.readListing(shard);
+        Set<String> ignoredNames = listFormerMembers(source.getConfigurations());
+        ignoredNames.add(expiry.signer().name());
+        Set<String> dependentNames = new TreeSet<>();
+        for (Map.Entry<String, SegmentRange> file :
+                listing.listExpiredKeys(expiry).entrySet()) {
+            // A member may begin to use the archive during a long run.
+            listing.reloadMembers();
+            List<String> names = listing.getMemberNames().stream()
+                    .filter(name -> !ignoredNames.contains(name))
+                    .filter(name -> {
+                        Expiry other = findCurrentExpiry(source, name);
+                        return other == null || !other.covers(file.getValue());
+                    })
+                    .toList();
+            if (names.isEmpty()) {
+                archive.deleteFile(file.getKey());
+            }
+            dependentNames.addAll(names);
+        }
+        if (dependentNames.isEmpty()) {
+            return expiry.toString();
+        }
+        String result = "the record of " + expiry.signer().name() + " up to index "
+                + expiry.header().treeSize() + " is stored, but segments were kept for the members that also use "
+                + archive + " and have not expired them: " + String.join(", ", dependentNames);
+        failures.add(new CommandException(ExitCode.UNAVAILABLE, "shard " + shard + ": " + result));
+        return result;
+    }
+
+    /** Returns the furthest record under the current admin key of the member {@code name}. */
+    private static @Nullable Expiry findCurrentExpiry(ArchivedShard source, String name) {
+        return source.listExpiries().reversed().stream()
+                .filter(expiry ->
+                        expiry.signer().name().equals(name) && expiry.isSignerCurrent(source.getConfigurations()))
+                .findFirst()
+                .orElse(null);
+    }
+
+    private static Set<String> listFormerMembers(ConfigurationChain chain) {
+        Set<String> names = new HashSet<>();
+        for (int epoch = 0; epoch < chain.getEpoch(); epoch++) {
+            chain.getConfiguration(epoch).members().forEach(former -> names.add(former.name()));
+        }
+        chain.getNewest().members().forEach(current -> names.remove(current.name()));
+        return names;
     }
 
     /** Returns the end of the last segment before the cutoff. The newest segment always stays, since the audit starts from one. */

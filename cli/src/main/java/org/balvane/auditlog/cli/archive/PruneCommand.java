@@ -53,8 +53,10 @@ public final class PruneCommand implements Callable<Integer> {
         ArchiveListing listing = archive.readListing(shard);
         int prunedCount = 0;
         long byteCount = 0;
-        Expiry expiry = listing.readExpiry(archive.getGenesis());
-        if (expiry != null && expiry.member() == directory.getMember() && cutoff.isAfter(expiry.header())) {
+        NodeExpiries expiries = NodeExpiries.read(
+                directory, listing, archive.getGenesis(), spec.commandLine().getErr());
+        Expiry expiry = expiries.own();
+        if (expiry != null && cutoff.isAfter(expiry.header())) {
             byteCount += directory.expire(expiry);
             spec.commandLine()
                     .getErr()
@@ -69,13 +71,15 @@ public final class PruneCommand implements Callable<Integer> {
                 throw new VerificationException("shard " + shard + ": " + archive + " lacks " + range
                         + ", so that segment and later ones were kept; run 'auditlog archive' first");
             }
-            archive.useVerifiedCopy(shard, range, (_, content) -> {
+            archive.useVerifiedCopy(shard, range, file.path(), (_, content) -> {
                 if (!content.end().equals(directory.readLastHeader(range))) {
                     throw new VerificationException(
                             "shard " + shard + ": the copy of " + range + " in " + archive
                                     + " certifies other blocks than the node's segment, so that segment and later ones were kept; run 'auditlog verify log' on both");
                 }
             });
+            listing.registerMember(expiries.memberName());
+            archive.syncCopy(shard, file);
             directory.prune(range, archive.toString());
             spec.commandLine().getErr().println("shard " + shard + ": pruned " + range);
             prunedCount++;

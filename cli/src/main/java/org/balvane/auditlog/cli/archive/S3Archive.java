@@ -1,13 +1,19 @@
 package org.balvane.auditlog.cli.archive;
 
 import java.io.IOException;
+import java.io.InputStream;
+import java.net.HttpURLConnection;
 import java.net.URI;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.balvane.auditlog.cli.CommandException;
 import org.balvane.auditlog.cli.ExitCode;
 import org.balvane.auditlog.format.Bytes;
@@ -18,6 +24,7 @@ import org.balvane.auditlog.storage.Archive;
 import org.balvane.auditlog.storage.ChunkCache;
 import org.balvane.auditlog.storage.ColdStorageException;
 import org.balvane.auditlog.storage.ReadableFile;
+import org.balvane.auditlog.storage.TemporaryDirectory;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
 import software.amazon.awssdk.auth.credentials.AwsSessionCredentials;
@@ -26,12 +33,15 @@ import software.amazon.awssdk.awscore.defaultsmode.DefaultsMode;
 import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
 import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
 import software.amazon.awssdk.core.exception.SdkException;
+import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.http.urlconnection.UrlConnectionHttpClient;
 import software.amazon.awssdk.profiles.ProfileFile;
 import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.HeadObjectResponse;
 import software.amazon.awssdk.services.s3.model.InvalidObjectStateException;
+import software.amazon.awssdk.services.s3.model.ListObjectVersionsResponse;
+import software.amazon.awssdk.services.s3.model.ObjectIdentifier;
 import software.amazon.awssdk.services.s3.model.S3Exception;
 import software.amazon.awssdk.services.s3.model.StorageClass;
 import software.amazon.awssdk.utils.Md5Utils;
@@ -40,6 +50,10 @@ import software.amazon.awssdk.utils.Md5Utils;
 final class S3Archive implements Archive {
     private static final Pattern LOCATION = Pattern.compile("s3://([^/]+)/?(.*?)/?");
 
+    /** Longer than the SDK's read timeout of 30 s and its backoff of at most 20 s, so that its retries still happen. */
+    private static final Duration UPLOAD_IDLE_TIMEOUT = Duration.ofSeconds(60);
+
+    private final Duration uploadIdleTimeout;
     private final String location;
     private final String bucket;
     private final String prefix;
@@ -103,6 +117,11 @@ final class S3Archive implements Archive {
     }
 
     S3Archive(String location, Settings settings) {
+        this(location, settings, UPLOAD_IDLE_TIMEOUT);
+    }
+
+    S3Archive(String location, Settings settings, Duration uploadIdleTimeout) {
+        this.uploadIdleTimeout = uploadIdleTimeout;
         Matcher matcher = LOCATION.matcher(location);
         if (!matcher.matches()) {
             throw new FormatException("--archive is '" + location + "'; expected s3://BUCKET or s3://BUCKET/PREFIX");
@@ -135,16 +154,57 @@ final class S3Archive implements Archive {
     }
 
     @Override
-    public void upload(String key, Path source) throws IOException {
-        // A bucket with an Object Lock retention period refuses an upload without a checksum.
-        String checksum = Md5Utils.md5AsBase64(source.toFile());
-        call(() -> client.putObject(
-                request -> request.bucket(bucket).key(prefix + key).contentMD5(checksum), source));
+    public boolean upload(String key, Path source) throws IOException {
+        // Some stores ignore or do not implement If-None-Match.
+        if (listFiles(key).stream().anyMatch(file -> file.key().equals(key))) {
+            return false;
+        }
+        RequestBody body = RequestBody.fromFile(source);
+        try {
+            putObject(key, body, "*");
+        } catch (SdkException e) {
+            if (hasStatus(e, HttpURLConnection.HTTP_PRECON_FAILED)) {
+                return false;
+            }
+            if (!hasStatus(e, HttpURLConnection.HTTP_NOT_IMPLEMENTED)) {
+                throw translateFailure(e);
+            }
+            replaceObject(key, body);
+        }
+        return true;
     }
 
     @Override
-    public void download(String key, Path target) throws IOException {
-        readObject(key, () -> client.getObject(request -> request.bucket(bucket).key(prefix + key), target));
+    public void writeFile(String key, byte[] content) throws IOException {
+        replaceObject(key, RequestBody.fromBytes(content));
+    }
+
+    @Override
+    public <T, E extends Exception> T useFile(String key, FileUser<T, E> user) throws IOException, E {
+        try (TemporaryDirectory directory = TemporaryDirectory.create()) {
+            Path copy = directory.path().resolve(key.substring(key.lastIndexOf('/') + 1));
+            readObject(
+                    key,
+                    () -> client.getObject(request -> request.bucket(bucket).key(prefix + key), copy));
+            return user.apply(copy);
+        }
+    }
+
+    @Override
+    public InputStream openStream(String key) throws IOException {
+        return readObject(
+                key, () -> client.getObject(request -> request.bucket(bucket).key(prefix + key)));
+    }
+
+    /** An object is durable before it is visible, so this only checks that it exists. */
+    @Override
+    public void syncFile(String key) throws IOException {
+        describeFile(key);
+    }
+
+    @Override
+    public boolean isSameFile(String key, Path path) {
+        return false;
     }
 
     @Override
@@ -160,8 +220,25 @@ final class S3Archive implements Archive {
     }
 
     @Override
+    public List<String> listVersionedKeys(String keyPrefix) throws IOException {
+        return Stream.concat(
+                        Archive.super.listVersionedKeys(keyPrefix).stream(),
+                        listVersions(keyPrefix).stream()
+                                .map(version -> version.key().substring(prefix.length())))
+                .distinct()
+                .toList();
+    }
+
+    @Override
     public void deleteFile(String key) throws IOException {
+        // In a bucket with versioning this only adds a delete marker.
         call(() -> client.deleteObject(request -> request.bucket(bucket).key(prefix + key)));
+        for (ObjectIdentifier version : listVersions(key)) {
+            if (version.key().equals(prefix + key)) {
+                call(() -> client.deleteObject(
+                        request -> request.bucket(bucket).key(version.key()).versionId(version.versionId())));
+            }
+        }
     }
 
     @Override
@@ -172,6 +249,52 @@ final class S3Archive implements Archive {
     @Override
     public String toString() {
         return location;
+    }
+
+    /** Lists the versions and delete markers of the objects whose keys start with {@code keyPrefix}. */
+    private List<ObjectIdentifier> listVersions(String keyPrefix) throws IOException {
+        List<ObjectIdentifier> versions = new ArrayList<>();
+        BiConsumer<String, String> addVersion = (key, versionId) -> versions.add(
+                ObjectIdentifier.builder().key(key).versionId(versionId).build());
+        try {
+            for (ListObjectVersionsResponse page : client.listObjectVersionsPaginator(
+                    request -> request.bucket(bucket).prefix(prefix + keyPrefix))) {
+                page.versions().forEach(version -> addVersion.accept(version.key(), version.versionId()));
+                page.deleteMarkers().forEach(marker -> addVersion.accept(marker.key(), marker.versionId()));
+            }
+        } catch (SdkException e) {
+            // A store without this request has no versioning.
+            if (!hasStatus(e, HttpURLConnection.HTTP_NOT_IMPLEMENTED)) {
+                throw translateFailure(e);
+            }
+        }
+        return versions;
+    }
+
+    private void replaceObject(String key, RequestBody body) throws IOException {
+        try {
+            putObject(key, body, null);
+        } catch (SdkException e) {
+            throw translateFailure(e);
+        }
+    }
+
+    private void putObject(String key, RequestBody body, @Nullable String ifNoneMatch) throws IOException {
+        // A bucket with an Object Lock retention period refuses an upload without a checksum.
+        String checksum = Md5Utils.md5AsBase64(body.contentStreamProvider().newStream());
+        new UploadWatchdog(key + " to " + location, uploadIdleTimeout)
+                .runUpload(
+                        body,
+                        monitored -> client.putObject(
+                                request -> request.bucket(bucket)
+                                        .key(prefix + key)
+                                        .contentMD5(checksum)
+                                        .ifNoneMatch(ifNoneMatch),
+                                monitored));
+    }
+
+    private static boolean hasStatus(SdkException failure, int statusCode) {
+        return failure instanceof S3Exception refusal && refusal.statusCode() == statusCode;
     }
 
     /** Stores differ in whether a listing quotes the ETag. */
@@ -221,7 +344,10 @@ final class S3Archive implements Archive {
     /** Returns the exception for a failure that a retry may cure, and throws for any other. */
     private IOException translateFailure(SdkException failure) {
         String message = location + " at " + settings.endpoint() + ": " + failure.getMessage();
-        if (failure instanceof S3Exception refusal && refusal.statusCode() < 500 && !refusal.isThrottlingException()) {
+        if (failure instanceof S3Exception refusal
+                && refusal.statusCode() < 500
+                && !refusal.isThrottlingException()
+                && !hasStatus(failure, HttpURLConnection.HTTP_CONFLICT)) {
             throw new CommandException(ExitCode.BAD_INPUT, message);
         }
         return new IOException(message, failure);

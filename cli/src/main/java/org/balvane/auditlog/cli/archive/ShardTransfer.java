@@ -2,6 +2,7 @@ package org.balvane.auditlog.cli.archive;
 
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -14,7 +15,9 @@ import org.balvane.auditlog.cli.CommandException;
 import org.balvane.auditlog.cli.ExitCode;
 import org.balvane.auditlog.format.BlockHeader;
 import org.balvane.auditlog.format.Hash;
+import org.balvane.auditlog.format.Origin;
 import org.balvane.auditlog.format.VerificationException;
+import org.balvane.auditlog.storage.Archive;
 import org.balvane.auditlog.storage.ArchiveListing;
 import org.balvane.auditlog.storage.ColdStorageException;
 import org.balvane.auditlog.storage.Expiry;
@@ -30,7 +33,7 @@ final class ShardTransfer {
     private final int shard;
     private final PrintWriter progress;
     private final ArchiveListing listing;
-    private final @Nullable Expiry expiry;
+
     private final Set<SegmentRange> verifiedRanges = new HashSet<>();
     private final Map<Long, Long> digestsByHeight = new HashMap<>();
     private final List<Exception> failures = new ArrayList<>();
@@ -41,33 +44,49 @@ final class ShardTransfer {
         void supplyCopy(VerifiedArchive.CopyUser user) throws IOException, VerificationException;
     }
 
-    ShardTransfer(VerifiedArchive target, int shard, PrintWriter progress) throws IOException, VerificationException {
+    /** {@code sourceHeaders} end segments of the source. Throws {@link CommandException} if the archive holds another log. */
+    ShardTransfer(VerifiedArchive target, int shard, List<BlockHeader> sourceHeaders, PrintWriter progress)
+            throws IOException {
         this.target = target;
         this.shard = shard;
         this.progress = progress;
         listing = target.readListing(shard);
-        expiry = listing.readExpiry(target.getGenesis());
-        for (SegmentRange range : listing.listSegments()) {
+        Origin origin = target.getGenesis().getOrigin(shard);
+        for (BlockHeader header : sourceHeaders) {
+            digestsByHeight.put(
+                    header.height(), VerifiedSegment.computeDigest(header).word0());
+        }
+        // A marker names no log. It counts if the source, a later segment or an index of this origin has its last
+        // checkpoint.
+        for (SegmentRange range : listing.listSegments().reversed()) {
             ArchiveListing.Marker marker = listing.findMarker(range);
             if (marker != null
                     && listing.findIndex(range) != null
                     && isOnChain(range.firstHeight() - 1, marker.startDigest())
-                    && isOnChain(range.lastHeight(), marker.endDigest())) {
+                    && isOnChain(range.lastHeight(), marker.endDigest())
+                    && (digestsByHeight.containsKey(range.lastHeight()) || isIndexedEnd(origin, range, marker))) {
                 addVerified(range, marker);
             }
         }
-    }
-
-    /** Fails the transfer if the archive's chain lacks {@code header}, the source's own at the end of one of its segments. */
-    void checkHeader(BlockHeader header) {
-        if (!isOnChain(header.height(), VerifiedSegment.computeDigest(header).word0())) {
-            addFailure(new VerificationException(
-                    "the node and " + target + " hold different blocks at height " + header.height()));
+        if (verifiedRanges.isEmpty() && listing.isForeignTo(origin)) {
+            throw new CommandException(
+                    ExitCode.BAD_INPUT,
+                    Archive.getPrefix(shard) + " in " + target
+                            + " holds the log of another cluster or shard; expected that of " + origin);
         }
     }
 
-    boolean isExpiredBy(int member, SegmentRange range) {
-        return expiry != null && expiry.member() == member && expiry.covers(range);
+    ArchiveListing getListing() {
+        return listing;
+    }
+
+    /** Fails the transfer if the archive's chain lacks {@code header}, the source's own at the end of one of its segments. */
+    void checkHeader(BlockHeader header) throws IOException {
+        try {
+            requireHeader(header);
+        } catch (VerificationException | ColdStorageException e) {
+            addFailure(e);
+        }
     }
 
     /** Copies a segment unless the archive has a file of that name, which is never replaced. */
@@ -78,11 +97,14 @@ final class ShardTransfer {
         try {
             source.supplyCopy((file, content) -> {
                 checkChain(range, content);
-                target.upload(shard, file);
-                confirmCopy(range);
+                requireHeader(content.end());
+                boolean isCopied = target.upload(shard, file);
+                confirmCopy(range, file.path());
+                if (isCopied) {
+                    progress.println("shard " + shard + ": copied " + range);
+                    copiedCount++;
+                }
             });
-            progress.println("shard " + shard + ": copied " + range);
-            copiedCount++;
         } catch (VerificationException | ColdStorageException e) {
             addFailure(e);
         }
@@ -93,7 +115,7 @@ final class ShardTransfer {
         for (SegmentRange range : listing.listSegments()) {
             try {
                 if (!verifiedRanges.contains(range)) {
-                    confirmCopy(range);
+                    confirmCopy(range, null);
                     progress.println("shard " + shard + ": verified and indexed " + range);
                 }
             } catch (VerificationException | ColdStorageException e) {
@@ -106,8 +128,12 @@ final class ShardTransfer {
      * Prints what the archive verifiably holds of the log up to the end of {@code expected} or its own end, and returns the gaps.
      *
      * @param verb says what happened to the copied segments
+     * @param expiry excuses the gaps that it covers
      */
-    List<SegmentRange> printVerdict(String verb, SegmentRange expected, PrintWriter output) {
+    List<SegmentRange> printVerdict(String verb, SegmentRange expected, @Nullable Expiry expiry, PrintWriter output) {
+        if (expiry != null && expiry.getRange().findGaps(verifiedRanges).isEmpty()) {
+            return printVerdict(verb, expected, null, output);
+        }
         SegmentRange expired = expiry == null ? SegmentRange.EMPTY : expiry.getRange();
         SegmentRange whole = new SegmentRange(
                         expired.lastHeight() + 1, expired.lastHeight(), expired.endIndex(), expired.endIndex())
@@ -146,8 +172,34 @@ final class ShardTransfer {
         failures.add(failure);
     }
 
-    private void confirmCopy(SegmentRange range) throws IOException, VerificationException {
-        addVerified(range, target.confirmCopy(shard, range, (_, content) -> checkChain(range, content)));
+    private void confirmCopy(SegmentRange range, @Nullable Path original) throws IOException, VerificationException {
+        addVerified(range, target.confirmCopy(shard, range, original, (_, content) -> checkChain(range, content)));
+    }
+
+    private boolean isIndexedEnd(Origin origin, SegmentRange range, ArchiveListing.Marker marker) throws IOException {
+        BlockHeader end = listing.readIndexedEnd(origin, range);
+        return end != null && VerifiedSegment.computeDigest(end).word0() == marker.endDigest();
+    }
+
+    /** Throws if a verified segment has another block than {@code header}, at its ends or inside. */
+    private void requireHeader(BlockHeader header) throws IOException, VerificationException {
+        Hash digest = VerifiedSegment.computeDigest(header);
+        String conflict = "the source and " + target + " hold different blocks at height " + header.height();
+        if (!isOnChain(header.height(), digest.word0())) {
+            throw new VerificationException(conflict);
+        }
+        for (SegmentRange range : verifiedRanges) {
+            if (range.firstHeight() <= header.height()
+                    && header.height() < range.lastHeight()
+                    && !listing.isHeaderIndexed(range, header)) {
+                // The index may be damaged, so the segment decides.
+                target.useVerifiedCopy(shard, range, null, (_, content) -> {
+                    if (!content.checkpointDigests().contains(digest)) {
+                        throw new VerificationException(conflict);
+                    }
+                });
+            }
+        }
     }
 
     private void addVerified(SegmentRange range, ArchiveListing.Marker marker) {

@@ -1,10 +1,14 @@
 package org.balvane.auditlog.cli.archive;
 
+import java.io.ByteArrayInputStream;
 import java.io.Closeable;
 import java.io.IOException;
+import java.io.InputStream;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
@@ -18,16 +22,18 @@ import org.balvane.auditlog.format.FormatException;
 import org.balvane.auditlog.format.VerificationException;
 import org.balvane.auditlog.storage.Archive;
 import org.balvane.auditlog.storage.ArchiveListing;
+import org.balvane.auditlog.storage.ColdStorageException;
 import org.balvane.auditlog.storage.DataDirectory;
 import org.balvane.auditlog.storage.Expiry;
 import org.balvane.auditlog.storage.SegmentFile;
 import org.balvane.auditlog.storage.SegmentFiles;
 import org.balvane.auditlog.storage.SegmentRange;
-import org.balvane.auditlog.storage.TemporaryDirectory;
 import org.jspecify.annotations.Nullable;
 
 /** Moves segments to and from an archive, verifying each copy from genesis. */
 final class VerifiedArchive implements Closeable {
+    private static final int COMPARISON_CHUNK_BYTES = 16 * 1024;
+
     private final ConfigurationChain genesis;
     private final Archive archive;
 
@@ -59,6 +65,9 @@ final class VerifiedArchive implements Closeable {
                         path + " belongs to cluster " + directory.getOrigin().genesisHash() + "; --genesis names "
                                 + genesis.getGenesisHash());
             }
+            for (SegmentFile file : directory.listSealedSegments()) {
+                refuseSameFile(directory.getOrigin().shard(), file);
+            }
             directories.add(directory);
         }
         return directories;
@@ -73,61 +82,56 @@ final class VerifiedArchive implements Closeable {
     }
 
     ArchivedShard openShard(int shard) throws IOException, VerificationException {
-        return ArchivedShard.open(archive, genesis, shard);
+        return ArchivedShard.open(archive, genesis, shard, _ -> {});
     }
 
     void uploadExpiry(Expiry expiry) throws IOException, VerificationException {
-        try (TemporaryDirectory directory = TemporaryDirectory.create()) {
-            uploadAndCompare(
-                    expiry.getArchiveKey(), Files.writeString(directory.path().resolve("record"), expiry.text()));
-        }
+        uploadAndCompare(expiry.getArchiveKey(), expiry.text().getBytes(StandardCharsets.UTF_8));
     }
 
-    void deleteExpiredFiles(Expiry expiry) throws IOException {
-        for (String key : readListing(expiry.header().origin().shard()).listExpiredKeys(expiry)) {
-            archive.deleteFile(key);
-        }
+    void deleteFile(String key) throws IOException {
+        archive.deleteFile(key);
     }
 
-    void upload(int shard, SegmentFile file) throws IOException {
-        archive.upload(Archive.getKey(shard, Objects.requireNonNull(file.range())), file.path());
+    /** Returns false if the archive has a file of that name, which stays. */
+    boolean upload(int shard, SegmentFile file) throws IOException {
+        return archive.upload(Archive.getKey(shard, Objects.requireNonNull(file.range())), file.path());
     }
 
-    /** Reads a segment back and verifies it. If {@code check} accepts it too, stores its index and then its marker. */
-    ArchiveListing.Marker confirmCopy(int shard, SegmentRange range, CopyUser check)
+    /** Throws unless the archived copy of {@code file} exists, is another file, and would survive a power loss. */
+    void syncCopy(int shard, SegmentFile file) throws IOException {
+        String key = Archive.getKey(shard, Objects.requireNonNull(file.range()));
+        refuseSameFile(shard, file);
+        archive.syncFile(key);
+    }
+
+    /** Reads a segment back and verifies it. If {@code check} accepts it too, syncs it, and stores its index and then its marker. */
+    ArchiveListing.Marker confirmCopy(int shard, SegmentRange range, @Nullable Path original, CopyUser check)
             throws IOException, VerificationException {
         // The version is taken first, so that the marker does not apply to a file that changes during the read.
         Archive.StoredFile stored = archive.describeFile(Archive.getKey(shard, range));
-        return createMarker(useVerifiedCopy(shard, range, (copy, content) -> {
+        return createMarker(useVerifiedCopy(shard, range, original, (copy, content) -> {
             check.accept(copy, content);
+            archive.syncFile(stored.key());
             // Two nodes' copies of one range differ in their offsets, so the node's own index may not fit.
-            Path index = copy.path().resolveSibling("index");
-            SegmentFiles.writeIndex(copy.path(), range, index);
-            uploadAndCompare(Archive.getIndexKey(shard, range), index);
-            archive.upload(createMarker(content).getKey(stored), Files.createFile(index.resolveSibling("marker")));
+            uploadAndCompare(Archive.getIndexKey(shard, range), SegmentFiles.buildIndex(copy.path(), range));
+            archive.writeFile(createMarker(content).getKey(stored), new byte[0]);
         }));
     }
 
-    /** Reads a segment from the archive into a temporary file, and passes that to {@code user} if it verifies. */
-    VerifiedSegment useVerifiedCopy(int shard, SegmentRange range, CopyUser user)
+    /**
+     * Reads a segment from the archive, and passes a local file with its content to {@code user} if it verifies.
+     *
+     * @param original the file that the segment should be a copy of. Unless their bytes are equal, every signature is verified, since
+     *     queries rely on those that an audit can skip
+     */
+    VerifiedSegment useVerifiedCopy(int shard, SegmentRange range, @Nullable Path original, CopyUser user)
             throws IOException, VerificationException {
-        try (TemporaryDirectory directory = TemporaryDirectory.create()) {
-            Path path = directory.path().resolve("copy");
-            String key = Archive.getKey(shard, range);
-            archive.download(key, path);
-            SegmentFile copy = SegmentFile.ofSealed(path, range);
-            VerifiedSegment content;
-            try {
-                content = Audit.verifySegment(genesis, shard, copy);
-            } catch (VerificationException e) {
-                throw new VerificationException(
-                        "the copy in " + archive + " is invalid: "
-                                + String.valueOf(e.getMessage()).replace(path.toString(), key),
-                        e);
-            }
-            user.accept(copy, content);
-            return content;
+        String key = Archive.getKey(shard, range);
+        if (original != null && isIdentical(key, original)) {
+            return verifyCopy(shard, SegmentFile.ofSealed(original, range), false, user);
         }
+        return archive.useFile(key, path -> verifyCopy(shard, SegmentFile.ofSealed(path, range), true, user));
     }
 
     @Override
@@ -140,9 +144,59 @@ final class VerifiedArchive implements Closeable {
         return archive.toString();
     }
 
-    private void uploadAndCompare(String key, Path temporaryFile) throws IOException, VerificationException {
-        archive.upload(key, temporaryFile);
-        if (Files.mismatch(temporaryFile, archive.fetchFile(key, temporaryFile.resolveSibling("read-back"))) >= 0) {
+    private VerifiedSegment verifyCopy(int shard, SegmentFile copy, boolean allSignatures, CopyUser user)
+            throws IOException, VerificationException {
+        VerifiedSegment content;
+        try {
+            content = Audit.verifySegment(genesis, shard, copy, allSignatures, _ -> {});
+        } catch (VerificationException e) {
+            String key = Archive.getKey(shard, Objects.requireNonNull(copy.range()));
+            throw new VerificationException(
+                    "the copy in " + archive + " is invalid: "
+                            + String.valueOf(e.getMessage()).replace(copy.path().toString(), key),
+                    e);
+        }
+        user.accept(copy, content);
+        return content;
+    }
+
+    private void refuseSameFile(int shard, SegmentFile file) throws IOException {
+        String key = Archive.getKey(shard, Objects.requireNonNull(file.range()));
+        if (archive.isSameFile(key, file.path())) {
+            throw new CommandException(
+                    ExitCode.BAD_INPUT,
+                    key + " in " + archive + " is the same file as " + file.path()
+                            + "; expected a copy that shares no link or mount with the data directory");
+        }
+    }
+
+    private boolean isIdentical(String key, Path original) throws ColdStorageException {
+        try (InputStream expected = Files.newInputStream(original)) {
+            return hasContent(key, expected);
+        } catch (ColdStorageException e) {
+            throw e;
+        } catch (IOException _) {
+            // The copy is then verified by itself, which reports the error if it is the archive's.
+            return false;
+        }
+    }
+
+    private boolean hasContent(String key, InputStream expected) throws IOException {
+        try (InputStream actual = archive.openStream(key)) {
+            byte[] chunk;
+            do {
+                chunk = expected.readNBytes(COMPARISON_CHUNK_BYTES);
+                if (!Arrays.equals(chunk, actual.readNBytes(COMPARISON_CHUNK_BYTES))) {
+                    return false;
+                }
+            } while (chunk.length > 0);
+            return true;
+        }
+    }
+
+    private void uploadAndCompare(String key, byte[] content) throws IOException, VerificationException {
+        archive.writeFile(key, content);
+        if (!hasContent(key, new ByteArrayInputStream(content))) {
             throw new VerificationException(key + " in " + archive + " differs from what was uploaded");
         }
     }

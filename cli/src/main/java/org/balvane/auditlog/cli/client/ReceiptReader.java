@@ -7,12 +7,15 @@ import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.function.Predicate;
 import org.balvane.auditlog.cli.source.LogSource;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.FormatException;
+import org.balvane.auditlog.format.UnknownEpochException;
 import org.balvane.auditlog.format.VerificationException;
+import org.balvane.auditlog.format.json.Json;
 import org.balvane.auditlog.format.receipt.Receipt;
 import org.balvane.auditlog.format.receipt.ReceiptJson;
 import org.jspecify.annotations.Nullable;
@@ -87,7 +90,7 @@ final class ReceiptReader {
         Receipt largest = null;
         for (Line line : chunk) {
             Receipt receipt = parseReceipt(json, line);
-            if (receipt.getShard() == shard && filter.test(receipt)) {
+            if (receipt != null && receipt.getShard() == shard && filter.test(receipt)) {
                 largest = selectLarger(largest, receipt);
             }
         }
@@ -98,7 +101,8 @@ final class ReceiptReader {
         return first == null || (second != null && getTreeSize(second) > getTreeSize(first)) ? second : first;
     }
 
-    private Receipt parseReceipt(ReceiptJson json, Line line)
+    /** Returns null for another shard's receipt of an epoch that {@link #shard} has not reached. */
+    private @Nullable Receipt parseReceipt(ReceiptJson json, Line line)
             throws IOException, VerificationException, InterruptedException {
         try {
             try {
@@ -109,6 +113,12 @@ final class ReceiptReader {
             }
         } catch (FormatException e) {
             throw new FormatException(file + ": line " + line.number() + ": " + e.getMessage(), e);
+        } catch (UnknownEpochException e) {
+            if (Json.parse(line.text(), Map.class).get("shard") instanceof Integer lineShard && lineShard != shard) {
+                return null;
+            }
+            throw new FormatException(
+                    file + ": line " + line.number() + ": cannot check the receipt: " + e.getMessage(), e);
         } catch (VerificationException e) {
             throw new VerificationException(file + ": line " + line.number() + ": " + e.getMessage(), e);
         }

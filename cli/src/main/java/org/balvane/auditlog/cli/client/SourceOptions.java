@@ -13,10 +13,15 @@ import org.balvane.auditlog.format.FormatException;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.ArgGroup;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
 
 /** The options of the commands that read from a cluster or from an archive. */
 final class SourceOptions {
+    @Spec(Spec.Target.MIXEE)
+    private CommandSpec spec;
+
     @ArgGroup(exclusive = false, heading = "From a cluster:%n")
     private @Nullable ClientMixin client;
 
@@ -35,7 +40,7 @@ final class SourceOptions {
             return new ClusterSource(client.openClient());
         }
         if (archive != null && client == null) {
-            return archive.openSource();
+            return archive.openSource(warning -> spec.commandLine().getErr().println("warning: " + warning));
         }
         throw new FormatException("expected either --client, or --genesis with --archive");
     }

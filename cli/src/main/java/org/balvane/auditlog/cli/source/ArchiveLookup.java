@@ -1,11 +1,16 @@
 package org.balvane.auditlog.cli.source;
 
 import java.io.IOException;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.Iterator;
 import java.util.List;
+import java.util.NavigableMap;
 import java.util.NavigableSet;
+import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.balvane.auditlog.audit.Parallel;
@@ -22,6 +27,7 @@ import org.balvane.auditlog.format.FormatException;
 import org.balvane.auditlog.format.VerificationException;
 import org.balvane.auditlog.storage.ColdStorageException;
 import org.balvane.auditlog.storage.Expiry;
+import org.balvane.auditlog.storage.HistoryUnavailableException;
 import org.balvane.auditlog.storage.SegmentRange;
 import org.jspecify.annotations.Nullable;
 
@@ -34,7 +40,12 @@ final class ArchiveLookup {
     private final long firstIndex;
     private final long endIndex;
     private final boolean reachesArchiveEnd;
-    private final String omissions;
+    private final boolean exceedsArchive;
+    private final @Nullable Expiry expiry;
+
+    /** The runs of the range that an expiry removed, as first and end index. */
+    private final NavigableMap<Long, Long> expiredRuns = new TreeMap<>();
+
     private @Nullable BlockHeader lastScanned;
 
     ArchiveLookup(ArchivedShard shard, KeyQuery query, KeyMatcher matcher, LookupVerdict.Method method)
@@ -42,23 +53,15 @@ final class ArchiveLookup {
         this.shard = shard;
         this.matcher = matcher;
         this.method = method;
-        Expiry expiry = shard.getExpiry();
-        if (expiry != null && query.untilMillis() <= expiry.header().summary().timeMillis()) {
-            throw new FormatException("the archive holds nothing of the time range: " + expiry);
-        }
+        expiry = shard.getExpiry();
+        BlockHeader end = findRangeEnd(shard, query.untilMillis());
         RangeStart start = shard.findRangeStart(query.sinceMillis());
-        BlockHeader end = shard.findLastBefore(query.untilMillis());
-        firstIndex =
-                Math.max(start.index(), expiry == null ? 0 : expiry.header().treeSize());
+        firstIndex = start.index();
         endIndex = end == null ? 0 : end.treeSize();
         reachesArchiveEnd = query.untilMillis() > shard.getHead().summary().timeMillis();
         long lastNamedMillis =
                 query.untilMillis() == KeyQuery.END_OF_TIME_MILLIS ? query.sinceMillis() : query.untilMillis();
-        omissions =
-                (firstIndex > start.index() ? "; searched from index " + firstIndex + " on only, since " + expiry : "")
-                        + (lastNamedMillis > shard.getHead().summary().timeMillis()
-                                ? "; the time range reaches beyond the archive, and that part was not searched"
-                                : "");
+        exceedsArchive = lastNamedMillis > shard.getHead().summary().timeMillis();
         filter = new LookupFilter(query, matcher, start, shard.getHead().toCheckpoint(), method);
     }
 
@@ -84,34 +87,85 @@ final class ArchiveLookup {
             throw new ColdStorageException(coldSegments.size() + " segments cannot be read yet: "
                     + coldSegments.getFirst().getMessage());
         }
-        if (method == LookupVerdict.Method.SCAN && firstIndex < endIndex) {
-            if (lastScanned == null || lastScanned.treeSize() < endIndex) {
-                throw new VerificationException("the archive's segments end before index " + endIndex);
-            }
-            shard.proveConsistency(lastScanned.toCheckpoint());
+        if (lastScanned != null) {
+            shard.checkPrefix(lastScanned.toCheckpoint());
         }
         return new LogSource.LookupResult(
                 filter.getVerdict(),
                 ", the end of the archive at log time "
                         + EntryFormat.formatTime(shard.getHead().summary().timeMillis()),
-                omissions);
+                describeOmissions());
     }
 
-    /** Assigns each entry of the range to one segment, or throws if the archive lacks one. */
+    /** Returns the last header before {@code untilMillis} or, if that block is expired, the last expired one. */
+    private static @Nullable BlockHeader findRangeEnd(ArchivedShard shard, long untilMillis)
+            throws IOException, VerificationException {
+        try {
+            return shard.findLastBefore(untilMillis);
+        } catch (HistoryUnavailableException e) {
+            Expiry expiry = shard.getExpiry();
+            if (e.getReason() != HistoryUnavailableException.Reason.GAP
+                    || expiry == null
+                    || untilMillis > expiry.header().summary().timeMillis()) {
+                throw e;
+            }
+            if (shard.getSegments().listRanges().getFirst().firstHeight()
+                    > expiry.header().height()) {
+                throw new FormatException(
+                        "the archive holds nothing of the time range: " + shard.describeExpiry(expiry), e);
+            }
+            return expiry.header();
+        }
+    }
+
+    private String describeOmissions() {
+        String text = "";
+        if (expiry != null && !expiredRuns.isEmpty()) {
+            text = (expiredRuns.lastKey() == firstIndex
+                            ? "; searched from index " + expiredRuns.get(firstIndex) + " on only"
+                            : expiredRuns.entrySet().stream()
+                                    .map(run -> "[" + run.getKey() + ", " + run.getValue() + ")")
+                                    .collect(Collectors.joining(", ", "; did not search the indexes ", "")))
+                    + ", since " + shard.describeExpiry(expiry);
+        }
+        return text
+                + (exceedsArchive ? "; the time range reaches beyond the archive, and that part was not searched" : "");
+    }
+
+    /**
+     * Assigns each entry of the range to one segment, or throws if the archive lacks one that is not expired. Only the names of
+     * searched segments count, and each search verifies its name.
+     */
     private Stream<SegmentSearch> planSearches() throws VerificationException {
-        List<SegmentRange> ranges = shard.getSegments().listRanges();
-        for (SegmentRange gap : shard.getExpectedRange().findGaps(ranges)) {
-            if (isInRange(gap) || (reachesArchiveEnd && gap.endIndex() > endIndex)) {
-                throw new VerificationException("the archive lacks " + gap + ", which may hold matches");
+        if (reachesArchiveEnd) {
+            shard.checkTail();
+        }
+        Deque<SegmentSearch> searches = new ArrayDeque<>();
+        long nextIndex = firstIndex;
+        for (SegmentRange range : shard.getSegments().listRanges()) {
+            if (isInRange(range)) {
+                nextIndex = skipExpired(nextIndex, range.firstIndex());
+                searches.add(new SegmentSearch(range, matcher, nextIndex, endIndex));
+                nextIndex = Math.max(nextIndex, range.endIndex());
             }
         }
-        return IntStream.range(0, ranges.size())
-                .filter(i -> isInRange(ranges.get(i)))
-                .mapToObj(i -> new SegmentSearch(
-                        ranges.get(i),
-                        matcher,
-                        Math.max(firstIndex, i == 0 ? 0 : ranges.get(i - 1).endIndex()),
-                        endIndex));
+        skipExpired(nextIndex, endIndex);
+        // A finished search holds its segment's digests, so the queue must not retain it.
+        return IntStream.range(0, searches.size()).mapToObj(_ -> searches.removeFirst());
+    }
+
+    /** Records the entries from {@code nextIndex} to {@code heldIndex}, if any, as expired, and returns the index after them. */
+    private long skipExpired(long nextIndex, long heldIndex) throws VerificationException {
+        if (heldIndex <= nextIndex) {
+            return nextIndex;
+        }
+        long expiredSize = expiry == null ? 0 : expiry.header().treeSize();
+        if (heldIndex > expiredSize) {
+            throw new VerificationException("the archive lacks the entries from index "
+                    + Math.max(nextIndex, expiredSize) + " to before index " + heldIndex + ", which may hold matches");
+        }
+        expiredRuns.put(nextIndex, heldIndex);
+        return heldIndex;
     }
 
     private boolean isInRange(SegmentRange range) {
@@ -133,11 +187,13 @@ final class ArchiveLookup {
         }
     }
 
-    /** The segments were chosen by their file names, so this proves that they leave nothing out. */
+    /** The segments were chosen by their file names, so this proves that they lie on one chain. */
     private void extendScannedChain(SegmentRange range, VerifiedSegment content) throws VerificationException {
-        if (lastScanned == null
-                ? range.firstIndex() > firstIndex
-                : !content.checkpointDigests().contains(VerifiedSegment.computeDigest(lastScanned))) {
+        if (lastScanned != null && range.firstHeight() > lastScanned.height() + 1) {
+            // The plan has established that the blocks in between are expired or hold no entry.
+            shard.checkPrefix(lastScanned.toCheckpoint());
+        } else if (lastScanned != null
+                && !content.checkpointDigests().contains(VerifiedSegment.computeDigest(lastScanned))) {
             throw new VerificationException(
                     "the archive's segment of " + range + " does not continue the entries before it");
         }

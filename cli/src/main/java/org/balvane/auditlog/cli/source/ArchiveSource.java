@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.balvane.auditlog.client.KeyLookup;
 import org.balvane.auditlog.client.KeyQuery;
 import org.balvane.auditlog.client.LogEntry;
@@ -19,7 +20,6 @@ import org.balvane.auditlog.format.Leaf;
 import org.balvane.auditlog.format.VerificationException;
 import org.balvane.auditlog.format.receipt.Receipt;
 import org.balvane.auditlog.storage.Archive;
-import org.balvane.auditlog.storage.Expiry;
 import org.balvane.auditlog.transport.api.Response;
 import org.jspecify.annotations.Nullable;
 
@@ -28,10 +28,12 @@ public final class ArchiveSource implements LogSource {
     private static final int PAGE_BYTES = 4 << 20;
 
     private final Archive archive;
+    private final Consumer<String> onWarning;
     private final Map<Integer, ArchivedShard> shards = new HashMap<>();
     private volatile ConfigurationChain chain;
 
-    public ArchiveSource(ConfigurationChain genesis, Archive archive) {
+    public ArchiveSource(ConfigurationChain genesis, Archive archive, Consumer<String> onWarning) {
+        this.onWarning = onWarning;
         this.chain = genesis;
         this.archive = archive;
     }
@@ -59,10 +61,7 @@ public final class ArchiveSource implements LogSource {
         }
         ArchivedShard source = openShard(shard);
         CertifiedCheckpoint known = options.checkpoint();
-        Expiry expiry = source.getExpiry();
-        if (known != null
-                && (expiry == null
-                        || known.checkpoint().treeSize() > expiry.header().treeSize())) {
+        if (known != null && !source.hasExpiredGapAfter(known.checkpoint().treeSize())) {
             proveConsistency(known);
         }
         for (long index = options.firstIndex(); index < source.getHead().treeSize(); ) {
@@ -70,11 +69,15 @@ public final class ArchiveSource implements LogSource {
             sink.accept(page);
             index += page.size();
         }
+        source.checkTail();
     }
 
     @Override
     public @Nullable LogEntry readEntry(int shard, long index) throws IOException, VerificationException {
         ArchivedShard source = openShard(shard);
+        if (index >= source.getHead().treeSize()) {
+            source.checkTail();
+        }
         return index >= 0 && index < source.getHead().treeSize()
                 ? source.readPage(index, 0).getFirst()
                 : null;
@@ -117,7 +120,7 @@ public final class ArchiveSource implements LogSource {
     private synchronized ArchivedShard openShard(int shard) throws IOException, VerificationException {
         ArchivedShard opened = shards.get(shard);
         if (opened == null) {
-            opened = ArchivedShard.open(archive, chain, shard);
+            opened = ArchivedShard.open(archive, chain, shard, onWarning);
             shards.put(shard, opened);
             chain = opened.getConfigurations();
         }

@@ -3,6 +3,9 @@ package org.balvane.auditlog.cli.source;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 import org.balvane.auditlog.audit.Audit;
 import org.balvane.auditlog.client.LogEntry;
 import org.balvane.auditlog.client.PageVerifier;
@@ -13,6 +16,7 @@ import org.balvane.auditlog.format.CertifiedHeader;
 import org.balvane.auditlog.format.Checkpoint;
 import org.balvane.auditlog.format.ConfigurationChain;
 import org.balvane.auditlog.format.FormatException;
+import org.balvane.auditlog.format.Handover;
 import org.balvane.auditlog.format.Leaf;
 import org.balvane.auditlog.format.SignedConfiguration;
 import org.balvane.auditlog.format.VerificationException;
@@ -36,22 +40,34 @@ import org.jspecify.annotations.Nullable;
 public final class ArchivedShard implements PageSource, Closeable {
     private final int shard;
     private final ArchivedSegments segments;
-    private final @Nullable Expiry expiry;
-    private final SegmentRange expectedRange;
+    private final List<Expiry> expiries;
+    private final List<SegmentRange> gaps;
     private final ConfigurationChain chain;
     private final CertifiedHeader head;
     private final PageVerifier verifier;
+    private final Consumer<String> onWarning;
+    private final Set<CertifiedHeader> verifiedGapStarts = ConcurrentHashMap.newKeySet();
 
-    private ArchivedShard(ConfigurationChain genesis, int shard, ArchivedSegments segments, ArchiveListing listing)
+    private interface Prover<T> {
+        T proveUnder(CertifiedHeader checkpoint) throws VerificationException;
+    }
+
+    private ArchivedShard(
+            ConfigurationChain genesis,
+            int shard,
+            ArchivedSegments segments,
+            ArchiveListing listing,
+            Consumer<String> onWarning)
             throws IOException, VerificationException {
         this.shard = shard;
         this.segments = segments;
-        expiry = listing.readExpiry(genesis);
-        expectedRange = listing.getExpectedRange();
+        this.onWarning = onWarning;
+        gaps = listing.getExpectedRange().findGaps(segments.listRanges());
         SegmentRange newest = segments.listRanges().getLast();
         head = segments.readEnd(newest);
         List<SignedConfiguration> successors = segments.readConfigurations(newest);
-        if (successors.size() < head.header().epoch()) {
+        int activeEpoch = head.header().epoch() + (head.header().handover() == Handover.CONFIGURATION ? 1 : 0);
+        if (Math.max(successors.size(), genesis.getEpoch()) < activeEpoch) {
             successors = segments.useSegment(newest, file -> Audit.verifySegment(genesis, shard, file))
                     .configurations()
                     .getSuccessors();
@@ -59,9 +75,10 @@ public final class ArchivedShard implements PageSource, Closeable {
         chain = genesis.extendAll(successors);
         head.toCertifiedCheckpoint().verify(chain, shard);
         verifier = new PageVerifier(chain, shard);
+        expiries = listing.readExpiries(chain);
     }
 
-    public static ArchivedShard open(Archive archive, ConfigurationChain genesis, int shard)
+    public static ArchivedShard open(Archive archive, ConfigurationChain genesis, int shard, Consumer<String> onWarning)
             throws IOException, VerificationException {
         FormatException.checkRange("--shard", shard, 0, genesis.getNewest().shardCount() - 1);
         ArchiveListing listing = ArchiveListing.read(archive, shard);
@@ -71,7 +88,7 @@ public final class ArchivedShard implements PageSource, Closeable {
         }
         ArchivedSegments segments = new ArchivedSegments(archive, listing, genesis.getOrigin(shard));
         try {
-            return new ArchivedShard(genesis, shard, segments, listing);
+            return new ArchivedShard(genesis, shard, segments, listing, onWarning);
         } catch (IOException | VerificationException | RuntimeException e) {
             segments.close();
             throw e;
@@ -86,12 +103,26 @@ public final class ArchivedShard implements PageSource, Closeable {
         return segments;
     }
 
-    public @Nullable Expiry getExpiry() {
-        return expiry;
+    /** Returns each signer's furthest record, by height. */
+    public List<Expiry> listExpiries() {
+        return expiries;
     }
 
-    SegmentRange getExpectedRange() {
-        return expectedRange;
+    /** Returns the record that reaches furthest. It explains missing segments, and hides none that the archive holds. */
+    @Nullable
+    Expiry getExpiry() {
+        return expiries.isEmpty() ? null : expiries.getLast();
+    }
+
+    String describeExpiry(Expiry expiry) {
+        return expiry + (expiry.isSignerCurrent(chain) ? "" : ", with an admin key that is now retired");
+    }
+
+    /** Throws if an index shows that entries after the head were archived and are lost. */
+    void checkTail() throws VerificationException {
+        if (!gaps.isEmpty() && gaps.getLast().endIndex() > getHead().treeSize()) {
+            throw new VerificationException("shard " + shard + ": the archive lacks " + gaps.getLast());
+        }
     }
 
     BlockHeader getHead() {
@@ -101,10 +132,13 @@ public final class ArchivedShard implements PageSource, Closeable {
     @Override
     public List<LogEntry> readPage(long index, int maxBytes) throws VerificationException {
         checkNotExpired(index);
-        return verifier.verifyEntries(
-                head.toCertifiedCheckpoint(),
-                index,
-                PageBuilder.buildExcerpt(segments.getHistory(), getHead().treeSize(), index, maxBytes));
+        return proveUnderNewest(
+                index + 1,
+                checkpoint -> verifier.verifyEntries(
+                        checkpoint.toCertifiedCheckpoint(),
+                        index,
+                        PageBuilder.buildExcerpt(
+                                segments.getHistory(), checkpoint.header().treeSize(), index, maxBytes)));
     }
 
     /** Returns the start of the log if the archive lacks the blocks around {@code sinceMillis}. */
@@ -133,12 +167,16 @@ public final class ArchivedShard implements PageSource, Closeable {
     Receipt proveInclusion(long index, Leaf leaf) throws VerificationException {
         checkNotExpired(index);
         checkReachesSize(index + 1);
-        Receipt receipt = new Receipt(
-                index,
-                leaf,
-                MerkleProofs.buildInclusionProof(
-                        segments.getHistory(), index, getHead().treeSize()),
-                head.toCertifiedCheckpoint());
+        Receipt receipt = proveUnderNewest(
+                index + 1,
+                checkpoint -> new Receipt(
+                        index,
+                        leaf,
+                        MerkleProofs.buildInclusionProof(
+                                segments.getHistory(),
+                                index,
+                                checkpoint.header().treeSize()),
+                        checkpoint.toCertifiedCheckpoint()));
         receipt.verifyInclusion();
         return receipt;
     }
@@ -146,22 +184,33 @@ public final class ArchivedShard implements PageSource, Closeable {
     /** Verifies that the newest tree extends that of {@code older}, and returns the proof. */
     public Response.Head proveConsistency(Checkpoint older) throws VerificationException {
         checkReachesSize(older.treeSize());
-        Response.Head proof = PageBuilder.buildHead(segments.getHistory(), head, older.treeSize());
-        if (older.treeSize() > 0) {
-            MerkleProofs.verifyConsistency(
-                    older.treeSize(),
-                    older.treeRoot(),
-                    getHead().treeSize(),
-                    getHead().summary().treeRoot(),
-                    proof.consistencyProof());
-        }
-        return proof;
+        return buildConsistencyProof(older, head);
     }
 
+    /** Verifies that the entries up to {@code end} are those that {@link #readPage} returns. */
+    void checkPrefix(Checkpoint end) throws VerificationException {
+        checkReachesSize(end.treeSize());
+        proveUnderNewest(end.treeSize(), checkpoint -> buildConsistencyProof(end, checkpoint));
+    }
+
+    /** Throws if the archive lacks {@code index} because of an expiry. */
     void checkNotExpired(long index) {
-        if (expiry != null && index < expiry.header().treeSize()) {
-            throw new FormatException("shard " + shard + ": " + expiry);
+        Expiry expiry = getExpiry();
+        if (expiry != null
+                && index < expiry.header().treeSize()
+                && gaps.stream().anyMatch(gap -> gap.firstIndex() <= index && index < gap.endIndex())) {
+            throw new FormatException("shard " + shard + ": " + describeExpiry(expiry));
         }
+    }
+
+    /** Returns whether an expiry removed entries from {@code size} on, without which no proof extends a tree of that size. */
+    boolean hasExpiredGapAfter(long size) {
+        Expiry expiry = getExpiry();
+        return expiry != null
+                && size < expiry.header().treeSize()
+                && gaps.stream()
+                        .anyMatch(gap -> gap.endIndex() > size
+                                && gap.firstIndex() < expiry.header().treeSize());
     }
 
     @Override
@@ -173,6 +222,48 @@ public final class ArchivedShard implements PageSource, Closeable {
         if (size > getHead().treeSize()) {
             throw new VerificationException("the archive of shard " + shard + " ends at size "
                     + getHead().treeSize() + ", but a receipt certifies at least size " + size);
+        }
+    }
+
+    private Response.Head buildConsistencyProof(Checkpoint older, CertifiedHeader newer) throws VerificationException {
+        Response.Head proof = PageBuilder.buildHead(segments.getHistory(), newer, older.treeSize());
+        if (older.treeSize() > 0) {
+            MerkleProofs.verifyConsistency(
+                    older.treeSize(),
+                    older.treeRoot(),
+                    newer.header().treeSize(),
+                    newer.header().summary().treeRoot(),
+                    proof.consistencyProof());
+        }
+        return proof;
+    }
+
+    /** Proves under the head or, if that needs the hashes of a gap after the first {@code size} entries, under the last checkpoint before it. */
+    private <T> T proveUnderNewest(long size, Prover<T> prover) throws VerificationException {
+        try {
+            return prover.proveUnder(head);
+        } catch (HistoryUnavailableException e) {
+            SegmentRange gap = gaps.stream()
+                    .filter(candidate -> candidate.firstIndex() >= size)
+                    .findFirst()
+                    .orElse(null);
+            if (e.getReason() != HistoryUnavailableException.Reason.GAP || gap == null) {
+                throw e;
+            }
+            CertifiedHeader checkpoint = segments.getHistory().readCheckpoint(gap.firstHeight() - 1);
+            if (checkpoint.header().treeSize() < size) {
+                throw e;
+            }
+            if (!verifiedGapStarts.contains(checkpoint)) {
+                checkpoint.toCertifiedCheckpoint().verify(chain, shard);
+            }
+            T proof = prover.proveUnder(checkpoint);
+            if (verifiedGapStarts.add(checkpoint)) {
+                onWarning.accept("shard " + shard + ": the archive lacks " + gap
+                        + ", so the entries before it are verified against the checkpoint of size "
+                        + checkpoint.header().treeSize() + " instead of the newest");
+            }
+            return proof;
         }
     }
 }

@@ -1,16 +1,21 @@
 package org.balvane.auditlog.cli.archive;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.net.httpserver.HttpServer;
+import java.io.IOException;
 import java.io.OutputStream;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 class S3ArchiveTest {
@@ -21,7 +26,9 @@ class S3ArchiveTest {
         server.createContext("/", exchange -> {
             try (exchange) {
                 exchange.getRequestBody().transferTo(OutputStream.nullOutputStream());
-                checksums.add(String.valueOf(exchange.getRequestHeaders().getFirst("Content-MD5")));
+                if (exchange.getRequestMethod().equals("PUT")) {
+                    checksums.add(String.valueOf(exchange.getRequestHeaders().getFirst("Content-MD5")));
+                }
                 exchange.sendResponseHeaders(200, -1);
             }
         });
@@ -36,5 +43,20 @@ class S3ArchiveTest {
 
         // The MD5 of "abc" in RFC 1321, in base64.
         assertThat(checksums).containsExactly("kAFQmDzST7DWlj99KOF/cg==");
+    }
+
+    @Test
+    @Timeout(value = 20, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+    void anUploadThatTheServerDoesNotReadTimesOut() throws Exception {
+        try (ServerSocket server = new ServerSocket(0, 1, InetAddress.ofLiteral("127.0.0.1"));
+                S3Archive archive = new S3Archive(
+                        "s3://audit",
+                        new S3Archive.Settings(
+                                1, "http://127.0.0.1:" + server.getLocalPort(), "us-east-1", "key", "secret", "", 7),
+                        Duration.ofSeconds(1))) {
+            assertThatThrownBy(() -> archive.writeFile("shards/0/file", new byte[32 << 20]))
+                    .isInstanceOf(IOException.class)
+                    .hasMessageContaining("no progress");
+        }
     }
 }

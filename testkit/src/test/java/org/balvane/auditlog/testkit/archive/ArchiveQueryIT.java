@@ -3,17 +3,22 @@ package org.balvane.auditlog.testkit.archive;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.zip.CRC32C;
 import org.balvane.auditlog.audit.TestLogs;
 import org.balvane.auditlog.client.seal.SealingDirectory;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.Entry;
+import org.balvane.auditlog.format.ExpectedFailure;
 import org.balvane.auditlog.format.Member;
 import org.balvane.auditlog.format.ProducerId;
 import org.balvane.auditlog.ledger.TestChain;
@@ -255,6 +260,74 @@ final class ArchiveQueryIT extends OfflineTestBase {
                 .contains("either --client");
     }
 
+    @Test
+    void theNameOfAFileThatIsNotReadHidesNoEntry() throws Exception {
+        chain.appendEntries(new ProducerId(1, 0, 0), List.of(new Entry(Bytes.fromUtf8(key), Bytes.fromUtf8("match"))));
+        runOnArchive("archive", writeLog("data", appendBlocks(chain, 1))).expectExitCode(0);
+        Files.createFile(archive.resolve(Archive.getKey(0, new SegmentRange(0, 0, 1000, 5))));
+        for (String command : List.of("lookup", "lookup --complete")) {
+            assertThat(parseIndexes(runOnArchive(command, "--key", key))).containsExactly(0L);
+        }
+    }
+
+    @Test
+    void aReadFailsAtALostLastSegment() throws Exception {
+        runOnArchive("archive", writeLog("data", appendBlocks(chain, 12))).expectExitCode(0);
+        Files.delete(SegmentFiles.list(archive).getLast().path());
+        for (String command : List.of("read", "prove inclusion --index 119")) {
+            assertThat(runOnArchive(command, "--shard", 0).expectExitCode(1).errors())
+                    .contains("the archive lacks");
+        }
+    }
+
+    @Test
+    void theEntriesBeforeALostSegmentStayReadable() throws Exception {
+        List<Long> indexes = archiveSixWindows();
+        SegmentRange lost = findRange(127);
+        for (String lostKey : List.of(Archive.getKey(0, lost), Archive.getIndexKey(0, lost))) {
+            Files.delete(archive.resolve(lostKey));
+            assertThat(runOnArchive("read", "--shard", 0)
+                            .expectExitCode(1)
+                            .output()
+                            .lines()
+                            .count())
+                    .isEqualTo(lost.firstIndex());
+            Auditlog.Result lookup = runOnArchive("lookup --complete --until=1970-01-01T00:00:01Z", "--key", key);
+            assertThat(parseIndexes(lookup)).containsExactly(indexes.getFirst());
+            assertThat(lookup.errors().contains("instead of the newest")).isEqualTo(lostKey.endsWith(".index"));
+        }
+    }
+
+    @Test
+    void anotherShardsReceiptOfALaterEpochIsSkipped() throws Exception {
+        runOnArchive("archive", writeLog("data", appendBlocks(chain, 1))).expectExitCode(0);
+        TestChain other = new TestChain(cluster, 1);
+        other.activateConfiguration(cluster.chain.getNewest().members(), List.of());
+        String otherReceipts = Files.readString(writeReceipts(appendBlocks(other, 1)));
+        Path receipts = Files.writeString(writeReceipts(chain), otherReceipts, StandardOpenOption.APPEND);
+        assertThat(parseIndexes(runOnArchive("read", "--shard", 0, "--receipts", receipts)))
+                .hasSize(10);
+    }
+
+    @Test
+    @ExpectedFailure(message = "the matches of a default lookup")
+    void aForgedIndexHidesNoEntry() throws Exception {
+        long index = appendMatch(chain, "match");
+        runOnArchive("archive", writeLog("data", chain)).expectExitCode(0);
+        Path indexFile = archive.resolve(Archive.getIndexKey(0, findRange(index)));
+        byte[] content = Files.readAllBytes(indexFile);
+        // The last page holds the keys, its number and its checksum.
+        int pageOffset = content.length - 4096;
+        Arrays.fill(content, pageOffset, content.length - 8, (byte) 0);
+        CRC32C checksum = new CRC32C();
+        checksum.update(content, pageOffset, 4092);
+        ByteBuffer.wrap(content).putInt(content.length - 4, (int) checksum.getValue());
+        Files.write(indexFile, content);
+        assertThat(parseIndexes(runOnArchive("lookup", "--key", key)))
+                .as("the matches of a default lookup")
+                .containsExactly(index);
+    }
+
     private Auditlog.Result verifyContent(JsonNode document) throws Exception {
         return runOffline("verify content", Files.writeString(root.resolve("disclosure.json"), document.toString()));
     }
@@ -269,7 +342,7 @@ final class ArchiveQueryIT extends OfflineTestBase {
 
     private void copySegments(List<SegmentFile> files) throws IOException {
         for (SegmentFile file : files) {
-            new DirectoryArchive(archive).upload(Archive.getKey(0, file.range()), file.path());
+            new DirectoryArchive(archive).writeFile(Archive.getKey(0, file.range()), Files.readAllBytes(file.path()));
         }
     }
 }

@@ -6,9 +6,14 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import org.balvane.auditlog.audit.SegmentEditor;
 import org.balvane.auditlog.audit.TestLogs;
+import org.balvane.auditlog.format.ExpectedFailure;
 import org.balvane.auditlog.format.ProducerId;
+import org.balvane.auditlog.format.TestCluster;
+import org.balvane.auditlog.format.json.GenesisFile;
 import org.balvane.auditlog.ledger.TestChain;
+import org.balvane.auditlog.storage.Archive;
 import org.balvane.auditlog.storage.DataDirectory;
 import org.balvane.auditlog.storage.LogStore;
 import org.balvane.auditlog.storage.SegmentFile;
@@ -122,5 +127,85 @@ final class ArchiveVerdictIT extends OfflineTestBase {
             assertThat(runOnS3(server, "archive", data).expectExitCode(0).output())
                     .contains(COMPLETE + " before index 120");
         }
+    }
+
+    @Test
+    void theNodesOwnFileIsNoArchivedCopy() throws Exception {
+        Path shard = Files.move(
+                data.resolve("segments"),
+                Files.createDirectories(archive.resolve("shards")).resolve("0"));
+        Files.createSymbolicLink(data.resolve("segments"), shard);
+        assertThat(runOnArchive("prune", "--before-index", 1000, data)
+                        .expectExitCode(2)
+                        .errors())
+                .contains("is the same file");
+        runOnArchive("archive", data).expectExitCode(2);
+    }
+
+    @Test
+    void aCopyWithAnInvalidIntermediateCheckpointIsInvalid() throws Exception {
+        runOnArchive("archive", data).expectExitCode(0);
+        SegmentEditor.editRecords(findSegment(archive, 0), records -> {
+            int index = SegmentEditor.findRecords(records, SegmentEditor.CHECKPOINT_TYPE)[0];
+            records.set(index, records.get(index).flipLastBit());
+        });
+        runOnArchive("prune", "--before-index", 1000, data).expectExitCode(1);
+        assertThat(SegmentFiles.listPruned(data)).isEmpty();
+        runOnArchive("archive", data).expectExitCode(1);
+    }
+
+    @Test
+    void anotherClustersArchiveIsRefusedUnchanged() throws Exception {
+        TestCluster foreignCluster = new TestCluster(4, 2);
+        GenesisFile.write(genesis, foreignCluster.chain);
+        runOnArchive("archive", writeOneSegment("foreign", appendBlocks(new TestChain(foreignCluster, 0), 20)))
+                .expectExitCode(0);
+        GenesisFile.write(genesis, cluster.chain);
+        assertThat(runOnArchive("archive", data).expectExitCode(2).errors()).contains("another cluster");
+        assertThat(SegmentFiles.list(archive)).hasSize(1);
+    }
+
+    @Test
+    void aForkInsideALongerArchivedSegmentIsNotArchived() throws Exception {
+        TestChain fork = new TestChain(cluster, 0);
+        fork.appendEntries(1, 10);
+        runOnArchive("archive", writeOneSegment("fork", appendBlocks(fork, 20))).expectExitCode(0);
+        assertThat(runOnArchive("archive", data).expectExitCode(1).output()).doesNotContain(COMPLETE);
+        assertThat(SegmentFiles.list(archive)).hasSize(1);
+    }
+
+    @Test
+    void aSegmentThatAppearsDuringItsUploadIsNotReplaced() throws Exception {
+        try (MockS3 server = new MockS3()) {
+            String key = Archive.getKey(0, SegmentFiles.list(data).getFirst().range());
+            server.objects.put(key, new byte[] {7});
+            server.unlistedKeys.add(key);
+            runOnS3(server, "archive", data).expectExitCode(1);
+            assertThat(server.objects.get(key)).containsExactly(7);
+        }
+    }
+
+    @Test
+    @ExpectedFailure(message = "the verdict on a decayed copy")
+    void aCopyThatDecaysWithoutANewVersionIsNotConfirmed() throws Exception {
+        try (MockS3 server = new MockS3()) {
+            server.keepTags = true;
+            runOnS3(server, "archive", data).expectExitCode(0);
+            server.objects
+                    .get(Archive.getKey(0, SegmentFiles.list(data).getFirst().range()))[1000] ^= 1;
+            assertThat(runOnS3(server, "archive", data).output())
+                    .as("the verdict on a decayed copy")
+                    .doesNotContain(COMPLETE);
+        }
+    }
+
+    private Path writeOneSegment(String name, TestChain source) throws IOException {
+        try (LogStore store =
+                TestLogs.openStore(root.resolve(name), source.getOrigin(), LogStore.DEFAULT_SEGMENT_BYTES)) {
+            for (long height = 1; height <= source.getHeight(); height++) {
+                TestLogs.storeBlock(store, source.getBlock(height), source.createSnapshot(height));
+            }
+        }
+        return root.resolve(name);
     }
 }

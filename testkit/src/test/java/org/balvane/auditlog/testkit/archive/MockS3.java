@@ -24,6 +24,13 @@ final class MockS3 implements AutoCloseable {
     final Set<String> coldKeys = ConcurrentHashMap.newKeySet();
     final Set<String> restoreRequests = ConcurrentHashMap.newKeySet();
     final Set<String> readKeys = ConcurrentHashMap.newKeySet();
+    final Set<String> unlistedKeys = ConcurrentHashMap.newKeySet();
+
+    /** The bucket has versioning: these objects are deleted, but their versions are not. */
+    final Set<String> noncurrentKeys = ConcurrentHashMap.newKeySet();
+
+    volatile boolean lockVersions;
+    volatile boolean keepTags;
     volatile boolean damageUploads;
     volatile String sessionToken = "";
 
@@ -59,6 +66,10 @@ final class MockS3 implements AutoCloseable {
             sendError(exchange, 403, "InvalidToken");
         } else if (key.isEmpty()) {
             sendListing(exchange);
+        } else if (exchange.getRequestMethod().equals("DELETE")) {
+            deleteObject(exchange, key);
+        } else if (exchange.getRequestHeaders().containsKey("If-None-Match") && objects.containsKey(key)) {
+            sendError(exchange, 412, "PreconditionFailed");
         } else if (exchange.getRequestMethod().equals("PUT")) {
             byte[] content = decodeChunks(body);
             if (damageUploads && content.length > 0) {
@@ -75,13 +86,38 @@ final class MockS3 implements AutoCloseable {
         }
     }
 
+    private void deleteObject(HttpExchange exchange, String key) throws IOException {
+        boolean hasVersionId =
+                String.valueOf(exchange.getRequestURI().getQuery()).contains("versionId");
+        if (hasVersionId && lockVersions) {
+            sendError(exchange, 403, "AccessDenied");
+            return;
+        }
+        if (hasVersionId) {
+            noncurrentKeys.remove(key);
+        } else if (objects.remove(key) != null) {
+            noncurrentKeys.add(key);
+        }
+        exchange.sendResponseHeaders(204, -1);
+    }
+
     private void sendListing(HttpExchange exchange) throws IOException {
         String prefix = exchange.getRequestURI().getQuery().replaceFirst(".*prefix=([^&]*).*", "$1");
+        if (exchange.getRequestURI().getQuery().contains("versions")) {
+            sendText(
+                    exchange,
+                    200,
+                    noncurrentKeys.stream()
+                            .filter(key -> key.startsWith(prefix))
+                            .map(key -> "<Version><Key>" + key + "</Key><VersionId>1</VersionId></Version>")
+                            .collect(Collectors.joining("", "<ListVersionsResult>", "</ListVersionsResult>")));
+            return;
+        }
         sendText(
                 exchange,
                 200,
                 objects.keySet().stream()
-                        .filter(key -> key.startsWith(prefix))
+                        .filter(key -> key.startsWith(prefix) && !unlistedKeys.contains(key))
                         .map(key -> "<Contents><Key>%s</Key><Size>%d</Size><ETag>%s</ETag></Contents>"
                                 .formatted(key, objects.get(key).length, computeTag(key)))
                         .collect(Collectors.joining("", "<ListBucketResult>", "</ListBucketResult>")));
@@ -108,7 +144,7 @@ final class MockS3 implements AutoCloseable {
     }
 
     private String computeTag(String key) {
-        return "\"" + Hash.compute(Bytes.wrap(objects.get(key))) + "\"";
+        return "\"" + Hash.compute(keepTags ? Bytes.fromUtf8(key) : Bytes.wrap(objects.get(key))) + "\"";
     }
 
     /** Removes the signature line of each chunk, which the SDK adds over plain HTTP. */

@@ -5,20 +5,15 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.balvane.auditlog.audit.TestLogs;
-import org.balvane.auditlog.format.BlockHeader;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.Entry;
 import org.balvane.auditlog.format.ExternalPrograms;
-import org.balvane.auditlog.format.MemberSet;
-import org.balvane.auditlog.format.Observation;
 import org.balvane.auditlog.format.ProducerId;
 import org.balvane.auditlog.format.TestCluster;
 import org.balvane.auditlog.format.json.GenesisFile;
 import org.balvane.auditlog.ledger.TestChain;
-import org.balvane.auditlog.ledger.TestReports;
 import org.balvane.auditlog.storage.SegmentFiles;
 import org.balvane.auditlog.testkit.Auditlog;
 import org.junit.jupiter.api.BeforeEach;
@@ -128,21 +123,8 @@ abstract class OfflineTestBase {
                 .getFirstIndex();
     }
 
-    /** Has a quorum report, which sets the log time to {@code timeMillis}. */
     void closeWindow(long timeMillis) {
-        BlockHeader last = chain.getState().getHeader();
-        Observation observation = new Observation(
-                last.epoch(),
-                last.summary().window(),
-                timeMillis,
-                MemberSet.ofAll(4),
-                MemberSet.EMPTY,
-                last.term(),
-                false,
-                false);
-        chain.appendRecords(IntStream.range(0, 3)
-                .mapToObj(member -> new TestReports(cluster, chain).sign(member, observation))
-                .toList());
+        TestLogs.closeWindow(cluster, chain, timeMillis);
     }
 
     /** Archives a log with one match in each of six scoring windows, at the log times 0 to 5 s, and returns their indexes. */

@@ -7,20 +7,26 @@ import java.io.IOException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.balvane.auditlog.audit.TestLogs;
+import org.balvane.auditlog.format.Ed25519;
+import org.balvane.auditlog.format.Member;
 import org.balvane.auditlog.format.ProducerId;
 import org.balvane.auditlog.format.json.AtomicFiles;
 import org.balvane.auditlog.format.merkle.MerkleProofs;
 import org.balvane.auditlog.launcher.MemberDirectory;
 import org.balvane.auditlog.ledger.TestChain;
+import org.balvane.auditlog.storage.Archive;
 import org.balvane.auditlog.storage.LogStore;
 import org.balvane.auditlog.storage.SegmentFiles;
 import org.balvane.auditlog.storage.SegmentRange;
 import org.balvane.auditlog.testkit.Auditlog;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -33,9 +39,7 @@ final class RetentionIT extends OfflineTestBase {
     void writeArchiveAndAdminKey() throws Exception {
         indexes = archiveSixWindows();
         data = root.resolve("data");
-        Path keyFile = new MemberDirectory(root.resolve("member")).getAdminKeyFile();
-        Files.createDirectories(keyFile.getParent());
-        AtomicFiles.writePrivate(keyFile, cluster.adminKeys.getFirst().exportPrivateKey());
+        writeAdminKey(cluster.adminKeys.getFirst());
     }
 
     @Test
@@ -134,6 +138,120 @@ final class RetentionIT extends OfflineTestBase {
         }
         assertThat(runOffline("verify log", data, archive).expectExitCode(0).output())
                 .contains("expired by member-0");
+    }
+
+    @Test
+    void aSharedArchiveKeepsSegmentsUntilEveryMemberHasExpiredThem() throws Exception {
+        runOnArchive("prune", "--before-index", 200, data).expectExitCode(0);
+        writeAdminKey(cluster.adminKeys.get(1));
+        assertThat(runOnArchive("expire --delete --before-index=100 --shard 0", "--directory", root.resolve("member"))
+                        .expectExitCode(3)
+                        .errors())
+                .contains("have not expired them: member-0");
+        assertThat(getFirstArchivedIndex()).isZero();
+
+        writeAdminKey(cluster.adminKeys.getFirst());
+        runExpire("expire --delete --before-index=100");
+        assertThat(getFirstArchivedIndex()).isPositive();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"member-0", "newcomer"})
+    void aRetiredAdminKeysRecordDeletesNothingUntilItIsSignedAgain(String newName) throws Exception {
+        runExpire("expire --delete --before-index=100");
+        Ed25519 newKey = Ed25519.generate();
+        List<Member> members = new ArrayList<>(cluster.chain.getNewest().members());
+        Member old = members.getFirst();
+        members.set(
+                0, new Member(newName, newKey.getPublicKey(), old.signingKey(), old.tlsAuthority(), old.addresses()));
+        try (LogStore store = TestLogs.reopenStore(data, chain.getOrigin(), LogStore.MIN_SEGMENT_BYTES)) {
+            TestLogs.storeBlock(
+                    store, chain.activateConfiguration(members, List.of()), chain.createSnapshot(chain.getHeight()));
+        }
+
+        runOnArchive("prune", "--before-index", 100, data).expectExitCode(1);
+        runOnArchive("archive", data).expectExitCode(0);
+        assertThat(getFirstArchivedIndex()).isZero();
+        Files.delete(findSegment(archive, 0));
+        assertThat(runOffline("verify log", archive).expectExitCode(0).output()).contains("retired admin key");
+
+        writeAdminKey(newKey);
+        runExpire("expire --delete --before-index=100");
+        runOnArchive("prune", "--before-index", 100, data).expectExitCode(0);
+        assertThat(runOffline("verify log", data, archive).expectExitCode(0).output())
+                .contains("expired by " + newName)
+                .doesNotContain("retired admin key");
+    }
+
+    @Test
+    void aCopyKeepsItsSegmentsBeforeAnExpiredGapUsable() throws Exception {
+        Path segment = findSegment(archive, 1);
+        Path first = findSegment(archive, 0);
+        byte[] content = Files.readAllBytes(segment);
+        byte[] firstContent = Files.readAllBytes(first);
+        runExpire("expire --delete --before-index=200");
+        long firstIndex = getFirstArchivedIndex();
+        Files.write(segment, content);
+        Files.write(first, firstContent);
+        long heldSize = SegmentFiles.list(archive).get(1).range().endIndex();
+
+        Auditlog.Result lookup = runOnArchive("lookup --complete", "--key", key);
+        assertThat(parseIndexes(lookup))
+                .contains(indexes.getFirst())
+                .isEqualTo(indexes.stream()
+                        .filter(index -> index < heldSize || index >= firstIndex)
+                        .toList());
+        assertThat(lookup.errors())
+                .contains("did not search the indexes [" + heldSize + ", " + firstIndex + ")")
+                .doesNotContain("provably complete");
+    }
+
+    @Test
+    void bothVerifiersExcuseAnExpiredGapAfterTheFirstSegment() throws Exception {
+        Path first = findSegment(archive, 0);
+        byte[] content = Files.readAllBytes(first);
+        runExpire("expire --delete --before-index=200");
+        long firstIndex = getFirstArchivedIndex();
+        Files.write(first, content);
+        assertThat(runOffline("verify log", archive).expectExitCode(0).output())
+                .contains("except shard 0 before index " + firstIndex);
+        assertThat(runGoVerifier("log", archive)).contains("from index " + firstIndex + "; member-0 expired");
+    }
+
+    @Test
+    void aRecordThatRepeatsAnEpochGetsAVerdict() throws Exception {
+        runExpire("expire --delete --before-index=100");
+        try (DirectoryStream<Path> records = Files.newDirectoryStream(archive.resolve("shards/0"), "*.expired")) {
+            Path record = records.iterator().next();
+            ObjectNode document = ((ObjectNode) JsonMapper.shared().readTree(record)).put("member", 1);
+            ObjectNode repeated = document.putArray("configurations").addObject();
+            repeated.set("configuration", JsonMapper.shared().readTree(genesis).get("configuration"));
+            repeated.putArray("signatures");
+            Files.writeString(record, document.toString());
+        }
+        assertThat(runOffline("verify log", archive).expectExitCode(1).output()).contains("invalid expiry record");
+    }
+
+    @Test
+    void anExpiryInAVersionedBucketSucceedsOnlyOnceNoVersionRemains() throws Exception {
+        try (MockS3 server = new MockS3()) {
+            runOnS3(server, "archive", data).expectExitCode(0);
+            String command = "expire --delete --before-index=100 --shard 0";
+            server.lockVersions = true;
+            runOnS3(server, command, "--directory", root.resolve("member")).expectExitCode(2);
+            server.lockVersions = false;
+            runOnS3(server, command, "--directory", root.resolve("member")).expectExitCode(0);
+            assertThat(server.noncurrentKeys).isEmpty();
+            assertThat(server.objects)
+                    .doesNotContainKey(
+                            Archive.getKey(0, SegmentFiles.list(data).getFirst().range()));
+        }
+    }
+
+    private void writeAdminKey(Ed25519 adminKey) throws IOException {
+        Path keyFile = new MemberDirectory(root.resolve("member")).getAdminKeyFile();
+        Files.createDirectories(keyFile.getParent());
+        AtomicFiles.writePrivate(keyFile, adminKey.exportPrivateKey());
     }
 
     private void checkProofs(LogStore store, long firstIndex) throws IOException {

@@ -1,0 +1,9 @@
+# One member's `expire` deleted another's copies
+
+An independent tester (a model) found it on real processes.
+
+- **Symptom:** In a shared archive, member 1's `expire` deleted the only copy of 200 entries that member 0 had archived and pruned.
+- **Cause:** Nothing recorded who relies on an archive.
+- **Fix:** `archive` and `prune` store `members/<name>.member`. `expire` deletes a file only if each current member named there has expired it, and lists the members again before each deletion. Record names hold the signer, so that members do not replace each other's. Refusing to archive below a foreign record was rejected: it protects nothing that was archived before the record.
+- **Test:** `RetentionIT.aSharedArchiveKeepsSegmentsUntilEveryMemberHasExpiredThem`.
+- **Cost:** One listing per deleted file. A member is protected from its first `archive` or `prune` with this version on. There is no lock, so an `expire` that is paused between a listing and its deletion, throughout another member's very first `archive` and `prune`, still deletes that one file.

@@ -1,0 +1,77 @@
+package org.balvane.auditlog.testkit.archive;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Collections;
+import java.util.List;
+import org.balvane.auditlog.audit.SegmentEditor;
+import org.balvane.auditlog.audit.TestLogs;
+import org.balvane.auditlog.format.Block;
+import org.balvane.auditlog.format.BlockHeader;
+import org.balvane.auditlog.format.ExpectedFailure;
+import org.balvane.auditlog.format.Handover;
+import org.balvane.auditlog.format.Snapshot;
+import org.balvane.auditlog.ledger.Draft;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** {@code verify log --all-signatures} and the independent verifier reach the same verdict. */
+final class VerifierAgreementIT extends OfflineTestBase {
+    @ParameterizedTest
+    @CsvSource({
+        "snapshot, true",
+        "altered snapshot, false",
+        "altered repeated checkpoint, false",
+        "swapped blocks, false"
+    })
+    void bothCheckEveryRecord(String edit, boolean isValid) throws Exception {
+        Path segment = findSegment(writeLog("data", appendBlocks(chain, 2)), 0);
+        SegmentEditor.RawRecord snapshot = new SegmentEditor.RawRecord(
+                SegmentEditor.SNAPSHOT_TYPE, chain.createSnapshot(2).encode());
+        SegmentEditor.editRecords(segment, records -> {
+            switch (edit) {
+                case "snapshot" -> records.add(records.size() - 1, snapshot);
+                case "altered snapshot" -> records.add(records.size() - 1, snapshot.flipLastBit());
+                case "altered repeated checkpoint" ->
+                    records.add(records.size() - 1, records.getLast().flipLastBit());
+                default ->
+                    Collections.swap(records, 1, SegmentEditor.findRecords(records, SegmentEditor.BLOCK_TYPE)[1]);
+            }
+        });
+        runOffline("verify log --all-signatures", segment).expectExitCode(isValid ? 0 : 1);
+        assertThat(runGoVerifier("log", segment)).startsWith(isValid ? "20 " : "not verified");
+    }
+
+    @Test
+    void theIndependentVerifierFollowsALinkToADirectory() throws Exception {
+        Path segments = writeLog("data", appendBlocks(chain, 2)).resolve("segments");
+        assertThat(runGoVerifier("log", Files.createSymbolicLink(archive, segments)))
+                .startsWith("20 ");
+    }
+
+    @Test
+    @ExpectedFailure(message = "the verdict of the independent verifier")
+    void bothRejectACertifiedBlockWithAWrongStateHash() throws Exception {
+        appendBlocks(chain, 1);
+        BlockHeader parent = chain.getState().getHeader();
+        Block valid = chain.buildBlock(parent.leadership(), List.of(chain.createEvidence(3)), List.of(), Handover.NONE);
+        Block block = chain.signBlock(parent.leadership(), new Draft(valid.payload(), parent.summary(), Handover.NONE));
+        Snapshot previous = chain.createSnapshot(parent.height());
+        Path log = TestLogs.writeLogWithInvalidBlock(
+                root.resolve("data"),
+                chain,
+                block,
+                new Snapshot(
+                        cluster.certify(block.header()),
+                        previous.frontier(),
+                        previous.configurations(),
+                        previous.state()));
+        runOffline("verify log", findSegment(log, 0)).expectExitCode(1);
+        assertThat(runGoVerifier("log", findSegment(log, 0)))
+                .as("the verdict of the independent verifier")
+                .startsWith("not verified");
+    }
+}
