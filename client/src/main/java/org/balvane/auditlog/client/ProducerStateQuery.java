@@ -30,6 +30,13 @@ final class ProducerStateQuery {
         return start(shard, producer, new Request.GetProducerState(producer), _ -> {}, () -> false);
     }
 
+    static CompletableFuture<Boolean> fetchCredentialEnded(ShardContext shard, ProducerId producer) {
+        AgreementQuery.Question<Boolean> question = new AgreementQuery.Question<>(
+                "the state of " + producer.getClientId(),
+                connection -> connection.call(new Request.GetClientState(producer), Response.ClientState.class).thenApply(Response.ClientState::hasEnded));
+        return AgreementQuery.start(shard, question, _ -> {}, () -> false);
+    }
+
     private static CompletableFuture<ProducerState> start(
             ShardContext shard,
             ProducerId producer,

@@ -56,6 +56,11 @@ public final class ProducerStream implements AutoCloseable {
         return ProducerStateQuery.fetchEnd(shards.apply(shard), producer);
     }
 
+    /** Asks f+1 nodes whether {@code producer}'s credential is revoked or retired, so that {@code shard} accepts nothing more that it signed. */
+    public CompletableFuture<Boolean> fetchCredentialEnded(int shard, ProducerId producer) {
+        return ProducerStateQuery.fetchCredentialEnded(shards.apply(shard), producer);
+    }
+
     /**
      * Opens the shard's only producer.
      *

@@ -168,6 +168,14 @@ public final class LedgerState {
     }
 
     /** Returns whether the log holds a revocation of {@code client} that its member signed. */
+    /** Returns whether {@code producer}'s client is revoked, or has appended under an admin key or member that is now retired. */
+    public boolean hasCredentialEnded(ProducerId producer) {
+        ClientId client = producer.getClientId();
+        return isRevokedByMember(client)
+                || contents.clients().revokedClients().contains(client)
+                || (findClientKey(client) == null && getProducerState(producer).nextSequence() > 0);
+    }
+
     public boolean isRevokedByMember(ClientId client) {
         return contents.clients().isRevokedByMember(client);
     }

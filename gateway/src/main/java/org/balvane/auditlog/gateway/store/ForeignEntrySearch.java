@@ -19,12 +19,12 @@ import org.balvane.auditlog.format.receipt.Receipt;
  * replacement has the same credential and stream.
  */
 public record ForeignEntrySearch(AuditLogClient client, ReceiptStore receipts, EarlierProducers producers) {
-    private static final class MatchException extends IOException {
+    private static final class EntryFoundException extends IOException {
         private static final long serialVersionUID = 1;
 
         final long index;
 
-        MatchException(long index) {
+        EntryFoundException(long index) {
             this.index = index;
         }
     }
@@ -36,12 +36,12 @@ public record ForeignEntrySearch(AuditLogClient client, ReceiptStore receipts, E
                     .searchIndex(entries -> {
                         for (LogEntry entry : entries) {
                             if (isEarlierSpool(entry.getLeaf().producer())) {
-                                throw new MatchException(entry.getIndex());
+                                throw new EntryFoundException(entry.getIndex());
                             }
                         }
                     });
             return false;
-        } catch (MatchException e) {
+        } catch (EntryFoundException e) {
             return receipts.find(client.computeShard(key), e.index) == null;
         } catch (PrunedException _) {
             return !hasPrunedReceipt(client.computeShard(key));

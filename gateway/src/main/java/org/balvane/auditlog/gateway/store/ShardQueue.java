@@ -49,8 +49,6 @@ final class ShardQueue {
 
     private static final int ENTRY_OVERHEAD_BYTES = 256;
     private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
-    /** An honest home node forwards a bundle for up to 30 s, and a leader keeps it for up to 10 s more. */
-    private static final Duration MAX_BUNDLE_LIFETIME = Duration.ofSeconds(40);
 
     private final Database database;
     private final ReceiptStore receipts;
@@ -289,8 +287,7 @@ final class ShardQueue {
         } catch (IOException | FormatException e) {
             LOG.warn("Shard {}: cannot append as the earlier producer {}: {}", shard, stored.producer(), e.toString());
             // Without a rejection by the shard, a node may still hold these entries and commit them later.
-            awaitExpiry(stored);
-            database.recordDiscontinuity();
+            waitUntilSettled(stored);
             return false;
         }
         if (problem == null || hasReason(problem, AppendException.Reason.CONFLICT)) {
@@ -302,15 +299,20 @@ final class ShardQueue {
         throw new ExecutionException(problem);
     }
 
-    /** Waits until the recovered entries are saved, or until the shard has run for so long that no honest node still holds any. */
-    private void awaitExpiry(Progress stored) throws ExecutionException, InterruptedException {
+    /** Waits until the recovered entries are saved, or can no longer be. A lying node can hold them for any time. */
+    private void waitUntilSettled(Progress stored) throws ExecutionException, InterruptedException {
         long endSequence =
                 stored.state().nextSequence() + recoveredEnd - stored.next().number();
-        // Each answer needs a quorum, so counting them leaves out the time in which the shard was stopped.
-        for (long queryCount = 0;
+        String problem = "a node may still hold entries that " + stored.producer().getClientId()
+                + " signed; revoke that client with 'auditlog revocation', so that they cannot be saved twice";
+        for (boolean isReported = false;
                 stream.fetchState(shard, stored.producer()).get().nextSequence() < endSequence
-                        && queryCount < MAX_BUNDLE_LIFETIME.dividedBy(RETRY_DELAY);
-                queryCount++) {
+                        && !stream.fetchCredentialEnded(shard, stored.producer()).get();
+                isReported = true) {
+            if (!isReported) {
+                LOG.error("Shard {} waits: {}", shard, problem);
+                problemDescription = () -> " (" + problem + ")";
+            }
             Thread.sleep(RETRY_DELAY);
         }
     }

@@ -257,8 +257,7 @@ class GatewayRecordsIT {
                     .isEqualTo(originalLeaves);
             changed.post("/v1/entries", "d", "Routing-Key", "changed", "Idempotency-Key", "2");
             assertThat(changed.readOwnEntries("changed")).containsExactly("a", "b", "c", "d");
-            GatewayProcess.waitUntil(
-                    "the gap entry", () -> changed.readGapCauses("gateway").contains("store_lost"));
+            assertThat(changed.readLog()).doesNotContain("store_lost");
         }
     }
 

@@ -51,7 +51,7 @@ public sealed interface Request extends Encodable {
             .register(
                     15,
                     GetSessionStart.class,
-                    decoder -> new GetSessionStart(ProducerId.readFrom(decoder), decoder.readI64()));
+                    decoder -> new GetSessionStart(ProducerId.readFrom(decoder), decoder.readI64())).register(16, GetClientState.class, decoder -> new GetClientState(ProducerId.readFrom(decoder)));
 
     /**
      * The first request of a connection. The node sends each epoch after {@code knownEpoch} as a {@link
@@ -77,6 +77,14 @@ public sealed interface Request extends Encodable {
 
     /** Asks for a {@link Response.ProducerEnd}. The node confirms freshness first. */
     record GetProducerState(ProducerId producer) implements Request {
+        @Override
+        public void writeTo(Encoder encoder) {
+            encoder.write(producer);
+        }
+    }
+
+    /** Asks for the {@link Response.ClientState} of {@code producer}'s client. The node confirms freshness first. */
+    record GetClientState(ProducerId producer) implements Request {
         @Override
         public void writeTo(Encoder encoder) {
             encoder.write(producer);

@@ -22,7 +22,7 @@ public sealed interface Response extends Encodable
                 Response.NewConfiguration,
                 Response.Receipts,
                 Response.Conflict,
-                Response.ProducerEnd,
+                Response.ProducerEnd, Response.ClientState,
                 Response.Head,
                 Response.Page,
                 Response.Inclusion,
@@ -64,7 +64,7 @@ public sealed interface Response extends Encodable
             .register(11, KeyMatches.class, KeyMatches::readFrom)
             .register(12, TimeBoundary.class, decoder -> new TimeBoundary(CertifiedRange.readFrom(decoder)))
             .register(13, LeafIndex.class, decoder -> new LeafIndex(decoder.readU64()))
-            .register(14, PrunedConflict.class, decoder -> new PrunedConflict(decoder.readU64()));
+            .register(14, PrunedConflict.class, decoder -> new PrunedConflict(decoder.readU64())).register(15, ClientState.class, decoder -> new ClientState(decoder.readBoolean()));
 
     /** Reads a node's free text, and replaces the control characters with which it could forge terminal or log output. */
     static String readText(Decoder decoder) {
@@ -117,6 +117,14 @@ public sealed interface Response extends Encodable
         @Override
         public void writeTo(Encoder encoder) {
             encoder.write(state);
+        }
+    }
+
+    /** {@code hasEnded} says that the log accepts no further entry under the client's credential. */
+    record ClientState(boolean hasEnded) implements Response {
+        @Override
+        public void writeTo(Encoder encoder) {
+            encoder.writeBoolean(hasEnded);
         }
     }
 
