@@ -1,5 +1,7 @@
 package org.balvane.auditlog.gateway;
 
+import org.balvane.auditlog.gateway.store.EarlierProducers;
+import org.balvane.auditlog.client.ClientConfig;
 import java.io.IOException;
 import java.security.cert.CertificateException;
 import java.time.Duration;
@@ -24,7 +26,7 @@ final class CertificateReloader {
 
     private final List<Step> steps = new ArrayList<>();
 
-    CertificateReloader(GatewayFiles files, List<AuditLogClient> clients, GatewayMetrics metrics) {
+    CertificateReloader(GatewayFiles files, List<AuditLogClient> clients, EarlierProducers producers, GatewayMetrics metrics) {
         AtomicLong clientExpiry = new AtomicLong(files.client().getTlsExpiry().getEpochSecond());
         metrics.addGauge(
                 "client_tls_expiry_timestamp_seconds",
@@ -32,6 +34,13 @@ final class CertificateReloader {
                 clientExpiry::get);
         clients.forEach(client ->
                 steps.add(() -> clientExpiry.set(client.reloadTlsCredentials().getEpochSecond())));
+        AtomicLong copiedExpiry = new AtomicLong(clientExpiry.get());
+        steps.add(() -> {
+            if (copiedExpiry.get() != clientExpiry.get()) {
+                producers.updateCredential(ClientConfig.read(files.file().resolveSibling(files.settings().client())));
+                copiedExpiry.set(clientExpiry.get());
+            }
+        });
         List<ServerTls> listeners = files.listServerTls();
         listeners.forEach(listener -> steps.add(listener::reload));
         if (!listeners.isEmpty()) {

@@ -1,5 +1,6 @@
 package org.balvane.auditlog.gateway;
 
+import org.balvane.auditlog.gateway.store.StoredConfigurations;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -73,7 +74,8 @@ public final class Gateway {
         var _ = client.prepareAppends();
         // Loads the native compressor, for which the first requests would otherwise wait.
         var _ = files.sealing().apply(new Entry(Bytes.EMPTY, Bytes.fromUtf8("preload")));
-        ReceiptStore receipts = new ReceiptStore(database, supervisor);
+        StoredConfigurations configurations = new StoredConfigurations(files.getDataDirectory().resolve("configurations"), List.of(client, spoolClient));
+        ReceiptStore receipts = new ReceiptStore(database, configurations, supervisor);
         int shardCount = client.getShardCount();
         ProducerStream requestStream = spoolClient.lockStream(settings.stream() + REQUEST_SPOOL);
         ProducerStream sourceStream = spoolClient.lockStream(settings.stream() + SOURCE_SPOOL);
@@ -119,9 +121,7 @@ public final class Gateway {
             sources.reportLostStore();
         });
 
-        ReceiptWriter receiptWriter = new ReceiptWriter(() -> Collections.max(
-                List.of(client.getConfigurations(), spoolClient.getConfigurations()),
-                Comparator.comparingLong(ConfigurationChain::getEpoch)));
+        ReceiptWriter receiptWriter = new ReceiptWriter(configurations::getChain);
         Router router = new Router(
                 files.callers(),
                 new AppendEndpoints(new Appender(files, client, requestSpool, receipts), receiptWriter),
@@ -134,7 +134,7 @@ public final class Gateway {
         httpListener = new HttpListener(settings.http(), files.httpTls(), router, metrics);
         supervisor.start(
                 "certificates",
-                new CertificateReloader(files, List.of(client, spoolClient, statusClient), metrics)::reloadForever);
+                new CertificateReloader(files, List.of(client, spoolClient, statusClient), earlierProducers, metrics)::reloadForever);
         LOG.info(
                 "Serving {}://{}:{} for {} shards; {} bytes are spooled",
                 settings.http().useTls() ? "https" : "http",

@@ -1,5 +1,9 @@
 package org.balvane.auditlog.gateway.http;
 
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFactory;
@@ -34,10 +38,10 @@ public final class HttpListener {
     public HttpListener(GatewaySettings.Http settings, @Nullable ServerTls tls, Router router, GatewayMetrics metrics)
             throws IOException, InterruptedException {
         InputProblemLog problems = new InputProblemLog(metrics);
+        // Netty's epoll transport unregisters a half-closed socket, and then fails the first write that has to wait.
         ChannelFuture bound = new ServerBootstrap()
-                .group(Sockets.createEventLoops(
-                        "http", Math.min(MAX_THREAD_COUNT, Runtime.getRuntime().availableProcessors())))
-                .channelFactory((ChannelFactory<ServerChannel>) Sockets::createServerChannel)
+                .group(new MultiThreadIoEventLoopGroup(Math.min(MAX_THREAD_COUNT, Runtime.getRuntime().availableProcessors()), new DefaultThreadFactory("http", true), NioIoHandler.newFactory()))
+                .channel(NioServerSocketChannel.class)
                 .option(ChannelOption.SO_REUSEADDR, true)
                 .childOption(ChannelOption.ALLOW_HALF_CLOSURE, true)
                 .childHandler(new ChannelInitializer<Channel>() {

@@ -22,6 +22,11 @@ record Progress(Position next, ProducerId producer, ProducerState state) impleme
         return encodeKey("numbering-end", spool, shard);
     }
 
+    /** Returns the key of the {@link ProducerState} at which this store stopped using {@code producer}. */
+    static Bytes encodeFinalStateKey(ProducerId producer, int shard) {
+        return new Encoder().writeString("final-state").write(producer).writeU16(shard).toBytes();
+    }
+
     private static Bytes encodeKey(String name, int spool, int shard) {
         return new Encoder(16).writeString(name).writeU8(spool).writeU16(shard).toBytes();
     }

@@ -31,6 +31,7 @@ public final class ReceiptStore {
             Supplier<Receipt> receipt, Consumer<Database.Batch> changes, CompletableFuture<Receipt> result) {}
 
     private final Database database;
+    private final StoredConfigurations configurations;
     /** A shard always uses the same queue, and each queue has a thread. */
     private final List<BlockingQueue<Item>> queues = new ArrayList<>();
     /** By shard, the checkpoint that was stored last. */
@@ -38,7 +39,8 @@ public final class ReceiptStore {
 
     private final LongAdder storedCount = new LongAdder();
 
-    public ReceiptStore(Database database, Supervisor supervisor) {
+    public ReceiptStore(Database database, StoredConfigurations configurations, Supervisor supervisor) {
+this.configurations = configurations;
         this.database = database;
         while (queues.size() < WRITER_COUNT) {
             queues.add(new LinkedBlockingQueue<>());
@@ -84,6 +86,7 @@ public final class ReceiptStore {
     private void writeItems(List<Item> items) {
         List<Receipt> receipts =
                 items.stream().map(item -> item.receipt().get()).toList();
+        configurations.saveNewEpochs();
         database.write(batch -> {
             receipts.forEach(receipt -> putReceipt(batch, receipt));
             items.forEach(item -> item.changes().accept(batch));

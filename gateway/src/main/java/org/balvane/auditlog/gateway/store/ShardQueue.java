@@ -399,7 +399,8 @@ final class ShardQueue {
 
     private Progress startNumbering() throws ExecutionException, InterruptedException {
         ProducerState state = stream.fetchState(shard).get();
-        if (!continuesLog(getProgress(), state)) {
+        Progress stored = getProgress();
+        if (!continuesLog(stored, state)) {
             database.recordDiscontinuity();
         }
         Progress start;
@@ -408,6 +409,9 @@ final class ShardQueue {
             progress = start;
         }
         database.write(batch -> {
+            if (stored != null && !stored.producer().equals(stream.getId())) {
+                batch.put(Table.DEFAULT, Progress.encodeFinalStateKey(stored.producer(), shard), stored.state().encode());
+            }
             start.putInto(batch);
             batch.delete(Table.DEFAULT, Progress.encodeEndKey(spool, shard));
         });
@@ -416,7 +420,7 @@ final class ShardQueue {
         return start;
     }
 
-    /** Returns whether the entries of {@code stored}'s producer end in the log where they do in this store. */
+    /** Returns whether the entries of the stored and the current producer end in the log where they do in this store. */
     private boolean continuesLog(@Nullable Progress stored, ProducerState currentState)
             throws ExecutionException, InterruptedException {
         if (stored == null) {
@@ -425,11 +429,14 @@ final class ShardQueue {
         if (stored.producer().equals(stream.getId())) {
             return stored.state().equalsIgnoringNonce(currentState);
         }
-        // After a change of the stream by 1, the other spool continues the stored producer.
-        return earlierProducers.isCurrent(stored.producer())
-                || stored.state()
-                        .equalsIgnoringNonce(
-                                stream.fetchState(shard, stored.producer()).get());
+        // After a change of the stream by 1, one spool continues the other's producer.
+        if (stored.producer().getClientId().equals(stream.getId().getClientId())
+                && Math.abs(stored.producer().stream() - stream.getId().stream()) == 1) {
+            return true;
+        }
+        Bytes finalState = database.find(Table.DEFAULT, Progress.encodeFinalStateKey(stream.getId(), shard));
+        return currentState.equalsIgnoringNonce(finalState == null ? ProducerState.INITIAL : Decoder.decode(finalState, ProducerState::readFrom))
+                && stored.state().equalsIgnoringNonce(stream.fetchState(shard, stored.producer()).get());
     }
 
     /**

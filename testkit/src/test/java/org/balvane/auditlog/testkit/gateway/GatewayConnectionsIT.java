@@ -100,6 +100,16 @@ class GatewayConnectionsIT {
     }
 
     @Test
+    void sendsAHalfClosedCallerMoreThanTheSocketBuffersHold() throws Exception {
+        Socket socket = send(formatRead("GET", "1.1"));
+        socket.shutdownOutput();
+
+        String response = readAll(socket);
+        assertThat(response.length()).isGreaterThan(LARGE_BATCH.length());
+        assertThat(response.substring(response.length() - 5)).isEqualTo("0\r\n\r\n");
+    }
+
+    @Test
     void answersACallerThatHalfClosesTls() throws Exception {
         try (GatewayProcess secure =
                 new GatewayProcess(cluster, 1, "http.use_tls = true", "http.timeout_seconds = 60").start()) {

@@ -1,5 +1,7 @@
 package org.balvane.auditlog.testkit.gateway;
 
+import org.balvane.auditlog.transport.tls.Credentials;
+import org.balvane.auditlog.testkit.Auditlog;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.balvane.auditlog.testkit.gateway.GatewayProcess.waitUntil;
 
@@ -54,7 +56,7 @@ final class GatewayStoreIT {
         Path logs = Files.createDirectory(root.resolve("logs"));
         Files.writeString(logs.resolve("a.log"), "one\n");
         String source = "files = [" + GatewayProcess.formatFileSource(logs, "*.log", "lines") + "]";
-        try (GatewayProcess gateway = new GatewayProcess(cluster, 1, source).start()) {
+        try (GatewayProcess gateway = new GatewayProcess(cluster, 1, source, "data_directory = 'lost'", "stream = 1024").start()) {
             gateway.expectEntries("lines", List.of("one"));
             assertThat(gateway.readGapCauses("lines")).isEmpty();
         }
@@ -77,6 +79,33 @@ final class GatewayStoreIT {
         try (GatewayProcess restored =
                 new GatewayProcess(cluster, 2, "data_directory = 'backup'", "stream = 2000").start()) {
             waitUntil("the gap entry", () -> restored.readGapCauses("gateway").contains("store_lost"));
+        }
+    }
+
+    @Test
+    void reportsARestoredCopyFromBeforeAChangeOfProducer() throws Exception {
+        try (GatewayProcess gateway = new GatewayProcess(cluster, 1, "files = []", "data_directory = 'changing'", "stream = 3000").start()) {
+            saveBatch(gateway, "first");
+            gateway.kill();
+            Commands.runSuccessfully(gateway.getFile(""), "cp", "-a", "changing", "earlier");
+        }
+        try (GatewayProcess changed = new GatewayProcess(cluster, 1, "stream = 4000").start()) {
+            saveBatch(changed, "second");
+            assertThat(changed.readGapCauses("gateway")).isEmpty();
+        }
+
+        try (GatewayProcess restored = new GatewayProcess(cluster, 1, "data_directory = 'earlier'").start()) {
+            waitUntil("the gap entry", () -> restored.readGapCauses("gateway").contains("store_lost"));
+        }
+    }
+
+    @Test
+    void copiesARenewedCredential() throws Exception {
+        try (GatewayProcess gateway = new GatewayProcess(cluster, 0).start()) {
+            Path member = cluster.getDirectory().getMember(0).path();
+            Auditlog.runSuccessfully("renew", "--authority", member.resolve("authority.pem"), member.resolve("client.pem"));
+
+            waitUntil("the copy is renewed", () -> Credentials.read(gateway.getFile("gateway-data/credentials/0.0/client.pem")).certificate().equals(Credentials.read(member.resolve("client.pem")).certificate()));
         }
     }
 

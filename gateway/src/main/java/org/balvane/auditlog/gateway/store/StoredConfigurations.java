@@ -1,0 +1,47 @@
+package org.balvane.auditlog.gateway.store;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.balvane.auditlog.client.AuditLogClient;
+import org.balvane.auditlog.format.ConfigurationChain;
+import org.balvane.auditlog.format.json.AtomicFiles;
+import org.balvane.auditlog.format.json.GenesisFile;
+
+/** The epochs that the stored receipts need, kept beside them, since a client's state directory may be discarded. Thread-safe. */
+public final class StoredConfigurations {
+    private final Path file;
+    private final List<AuditLogClient> clients;
+    private volatile ConfigurationChain chain;
+
+    /** {@code clients} are those that verify the receipts. */
+    public StoredConfigurations(Path directory, List<AuditLogClient> clients) throws IOException {
+        this.file = directory.resolve("genesis.json");
+        this.clients = clients;
+        if (Files.notExists(file)) {
+            AtomicFiles.createDirectories(directory);
+            GenesisFile.write(file, clients.getFirst().getConfigurations());
+        }
+        chain = GenesisFile.read(file);
+        saveNewEpochs();
+    }
+
+    /** Returns the longest chain that is stored or that a client knows. */
+    public ConfigurationChain getChain() {
+        return clients.stream().map(AuditLogClient::getConfigurations).reduce(chain, (first, second) -> second.getEpoch() > first.getEpoch() ? second : first);
+    }
+
+    synchronized void saveNewEpochs() {
+ConfigurationChain known = getChain();
+            if (known.getEpoch() > chain.getEpoch()) {
+                try {
+                    GenesisFile.write(file, known);
+                } catch (IOException e) {
+                    throw new UncheckedIOException(e);
+                }
+                chain = known;
+        }
+    }
+}
