@@ -33,7 +33,9 @@ final class ProducerStateQuery {
     static CompletableFuture<Boolean> fetchCredentialEnded(ShardContext shard, ProducerId producer) {
         AgreementQuery.Question<Boolean> question = new AgreementQuery.Question<>(
                 "the state of " + producer.getClientId(),
-                connection -> connection.call(new Request.GetClientState(producer), Response.ClientState.class).thenApply(Response.ClientState::hasEnded));
+                connection -> connection
+                        .call(new Request.GetClientState(producer), Response.ClientState.class)
+                        .thenApply(Response.ClientState::hasEnded));
         return AgreementQuery.start(shard, question, _ -> {}, () -> false);
     }
 

@@ -1,7 +1,5 @@
 package org.balvane.auditlog.gateway;
 
-import org.balvane.auditlog.gateway.store.EarlierProducers;
-import org.balvane.auditlog.client.ClientConfig;
 import java.io.IOException;
 import java.security.cert.CertificateException;
 import java.time.Duration;
@@ -11,7 +9,9 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import org.balvane.auditlog.client.AuditLogClient;
+import org.balvane.auditlog.client.ClientConfig;
 import org.balvane.auditlog.format.FormatException;
+import org.balvane.auditlog.gateway.store.EarlierProducers;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -26,7 +26,8 @@ final class CertificateReloader {
 
     private final List<Step> steps = new ArrayList<>();
 
-    CertificateReloader(GatewayFiles files, List<AuditLogClient> clients, EarlierProducers producers, GatewayMetrics metrics) {
+    CertificateReloader(
+            GatewayFiles files, List<AuditLogClient> clients, EarlierProducers producers, GatewayMetrics metrics) {
         AtomicLong clientExpiry = new AtomicLong(files.client().getTlsExpiry().getEpochSecond());
         metrics.addGauge(
                 "client_tls_expiry_timestamp_seconds",
@@ -37,7 +38,8 @@ final class CertificateReloader {
         AtomicLong copiedExpiry = new AtomicLong(clientExpiry.get());
         steps.add(() -> {
             if (copiedExpiry.get() != clientExpiry.get()) {
-                producers.updateCredential(ClientConfig.read(files.file().resolveSibling(files.settings().client())));
+                producers.updateCredential(ClientConfig.read(
+                        files.file().resolveSibling(files.settings().client())));
                 copiedExpiry.set(clientExpiry.get());
             }
         });

@@ -1,12 +1,9 @@
 package org.balvane.auditlog.gateway;
 
-import org.balvane.auditlog.gateway.store.StoredConfigurations;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
-import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -16,7 +13,6 @@ import org.balvane.auditlog.client.ClientOptions;
 import org.balvane.auditlog.client.ClientRuntime;
 import org.balvane.auditlog.client.ProducerStream;
 import org.balvane.auditlog.format.Bytes;
-import org.balvane.auditlog.format.ConfigurationChain;
 import org.balvane.auditlog.format.Entry;
 import org.balvane.auditlog.format.json.AtomicFiles;
 import org.balvane.auditlog.gateway.http.AppendEndpoints;
@@ -33,6 +29,7 @@ import org.balvane.auditlog.gateway.store.EarlierProducers;
 import org.balvane.auditlog.gateway.store.ForeignEntrySearch;
 import org.balvane.auditlog.gateway.store.ReceiptStore;
 import org.balvane.auditlog.gateway.store.Spool;
+import org.balvane.auditlog.gateway.store.StoredConfigurations;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -74,7 +71,8 @@ public final class Gateway {
         var _ = client.prepareAppends();
         // Loads the native compressor, for which the first requests would otherwise wait.
         var _ = files.sealing().apply(new Entry(Bytes.EMPTY, Bytes.fromUtf8("preload")));
-        StoredConfigurations configurations = new StoredConfigurations(files.getDataDirectory().resolve("configurations"), List.of(client, spoolClient));
+        StoredConfigurations configurations = new StoredConfigurations(
+                files.getDataDirectory().resolve("configurations"), List.of(client, spoolClient));
         ReceiptStore receipts = new ReceiptStore(database, configurations, supervisor);
         int shardCount = client.getShardCount();
         ProducerStream requestStream = spoolClient.lockStream(settings.stream() + REQUEST_SPOOL);
@@ -134,7 +132,8 @@ public final class Gateway {
         httpListener = new HttpListener(settings.http(), files.httpTls(), router, metrics);
         supervisor.start(
                 "certificates",
-                new CertificateReloader(files, List.of(client, spoolClient, statusClient), earlierProducers, metrics)::reloadForever);
+                new CertificateReloader(files, List.of(client, spoolClient, statusClient), earlierProducers, metrics)
+                        ::reloadForever);
         LOG.info(
                 "Serving {}://{}:{} for {} shards; {} bytes are spooled",
                 settings.http().useTls() ? "https" : "http",

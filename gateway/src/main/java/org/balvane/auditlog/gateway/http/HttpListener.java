@@ -1,19 +1,17 @@
 package org.balvane.auditlog.gateway.http;
 
-import io.netty.channel.socket.nio.NioServerSocketChannel;
-import io.netty.channel.nio.NioIoHandler;
-import io.netty.util.concurrent.DefaultThreadFactory;
-import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelFactory;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.ChannelPipeline;
-import io.netty.channel.ServerChannel;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.timeout.IdleStateHandler;
+import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
@@ -21,7 +19,6 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.balvane.auditlog.gateway.GatewayMetrics;
 import org.balvane.auditlog.gateway.GatewaySettings;
 import org.balvane.auditlog.gateway.ServerTls;
-import org.balvane.auditlog.transport.Sockets;
 import org.jspecify.annotations.Nullable;
 
 /** The HTTP/1.1 server. */
@@ -40,7 +37,10 @@ public final class HttpListener {
         InputProblemLog problems = new InputProblemLog(metrics);
         // Netty's epoll transport unregisters a half-closed socket, and then fails the first write that has to wait.
         ChannelFuture bound = new ServerBootstrap()
-                .group(new MultiThreadIoEventLoopGroup(Math.min(MAX_THREAD_COUNT, Runtime.getRuntime().availableProcessors()), new DefaultThreadFactory("http", true), NioIoHandler.newFactory()))
+                .group(new MultiThreadIoEventLoopGroup(
+                        Math.min(MAX_THREAD_COUNT, Runtime.getRuntime().availableProcessors()),
+                        new DefaultThreadFactory("http", true),
+                        NioIoHandler.newFactory()))
                 .channel(NioServerSocketChannel.class)
                 .option(ChannelOption.SO_REUSEADDR, true)
                 .childOption(ChannelOption.ALLOW_HALF_CLOSURE, true)

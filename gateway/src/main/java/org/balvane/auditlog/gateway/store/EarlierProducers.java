@@ -46,7 +46,8 @@ public final class EarlierProducers {
     /** Replaces the copy of the current credential, unless {@code renewed} is that of another client. */
     public void updateCredential(ClientConfig renewed) throws IOException {
         if (renewed.getIdentity().equals(client.getConfig().getIdentity())) {
-            renewed.copyCredential(getDirectory(client.getClientId()).resolve(CLIENT_FILE_NAME), client.getConfigurations());
+            renewed.copyCredential(
+                    getDirectory(client.getClientId()).resolve(CLIENT_FILE_NAME), client.getConfigurations());
         }
     }
 

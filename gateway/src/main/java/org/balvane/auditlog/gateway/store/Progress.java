@@ -24,7 +24,11 @@ record Progress(Position next, ProducerId producer, ProducerState state) impleme
 
     /** Returns the key of the {@link ProducerState} at which this store stopped using {@code producer}. */
     static Bytes encodeFinalStateKey(ProducerId producer, int shard) {
-        return new Encoder().writeString("final-state").write(producer).writeU16(shard).toBytes();
+        return new Encoder()
+                .writeString("final-state")
+                .write(producer)
+                .writeU16(shard)
+                .toBytes();
     }
 
     private static Bytes encodeKey(String name, int spool, int shard) {

@@ -40,7 +40,7 @@ public final class ReceiptStore {
     private final LongAdder storedCount = new LongAdder();
 
     public ReceiptStore(Database database, StoredConfigurations configurations, Supervisor supervisor) {
-this.configurations = configurations;
+        this.configurations = configurations;
         this.database = database;
         while (queues.size() < WRITER_COUNT) {
             queues.add(new LinkedBlockingQueue<>());

@@ -303,11 +303,13 @@ final class ShardQueue {
     private void waitUntilSettled(Progress stored) throws ExecutionException, InterruptedException {
         long endSequence =
                 stored.state().nextSequence() + recoveredEnd - stored.next().number();
-        String problem = "a node may still hold entries that " + stored.producer().getClientId()
-                + " signed; revoke that client with 'auditlog revocation', so that they cannot be saved twice";
+        String problem =
+                "a node may still hold entries that " + stored.producer().getClientId()
+                        + " signed; revoke that client with 'auditlog revocation', so that they cannot be saved twice";
         for (boolean isReported = false;
                 stream.fetchState(shard, stored.producer()).get().nextSequence() < endSequence
-                        && !stream.fetchCredentialEnded(shard, stored.producer()).get();
+                        && !stream.fetchCredentialEnded(shard, stored.producer())
+                                .get();
                 isReported = true) {
             if (!isReported) {
                 LOG.error("Shard {} waits: {}", shard, problem);
@@ -410,7 +412,10 @@ final class ShardQueue {
         }
         database.write(batch -> {
             if (stored != null && !stored.producer().equals(stream.getId())) {
-                batch.put(Table.DEFAULT, Progress.encodeFinalStateKey(stored.producer(), shard), stored.state().encode());
+                batch.put(
+                        Table.DEFAULT,
+                        Progress.encodeFinalStateKey(stored.producer(), shard),
+                        stored.state().encode());
             }
             start.putInto(batch);
             batch.delete(Table.DEFAULT, Progress.encodeEndKey(spool, shard));
@@ -435,8 +440,13 @@ final class ShardQueue {
             return true;
         }
         Bytes finalState = database.find(Table.DEFAULT, Progress.encodeFinalStateKey(stream.getId(), shard));
-        return currentState.equalsIgnoringNonce(finalState == null ? ProducerState.INITIAL : Decoder.decode(finalState, ProducerState::readFrom))
-                && stored.state().equalsIgnoringNonce(stream.fetchState(shard, stored.producer()).get());
+        return currentState.equalsIgnoringNonce(
+                        finalState == null
+                                ? ProducerState.INITIAL
+                                : Decoder.decode(finalState, ProducerState::readFrom))
+                && stored.state()
+                        .equalsIgnoringNonce(
+                                stream.fetchState(shard, stored.producer()).get());
     }
 
     /**

@@ -30,18 +30,20 @@ public final class StoredConfigurations {
 
     /** Returns the longest chain that is stored or that a client knows. */
     public ConfigurationChain getChain() {
-        return clients.stream().map(AuditLogClient::getConfigurations).reduce(chain, (first, second) -> second.getEpoch() > first.getEpoch() ? second : first);
+        return clients.stream()
+                .map(AuditLogClient::getConfigurations)
+                .reduce(chain, (first, second) -> second.getEpoch() > first.getEpoch() ? second : first);
     }
 
     synchronized void saveNewEpochs() {
-ConfigurationChain known = getChain();
-            if (known.getEpoch() > chain.getEpoch()) {
-                try {
-                    GenesisFile.write(file, known);
-                } catch (IOException e) {
-                    throw new UncheckedIOException(e);
-                }
-                chain = known;
+        ConfigurationChain known = getChain();
+        if (known.getEpoch() > chain.getEpoch()) {
+            try {
+                GenesisFile.write(file, known);
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+            chain = known;
         }
     }
 }

@@ -188,8 +188,14 @@ public final class ClientService implements Acceptor, AutoCloseable {
             case Request.GetSessionStart(ProducerId producer, long nonce) ->
                 serveProducerEnd(session, requestId, () -> replica.getState().getSessionStart(producer, nonce));
             case Request.GetClientState(ProducerId producer) ->
-                gate.admit(session, requestId, new Freshness(0, true), 0,
-                        _ -> session.respond(requestId, new Response.ClientState(replica.getState().hasCredentialEnded(producer))));
+                gate.admit(
+                        session,
+                        requestId,
+                        new Freshness(0, true),
+                        0,
+                        _ -> session.respond(
+                                requestId,
+                                new Response.ClientState(replica.getState().hasCredentialEnded(producer))));
             case Request.Read read ->
                 gate.admit(
                         session,

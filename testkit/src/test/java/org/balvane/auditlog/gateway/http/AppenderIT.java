@@ -1,6 +1,5 @@
 package org.balvane.auditlog.gateway.http;
 
-import org.balvane.auditlog.gateway.store.StoredConfigurations;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -30,6 +29,7 @@ import org.balvane.auditlog.gateway.store.EarlierProducers;
 import org.balvane.auditlog.gateway.store.Idempotency;
 import org.balvane.auditlog.gateway.store.ReceiptStore;
 import org.balvane.auditlog.gateway.store.Spool;
+import org.balvane.auditlog.gateway.store.StoredConfigurations;
 import org.balvane.auditlog.launcher.LaunchHooks;
 import org.balvane.auditlog.launcher.LocalCluster;
 import org.junit.jupiter.api.AfterAll;
@@ -63,7 +63,8 @@ final class AppenderIT {
         database = new Database(
                 root.resolve("database"), client.getConfigurations().getGenesisHash());
         Supervisor supervisor = new Supervisor();
-        receipts = new ReceiptStore(database, new StoredConfigurations(root.resolve("configurations"), List.of(client)), supervisor);
+        receipts = new ReceiptStore(
+                database, new StoredConfigurations(root.resolve("configurations"), List.of(client)), supervisor);
         EarlierProducers producers = new EarlierProducers(root.resolve("credentials"), client, Set.of());
         spool = new Spool(database, receipts, 0, client, client.lockStream(1024), producers, 1, 1 << 20, supervisor);
         appendBatch(60, "text/plain", "first", "first");

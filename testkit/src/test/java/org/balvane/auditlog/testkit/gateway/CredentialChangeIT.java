@@ -63,13 +63,26 @@ final class CredentialChangeIT {
     @Test
     void signsUnsavedEntriesAgainOnlyOnceTheEarlierCredentialIsRevoked() throws Exception {
         try (GatewayProcess changed = startWithNewCredential()) {
-            waitUntil("the gateway asks for a revocation", () -> changed.get("", "/ready").body().contains("revoke that client"));
+            waitUntil(
+                    "the gateway asks for a revocation",
+                    () -> changed.get("", "/ready").body().contains("revoke that client"));
             assertThat(readEntries(changed)).containsExactly("a");
 
             MemberDirectory member = cluster.getDirectory().getMember(0);
             Path revocation = root.resolve("revocation.json");
-            Auditlog.runSuccessfully("revocation", "sign", "--genesis", cluster.getDirectory().getGenesisFile(), "--directory", member.path(), "--number", 0, "--output", revocation);
-            Auditlog.runSuccessfully("revocation", "submit", "--client", member.path().resolve("operator.toml"), revocation);
+            Auditlog.runSuccessfully(
+                    "revocation",
+                    "sign",
+                    "--genesis",
+                    cluster.getDirectory().getGenesisFile(),
+                    "--directory",
+                    member.path(),
+                    "--number",
+                    0,
+                    "--output",
+                    revocation);
+            Auditlog.runSuccessfully(
+                    "revocation", "submit", "--client", member.path().resolve("operator.toml"), revocation);
 
             assertThat(readIndexes(postBatch(changed, "b\nc"))).hasSize(2);
             assertThat(readEntries(changed)).containsExactly("a", "b", "c");

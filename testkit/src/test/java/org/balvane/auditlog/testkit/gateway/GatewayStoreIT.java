@@ -1,7 +1,5 @@
 package org.balvane.auditlog.testkit.gateway;
 
-import org.balvane.auditlog.transport.tls.Credentials;
-import org.balvane.auditlog.testkit.Auditlog;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.balvane.auditlog.testkit.gateway.GatewayProcess.waitUntil;
 
@@ -16,6 +14,8 @@ import java.util.stream.IntStream;
 import org.balvane.auditlog.launcher.LaunchHooks;
 import org.balvane.auditlog.launcher.LocalCluster;
 import org.balvane.auditlog.launcher.NodeId;
+import org.balvane.auditlog.testkit.Auditlog;
+import org.balvane.auditlog.transport.tls.Credentials;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -56,7 +56,8 @@ final class GatewayStoreIT {
         Path logs = Files.createDirectory(root.resolve("logs"));
         Files.writeString(logs.resolve("a.log"), "one\n");
         String source = "files = [" + GatewayProcess.formatFileSource(logs, "*.log", "lines") + "]";
-        try (GatewayProcess gateway = new GatewayProcess(cluster, 1, source, "data_directory = 'lost'", "stream = 1024").start()) {
+        try (GatewayProcess gateway =
+                new GatewayProcess(cluster, 1, source, "data_directory = 'lost'", "stream = 1024").start()) {
             gateway.expectEntries("lines", List.of("one"));
             assertThat(gateway.readGapCauses("lines")).isEmpty();
         }
@@ -84,7 +85,8 @@ final class GatewayStoreIT {
 
     @Test
     void reportsARestoredCopyFromBeforeAChangeOfProducer() throws Exception {
-        try (GatewayProcess gateway = new GatewayProcess(cluster, 1, "files = []", "data_directory = 'changing'", "stream = 3000").start()) {
+        try (GatewayProcess gateway =
+                new GatewayProcess(cluster, 1, "files = []", "data_directory = 'changing'", "stream = 3000").start()) {
             saveBatch(gateway, "first");
             gateway.kill();
             Commands.runSuccessfully(gateway.getFile(""), "cp", "-a", "changing", "earlier");
@@ -103,9 +105,15 @@ final class GatewayStoreIT {
     void copiesARenewedCredential() throws Exception {
         try (GatewayProcess gateway = new GatewayProcess(cluster, 0).start()) {
             Path member = cluster.getDirectory().getMember(0).path();
-            Auditlog.runSuccessfully("renew", "--authority", member.resolve("authority.pem"), member.resolve("client.pem"));
+            Auditlog.runSuccessfully(
+                    "renew", "--authority", member.resolve("authority.pem"), member.resolve("client.pem"));
 
-            waitUntil("the copy is renewed", () -> Credentials.read(gateway.getFile("gateway-data/credentials/0.0/client.pem")).certificate().equals(Credentials.read(member.resolve("client.pem")).certificate()));
+            waitUntil(
+                    "the copy is renewed",
+                    () -> Credentials.read(gateway.getFile("gateway-data/credentials/0.0/client.pem"))
+                            .certificate()
+                            .equals(Credentials.read(member.resolve("client.pem"))
+                                    .certificate()));
         }
     }
 

@@ -26,24 +26,46 @@ final class StoredConfigurationsIT {
                 GatewayProcess gateway = new GatewayProcess(cluster, 0, "http.timeout_seconds = 60")) {
             Path clientFile = cluster.getDirectory().getMember(0).getClientFile();
             Path genesisCopy = Files.copy(cluster.getDirectory().getGenesisFile(), root.resolve("genesis.json"));
-            Files.writeString(clientFile, Toml.override(Files.readString(clientFile), "genesis = '" + genesisCopy + "'"));
+            Files.writeString(
+                    clientFile, Toml.override(Files.readString(clientFile), "genesis = '" + genesisCopy + "'"));
             activateNextEpoch(cluster);
-            assertThat(gateway.start().post("/v1/entries", "a", "Idempotency-Key", "a").statusCode()).isEqualTo(201);
+            assertThat(gateway.start()
+                            .post("/v1/entries", "a", "Idempotency-Key", "a")
+                            .statusCode())
+                    .isEqualTo(201);
             gateway.kill();
             cluster.kill(cluster.getNodes());
             Files.writeString(clientFile, Toml.override(Files.readString(clientFile), "state_directory = 'empty'"));
 
-            assertThat(gateway.start().post("/v1/entries", "a", "Idempotency-Key", "a").statusCode()).isEqualTo(201);
+            assertThat(gateway.start()
+                            .post("/v1/entries", "a", "Idempotency-Key", "a")
+                            .statusCode())
+                    .isEqualTo(201);
         }
     }
 
     private void activateNextEpoch(LocalCluster cluster) throws Exception {
         Path genesis = cluster.getDirectory().getGenesisFile();
         Path proposal = root.resolve("proposal.json");
-        Auditlog.Result result = Auditlog.run("configuration", "propose", "--genesis", genesis, "--revoke", "3:9", "--output", proposal).expectExitCode(0);
-        String hash = Pattern.compile("[0-9a-f]{64}").matcher(result.output() + result.errors()).results().findFirst().orElseThrow().group();
-        List<Path> members = Stream.of(0, 1, 2).map(member -> cluster.getDirectory().getMember(member).path()).toList();
-        List<Object> arguments = new ArrayList<>(List.of("configuration", "submit", "--genesis", genesis, "--client", members.get(1).resolve("operator.toml")));
+        Auditlog.Result result = Auditlog.run(
+                        "configuration", "propose", "--genesis", genesis, "--revoke", "3:9", "--output", proposal)
+                .expectExitCode(0);
+        String hash = Pattern.compile("[0-9a-f]{64}")
+                .matcher(result.output() + result.errors())
+                .results()
+                .findFirst()
+                .orElseThrow()
+                .group();
+        List<Path> members = Stream.of(0, 1, 2)
+                .map(member -> cluster.getDirectory().getMember(member).path())
+                .toList();
+        List<Object> arguments = new ArrayList<>(List.of(
+                "configuration",
+                "submit",
+                "--genesis",
+                genesis,
+                "--client",
+                members.get(1).resolve("operator.toml")));
         arguments.addAll(ProposalSigning.signProposal(genesis, proposal, hash, members));
         Auditlog.runSuccessfully(arguments.toArray());
     }

@@ -51,7 +51,8 @@ public sealed interface Request extends Encodable {
             .register(
                     15,
                     GetSessionStart.class,
-                    decoder -> new GetSessionStart(ProducerId.readFrom(decoder), decoder.readI64())).register(16, GetClientState.class, decoder -> new GetClientState(ProducerId.readFrom(decoder)));
+                    decoder -> new GetSessionStart(ProducerId.readFrom(decoder), decoder.readI64()))
+            .register(16, GetClientState.class, decoder -> new GetClientState(ProducerId.readFrom(decoder)));
 
     /**
      * The first request of a connection. The node sends each epoch after {@code knownEpoch} as a {@link

@@ -22,7 +22,8 @@ public sealed interface Response extends Encodable
                 Response.NewConfiguration,
                 Response.Receipts,
                 Response.Conflict,
-                Response.ProducerEnd, Response.ClientState,
+                Response.ProducerEnd,
+                Response.ClientState,
                 Response.Head,
                 Response.Page,
                 Response.Inclusion,
@@ -64,7 +65,8 @@ public sealed interface Response extends Encodable
             .register(11, KeyMatches.class, KeyMatches::readFrom)
             .register(12, TimeBoundary.class, decoder -> new TimeBoundary(CertifiedRange.readFrom(decoder)))
             .register(13, LeafIndex.class, decoder -> new LeafIndex(decoder.readU64()))
-            .register(14, PrunedConflict.class, decoder -> new PrunedConflict(decoder.readU64())).register(15, ClientState.class, decoder -> new ClientState(decoder.readBoolean()));
+            .register(14, PrunedConflict.class, decoder -> new PrunedConflict(decoder.readU64()))
+            .register(15, ClientState.class, decoder -> new ClientState(decoder.readBoolean()));
 
     /** Reads a node's free text, and replaces the control characters with which it could forge terminal or log output. */
     static String readText(Decoder decoder) {
