@@ -1,5 +1,7 @@
 package org.balvane.auditlog.client;
 
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
 import io.netty.channel.EventLoop;
 import java.io.IOException;
 import java.util.Set;
@@ -29,7 +31,8 @@ final class ShardContext {
     private final Endpoint endpoint;
     private final NodeSelector selector;
     private final LongAdder hedgeCount = new LongAdder();
-    private final Set<CompletableFuture<?>> pendingQueries = ConcurrentHashMap.newKeySet();
+    private final Map<Long, CompletableFuture<?>> pendingQueries = new ConcurrentHashMap<>();
+private final AtomicLong nextQueryId = new AtomicLong();
     private volatile boolean isClosed;
 
     /** Supplies the member and shard counts, which never change. */
@@ -114,8 +117,9 @@ final class ShardContext {
 
     /** Runs {@code start} on the event loop, and returns {@code result}, which fails if the client closes before it completes. */
     <T> CompletableFuture<T> startQuery(CompletableFuture<T> result, Runnable start) {
-        pendingQueries.add(result);
-        result.whenComplete((_, _) -> pendingQueries.remove(result));
+        long queryId = nextQueryId.getAndIncrement();
+pendingQueries.put(queryId, result);
+        result.whenComplete((_, _) -> pendingQueries.remove(queryId));
         if (isClosed) {
             failQueries();
         } else {
@@ -127,7 +131,7 @@ final class ShardContext {
     /** Fails the pending and all later queries, whose timers stop with the client. */
     void failQueries() {
         isClosed = true;
-        pendingQueries.forEach(query -> query.completeExceptionally(new UnavailableException("the client is closed")));
+        pendingQueries.values().forEach(query -> query.completeExceptionally(new UnavailableException("the client is closed")));
     }
 
     void schedule(long delayMillis, Runnable task) {

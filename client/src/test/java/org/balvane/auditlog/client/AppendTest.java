@@ -19,6 +19,7 @@ import org.balvane.auditlog.client.AppendException.Reason;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.Configuration;
 import org.balvane.auditlog.format.Entry;
+import org.balvane.auditlog.format.ExpectedFailure;
 import org.balvane.auditlog.format.Hash;
 import org.balvane.auditlog.format.Leaf;
 import org.balvane.auditlog.format.Limits;
@@ -399,4 +400,15 @@ final class AppendTest extends ClientTestBase {
         assertThat(ClientConfig.read(shard.getConfigFile()).getConfigurations().getNewest())
                 .isEqualTo(shard.chain.getNewest());
     }
+
+@Test
+@ExpectedFailure(message = "(?s).*entries of two copies of one spool.*")
+void identicalEntriesOfTwoCopiesOfASpoolStayTwo() throws Exception {
+ProducerStream stream = client.lockFreeStream();
+ProducerState copiedState = stream.fetchState(0).get();
+for (int copy = 0; copy < 2; copy++) {
+try (Producer producer = stream.openProducer(0, copiedState)) { producer.append(0, createEntry("a")).get(); }
+}
+assertThat(shard.getTexts()).as("entries of two copies of one spool").containsExactly("a", "a");
+}
 }

@@ -1,5 +1,6 @@
 package org.balvane.auditlog.testkit;
 
+import org.balvane.auditlog.client.Producer;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.balvane.auditlog.transport.TestNetwork.waitUntil;
 
@@ -208,12 +209,14 @@ final class StoredHistoryIT {
         byte[] data = new byte[1000];
         new Random(SEED).nextBytes(data);
         try (ProducerStream stream = client.lockStream(receipts.getFirst().leaf().producer().stream())) {
-            SavedEntry saved = stream.openProducer(
-                            0, new ProducerState(0, receipts.getFirst().leaf().previousLeafHash()))
+            Producer producer = stream.openProducer(0, new ProducerState(0, receipts.getFirst().leaf().previousLeafHash()));
+SavedEntry saved = producer
                     .append(0, new Entry(Bytes.EMPTY, Bytes.wrap(data)))
                     .get(1, TimeUnit.MINUTES);
             assertThat(saved.getReceipt().index()).isZero();
             assertThat(saved.getReceipt().certified().checkpoint().treeSize()).isEqualTo(ENTRY_COUNT);
+assertThat(producer.append(1, new Entry(Bytes.EMPTY, Bytes.fromUtf8("other bytes")))).failsWithin(1, TimeUnit.MINUTES)
+.withThrowableThat().withMessageContaining("the log holds another entry");
         }
     }
 

@@ -66,15 +66,11 @@ public final class AppendCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, InterruptedException, ExecutionException {
-        // The JVM replaces each undecodable byte of an argument, so different keys would become one.
-        if (key.contains("\ufffd")) {
-            throw new FormatException("--key is not valid UTF-8, or the system lacks the locale C.UTF-8");
-        }
+        
         if (receiptsFile.toString().equals("-")) {
             receiptsFile = InheritedOutput.STANDARD_OUTPUT;
         }
-        Bytes keyBytes = Bytes.fromUtf8(key);
-        FormatException.checkRange("the length of --key in bytes", keyBytes.length(), 0, Limits.MAX_KEY_BYTES);
+        Bytes keyBytes = KeyArgument.parseKey(key);
         boolean isStandardInput = inputFile.toString().equals("-");
         long totalBytes = isStandardInput ? 0 : checkInputFile();
         boolean isRegularInput = Files.isRegularFile(isStandardInput ? Path.of("/dev/stdin") : inputFile);
@@ -144,7 +140,9 @@ public final class AppendCommand implements Callable<Integer> {
                         clientOptions.getTimeout(ClientOptions.DEFAULT.timeout()));
                 job.run(input, new AppendProgress(errors, input.getPosition(), totalBytes));
             }
-            receipts.sync();
+            // A kill after the marker is deleted looks like an interruption, so nothing slow may follow that.
+client.close();
+receipts.sync();
             Termination.deferSignals();
             receipts.finish();
             errors.println("saved " + receipts.getReceiptCount() + " entries in shard " + shard

@@ -1,5 +1,9 @@
 package org.balvane.auditlog.cli.client;
 
+import org.balvane.auditlog.format.ConfigurationChain;
+import org.balvane.auditlog.format.UnknownEpochException;
+import java.util.Map;
+import org.balvane.auditlog.format.json.Json;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
@@ -101,30 +105,31 @@ final class ReceiptReader {
         return first == null || (second != null && getTreeSize(second) > getTreeSize(first)) ? second : first;
     }
 
-    /** Returns null for another shard's receipt of an epoch that {@link #shard} has not reached. */
-    private @Nullable Receipt parseReceipt(ReceiptJson json, Line line)
+    /** Returns null for another shard's receipt of an unknown epoch. */
+private @Nullable Receipt parseReceipt(ReceiptJson json, Line line)
             throws IOException, VerificationException, InterruptedException {
         try {
-            try {
-                return json.parse(line.text(), source.getConfigurations());
-            } catch (VerificationException _) {
-                // The receipt may be of an epoch that this source has not learned yet.
-                return json.parse(line.text(), source.fetchConfigurations(shard));
-            }
+            return parseWithNewEpochs(json, line);
         } catch (FormatException e) {
             throw new FormatException(file + ": line " + line.number() + ": " + e.getMessage(), e);
-        } catch (UnknownEpochException e) {
-            if (Json.parse(line.text(), Map.class).get("shard") instanceof Integer lineShard && lineShard != shard) {
-                return null;
-            }
-            throw new FormatException(
-                    file + ": line " + line.number() + ": cannot check the receipt: " + e.getMessage(), e);
-        } catch (VerificationException e) {
+        } catch (UnknownEpochException e) { throw new FormatException(file + ": line " + line.number() + ": cannot check the receipt: " + e.getMessage(), e); } catch (VerificationException e) {
             throw new VerificationException(file + ": line " + line.number() + ": " + e.getMessage(), e);
         }
     }
 
-    private static long getTreeSize(Receipt receipt) {
+    private @Nullable Receipt parseWithNewEpochs(ReceiptJson json, Line line) throws IOException, VerificationException, InterruptedException {
+ConfigurationChain chain = source.getConfigurations();
+while (true) {
+try { return json.parse(line.text(), chain); } catch (UnknownEpochException e) {
+if (Json.parse(line.text(), Map.class).get("shard") instanceof Integer lineShard && lineShard != shard) { return null; }
+int nextEpoch = chain.getEpoch() + 1;
+chain = source.fetchConfigurations(shard, nextEpoch);
+if (chain.getEpoch() < nextEpoch) { throw e; }
+}
+}
+}
+
+private static long getTreeSize(Receipt receipt) {
         return receipt.certified().checkpoint().treeSize();
     }
 }

@@ -44,7 +44,7 @@ public final class ArchiveSource implements LogSource {
     }
 
     @Override
-    public ConfigurationChain fetchConfigurations(int shard) throws IOException, VerificationException {
+    public ConfigurationChain fetchConfigurations(int shard, int epoch) throws IOException, VerificationException {
         return openShard(shard).getConfigurations();
     }
 

@@ -27,9 +27,9 @@ public record ClusterSource(AuditLogClient client) implements LogSource {
     }
 
     @Override
-    public ConfigurationChain fetchConfigurations(int shard)
+    public ConfigurationChain fetchConfigurations(int shard, int epoch)
             throws IOException, VerificationException, InterruptedException {
-        return client.fetchConfigurations(shard);
+        return client.fetchConfigurations(shard, epoch);
     }
 
     @Override

@@ -31,8 +31,8 @@ public interface LogSource extends Closeable {
     /** Includes the epoch of everything returned so far. */
     ConfigurationChain getConfigurations();
 
-    /** Learns the epochs that {@code shard} has reached. Thread-safe. */
-    ConfigurationChain fetchConfigurations(int shard) throws IOException, VerificationException, InterruptedException;
+    /** Learns the epochs that {@code shard} has reached, or at least those up to {@code epoch}. Thread-safe. */
+    ConfigurationChain fetchConfigurations(int shard, int epoch) throws IOException, VerificationException, InterruptedException;
 
     /** Returns the keys to use besides those of {@code --sealing-directory}. */
     List<SealingDirectory> listSealingDirectories();

@@ -53,7 +53,7 @@ public record LookupVerdict(
                 + ": "
                 + (method == Method.SCAN
                         ? formatScanScope(formatMember, omissions.isEmpty())
-                        : formatIndexScope(formatMember))
+                        : formatIndexScope())
                 + (unkeyedMembers.isEmpty()
                         ? ""
                         : "; invalid records of " + formatMembers(unkeyedMembers, formatMember)
@@ -75,7 +75,7 @@ public record LookupVerdict(
                 + (tagCount == 0 ? "" : ", unless they were tagged with a tag secret that this reader holds");
     }
 
-    private String formatIndexScope(IntFunction<String> formatMember) {
+    private String formatIndexScope() {
         return "each is verified, but an unverified index can omit entries, and sealed entries were "
                 + (tagCount == 0
                         ? "not searched without a tag secret"

@@ -32,11 +32,21 @@ public record SealingDirectory(Path path, @Nullable Author author) {
         this(path, null);
     }
 
-    /** Gives {@code target} the tag secret and the recipients, with which it can seal but not open. Its own files stay. */
+    /** Fails if {@code target} would seal with another member's keys. With this directory's tag secret, it may have more recipients. */
+public void checkCopyTarget(SealingDirectory target) throws IOException {
+for (Path file : target.listSealingKeys()) {
+    Path own = path.resolve(file.getFileName());
+    boolean isForeign = Files.exists(own) ? Files.mismatch(own, file) >= 0 : !(hasTagSecret() && target.hasTagSecret());
+    if (isForeign) {
+        throw new FormatException(file + " is not a key of " + path + ", so the client would seal with another member's keys; move " + target.path() + " away, and keep its identities");
+    }
+}
+}
+
+/** Gives {@code target} the tag secret and the recipients, with which it can seal but not open. Its own files stay. */
     public void copySealingKeys(SealingDirectory target) throws IOException {
         Files.createDirectories(target.path());
-        for (Path file : Stream.concat(listFiles(RECIPIENT).stream(), listFiles(SECRET).stream())
-                .toList()) {
+        for (Path file : listSealingKeys()) {
             Path copy = target.path().resolve(file.getFileName());
             if (Files.notExists(copy)) {
                 AtomicFiles.writePrivate(copy, Files.readString(file));
@@ -129,7 +139,9 @@ public record SealingDirectory(Path path, @Nullable Author author) {
         return readKeys(IDENTITY).stream().map(SealingDirectory::deriveKeyPair).toList();
     }
 
-    private Path getTagFile() {
+    private List<Path> listSealingKeys() throws IOException { return Stream.concat(listFiles(RECIPIENT).stream(), listFiles(SECRET).stream()).toList(); }
+
+private Path getTagFile() {
         return getFile("tag", SECRET);
     }
 
