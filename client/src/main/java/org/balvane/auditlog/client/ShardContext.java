@@ -1,13 +1,12 @@
 package org.balvane.auditlog.client;
 
-import java.util.Map;
-import java.util.concurrent.atomic.AtomicLong;
 import io.netty.channel.EventLoop;
 import java.io.IOException;
-import java.util.Set;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import org.balvane.auditlog.format.Bytes;
@@ -32,7 +31,7 @@ final class ShardContext {
     private final NodeSelector selector;
     private final LongAdder hedgeCount = new LongAdder();
     private final Map<Long, CompletableFuture<?>> pendingQueries = new ConcurrentHashMap<>();
-private final AtomicLong nextQueryId = new AtomicLong();
+    private final AtomicLong nextQueryId = new AtomicLong();
     private volatile boolean isClosed;
 
     /** Supplies the member and shard counts, which never change. */
@@ -118,7 +117,7 @@ private final AtomicLong nextQueryId = new AtomicLong();
     /** Runs {@code start} on the event loop, and returns {@code result}, which fails if the client closes before it completes. */
     <T> CompletableFuture<T> startQuery(CompletableFuture<T> result, Runnable start) {
         long queryId = nextQueryId.getAndIncrement();
-pendingQueries.put(queryId, result);
+        pendingQueries.put(queryId, result);
         result.whenComplete((_, _) -> pendingQueries.remove(queryId));
         if (isClosed) {
             failQueries();
@@ -131,7 +130,9 @@ pendingQueries.put(queryId, result);
     /** Fails the pending and all later queries, whose timers stop with the client. */
     void failQueries() {
         isClosed = true;
-        pendingQueries.values().forEach(query -> query.completeExceptionally(new UnavailableException("the client is closed")));
+        pendingQueries
+                .values()
+                .forEach(query -> query.completeExceptionally(new UnavailableException("the client is closed")));
     }
 
     void schedule(long delayMillis, Runnable task) {

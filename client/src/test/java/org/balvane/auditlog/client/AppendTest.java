@@ -401,14 +401,16 @@ final class AppendTest extends ClientTestBase {
                 .isEqualTo(shard.chain.getNewest());
     }
 
-@Test
-@ExpectedFailure(message = "(?s).*entries of two copies of one spool.*")
-void identicalEntriesOfTwoCopiesOfASpoolStayTwo() throws Exception {
-ProducerStream stream = client.lockFreeStream();
-ProducerState copiedState = stream.fetchState(0).get();
-for (int copy = 0; copy < 2; copy++) {
-try (Producer producer = stream.openProducer(0, copiedState)) { producer.append(0, createEntry("a")).get(); }
-}
-assertThat(shard.getTexts()).as("entries of two copies of one spool").containsExactly("a", "a");
-}
+    @Test
+    @ExpectedFailure(message = "(?s).*entries of two copies of one spool.*")
+    void identicalEntriesOfTwoCopiesOfASpoolStayTwo() throws Exception {
+        ProducerStream stream = client.lockFreeStream();
+        ProducerState copiedState = stream.fetchState(0).get();
+        for (int copy = 0; copy < 2; copy++) {
+            try (Producer producer = stream.openProducer(0, copiedState)) {
+                producer.append(0, createEntry("a")).get();
+            }
+        }
+        assertThat(shard.getTexts()).as("entries of two copies of one spool").containsExactly("a", "a");
+    }
 }

@@ -205,9 +205,10 @@ public record MemberDirectory(Path path) {
         CertificateAuthority authority = CertificateAuthority.read(getAuthorityFile());
         Hash genesisHash = chain.getGenesisHash();
         Ed25519 adminKey = readActiveAdminKey(chain.getNewest(), client.member());
-        SealingDirectory clientKeys = new SealingDirectory(clientFile.resolveSibling(ClientConfig.DEFAULT_SEALING_DIRECTORY));
-getSealingDirectory().checkCopyTarget(clientKeys);
-reserveClientNumber(clientFile, genesisHash, client, adminKey.getPublicKey());
+        SealingDirectory clientKeys =
+                new SealingDirectory(clientFile.resolveSibling(ClientConfig.DEFAULT_SEALING_DIRECTORY));
+        getSealingDirectory().checkCopyTarget(clientKeys);
+        reserveClientNumber(clientFile, genesisHash, client, adminKey.getPublicKey());
         Path tlsFile = clientFile.resolveSibling(
                 String.valueOf(clientFile.getFileName()).replaceFirst("\\.toml$", "") + ".pem");
         authority.issueClient(client.number(), adminKey.getPublicKey()).write(tlsFile);

@@ -1,6 +1,5 @@
 package org.balvane.auditlog.testkit;
 
-import org.balvane.auditlog.client.Producer;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.balvane.auditlog.transport.TestNetwork.waitUntil;
 
@@ -17,6 +16,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.balvane.auditlog.client.AuditLogClient;
+import org.balvane.auditlog.client.Producer;
 import org.balvane.auditlog.client.ProducerStream;
 import org.balvane.auditlog.client.SavedEntry;
 import org.balvane.auditlog.format.Bytes;
@@ -209,14 +209,16 @@ final class StoredHistoryIT {
         byte[] data = new byte[1000];
         new Random(SEED).nextBytes(data);
         try (ProducerStream stream = client.lockStream(receipts.getFirst().leaf().producer().stream())) {
-            Producer producer = stream.openProducer(0, new ProducerState(0, receipts.getFirst().leaf().previousLeafHash()));
-SavedEntry saved = producer
-                    .append(0, new Entry(Bytes.EMPTY, Bytes.wrap(data)))
-                    .get(1, TimeUnit.MINUTES);
+            Producer producer = stream.openProducer(
+                    0, new ProducerState(0, receipts.getFirst().leaf().previousLeafHash()));
+            SavedEntry saved =
+                    producer.append(0, new Entry(Bytes.EMPTY, Bytes.wrap(data))).get(1, TimeUnit.MINUTES);
             assertThat(saved.getReceipt().index()).isZero();
             assertThat(saved.getReceipt().certified().checkpoint().treeSize()).isEqualTo(ENTRY_COUNT);
-assertThat(producer.append(1, new Entry(Bytes.EMPTY, Bytes.fromUtf8("other bytes")))).failsWithin(1, TimeUnit.MINUTES)
-.withThrowableThat().withMessageContaining("the log holds another entry");
+            assertThat(producer.append(1, new Entry(Bytes.EMPTY, Bytes.fromUtf8("other bytes"))))
+                    .failsWithin(1, TimeUnit.MINUTES)
+                    .withThrowableThat()
+                    .withMessageContaining("the log holds another entry");
         }
     }
 

@@ -19,7 +19,6 @@ import org.balvane.auditlog.client.input.RecordFormat;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.ClientId;
 import org.balvane.auditlog.format.FormatException;
-import org.balvane.auditlog.format.Limits;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -66,7 +65,7 @@ public final class AppendCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, InterruptedException, ExecutionException {
-        
+
         if (receiptsFile.toString().equals("-")) {
             receiptsFile = InheritedOutput.STANDARD_OUTPUT;
         }
@@ -141,8 +140,8 @@ public final class AppendCommand implements Callable<Integer> {
                 job.run(input, new AppendProgress(errors, input.getPosition(), totalBytes));
             }
             // A kill after the marker is deleted looks like an interruption, so nothing slow may follow that.
-client.close();
-receipts.sync();
+            client.close();
+            receipts.sync();
             Termination.deferSignals();
             receipts.finish();
             errors.println("saved " + receipts.getReceiptCount() + " entries in shard " + shard

@@ -65,7 +65,8 @@ public final class LookupCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, VerificationException, InterruptedException {
-        KeyQuery query = KeyQuery.create(KeyArgument.parseKey(key), since, Objects.requireNonNullElse(until, Instant.MAX));
+        KeyQuery query =
+                KeyQuery.create(KeyArgument.parseKey(key), since, Objects.requireNonNullElse(until, Instant.MAX));
         LookupVerdict.Method method = complete ? LookupVerdict.Method.SCAN : LookupVerdict.Method.INDEX;
         try (LogSource source = sourceOptions.openSource()) {
             KeyRing keys = sourceOptions.openKeys(source);

@@ -1,9 +1,5 @@
 package org.balvane.auditlog.cli.client;
 
-import org.balvane.auditlog.format.ConfigurationChain;
-import org.balvane.auditlog.format.UnknownEpochException;
-import java.util.Map;
-import org.balvane.auditlog.format.json.Json;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
@@ -16,6 +12,7 @@ import java.util.Queue;
 import java.util.function.Predicate;
 import org.balvane.auditlog.cli.source.LogSource;
 import org.balvane.auditlog.format.Bytes;
+import org.balvane.auditlog.format.ConfigurationChain;
 import org.balvane.auditlog.format.FormatException;
 import org.balvane.auditlog.format.UnknownEpochException;
 import org.balvane.auditlog.format.VerificationException;
@@ -106,30 +103,41 @@ final class ReceiptReader {
     }
 
     /** Returns null for another shard's receipt of an unknown epoch. */
-private @Nullable Receipt parseReceipt(ReceiptJson json, Line line)
+    private @Nullable Receipt parseReceipt(ReceiptJson json, Line line)
             throws IOException, VerificationException, InterruptedException {
         try {
             return parseWithNewEpochs(json, line);
         } catch (FormatException e) {
             throw new FormatException(file + ": line " + line.number() + ": " + e.getMessage(), e);
-        } catch (UnknownEpochException e) { throw new FormatException(file + ": line " + line.number() + ": cannot check the receipt: " + e.getMessage(), e); } catch (VerificationException e) {
+        } catch (UnknownEpochException e) {
+            throw new FormatException(
+                    file + ": line " + line.number() + ": cannot check the receipt: " + e.getMessage(), e);
+        } catch (VerificationException e) {
             throw new VerificationException(file + ": line " + line.number() + ": " + e.getMessage(), e);
         }
     }
 
-    private @Nullable Receipt parseWithNewEpochs(ReceiptJson json, Line line) throws IOException, VerificationException, InterruptedException {
-ConfigurationChain chain = source.getConfigurations();
-while (true) {
-try { return json.parse(line.text(), chain); } catch (UnknownEpochException e) {
-if (Json.parse(line.text(), Map.class).get("shard") instanceof Integer lineShard && lineShard != shard) { return null; }
-int nextEpoch = chain.getEpoch() + 1;
-chain = source.fetchConfigurations(shard, nextEpoch);
-if (chain.getEpoch() < nextEpoch) { throw e; }
-}
-}
-}
+    private @Nullable Receipt parseWithNewEpochs(ReceiptJson json, Line line)
+            throws IOException, VerificationException, InterruptedException {
+        ConfigurationChain chain = source.getConfigurations();
+        while (true) {
+            try {
+                return json.parse(line.text(), chain);
+            } catch (UnknownEpochException e) {
+                if (Json.parse(line.text(), Map.class).get("shard") instanceof Integer lineShard
+                        && lineShard != shard) {
+                    return null;
+                }
+                int nextEpoch = chain.getEpoch() + 1;
+                chain = source.fetchConfigurations(shard, nextEpoch);
+                if (chain.getEpoch() < nextEpoch) {
+                    throw e;
+                }
+            }
+        }
+    }
 
-private static long getTreeSize(Receipt receipt) {
+    private static long getTreeSize(Receipt receipt) {
         return receipt.certified().checkpoint().treeSize();
     }
 }

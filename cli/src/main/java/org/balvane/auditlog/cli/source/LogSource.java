@@ -32,7 +32,8 @@ public interface LogSource extends Closeable {
     ConfigurationChain getConfigurations();
 
     /** Learns the epochs that {@code shard} has reached, or at least those up to {@code epoch}. Thread-safe. */
-    ConfigurationChain fetchConfigurations(int shard, int epoch) throws IOException, VerificationException, InterruptedException;
+    ConfigurationChain fetchConfigurations(int shard, int epoch)
+            throws IOException, VerificationException, InterruptedException;
 
     /** Returns the keys to use besides those of {@code --sealing-directory}. */
     List<SealingDirectory> listSealingDirectories();

@@ -51,9 +51,7 @@ public record LookupVerdict(
                         : " (" + earlyMatchCount
                                 + " with a log time before the range, which may have been saved in it)")
                 + ": "
-                + (method == Method.SCAN
-                        ? formatScanScope(formatMember, omissions.isEmpty())
-                        : formatIndexScope())
+                + (method == Method.SCAN ? formatScanScope(formatMember, omissions.isEmpty()) : formatIndexScope())
                 + (unkeyedMembers.isEmpty()
                         ? ""
                         : "; invalid records of " + formatMembers(unkeyedMembers, formatMember)

@@ -33,17 +33,20 @@ public record SealingDirectory(Path path, @Nullable Author author) {
     }
 
     /** Fails if {@code target} would seal with another member's keys. With this directory's tag secret, it may have more recipients. */
-public void checkCopyTarget(SealingDirectory target) throws IOException {
-for (Path file : target.listSealingKeys()) {
-    Path own = path.resolve(file.getFileName());
-    boolean isForeign = Files.exists(own) ? Files.mismatch(own, file) >= 0 : !(hasTagSecret() && target.hasTagSecret());
-    if (isForeign) {
-        throw new FormatException(file + " is not a key of " + path + ", so the client would seal with another member's keys; move " + target.path() + " away, and keep its identities");
+    public void checkCopyTarget(SealingDirectory target) throws IOException {
+        for (Path file : target.listSealingKeys()) {
+            Path own = path.resolve(file.getFileName());
+            boolean isForeign =
+                    Files.exists(own) ? Files.mismatch(own, file) >= 0 : !(hasTagSecret() && target.hasTagSecret());
+            if (isForeign) {
+                throw new FormatException(file + " is not a key of " + path
+                        + ", so the client would seal with another member's keys; move " + target.path()
+                        + " away, and keep its identities");
+            }
+        }
     }
-}
-}
 
-/** Gives {@code target} the tag secret and the recipients, with which it can seal but not open. Its own files stay. */
+    /** Gives {@code target} the tag secret and the recipients, with which it can seal but not open. Its own files stay. */
     public void copySealingKeys(SealingDirectory target) throws IOException {
         Files.createDirectories(target.path());
         for (Path file : listSealingKeys()) {
@@ -139,9 +142,12 @@ for (Path file : target.listSealingKeys()) {
         return readKeys(IDENTITY).stream().map(SealingDirectory::deriveKeyPair).toList();
     }
 
-    private List<Path> listSealingKeys() throws IOException { return Stream.concat(listFiles(RECIPIENT).stream(), listFiles(SECRET).stream()).toList(); }
+    private List<Path> listSealingKeys() throws IOException {
+        return Stream.concat(listFiles(RECIPIENT).stream(), listFiles(SECRET).stream())
+                .toList();
+    }
 
-private Path getTagFile() {
+    private Path getTagFile() {
         return getFile("tag", SECRET);
     }
 

@@ -169,20 +169,20 @@ class SealingTest {
     }
 
     @Test
-void refusesACopyTargetWithAnotherMembersKeys() throws IOException {
-SealingDirectory ward = new SealingDirectory(root.resolve("ward"));
-hospital.checkCopyTarget(ward);
-hospital.copySealingKeys(ward);
-ward.createKeys("auditor");
-hospital.checkCopyTarget(ward);
+    void refusesACopyTargetWithAnotherMembersKeys() throws IOException {
+        SealingDirectory ward = new SealingDirectory(root.resolve("ward"));
+        hospital.checkCopyTarget(ward);
+        hospital.copySealingKeys(ward);
+        ward.createKeys("auditor");
+        hospital.checkCopyTarget(ward);
 
-SealingDirectory successor = createKeys("successor");
-assertThatThrownBy(() -> successor.checkCopyTarget(ward)).hasMessageContaining("tag.secret is not a key");
-Files.delete(ward.path().resolve("tag.secret"));
-assertThatThrownBy(() -> successor.checkCopyTarget(ward)).hasMessageContaining("recipient is not a key");
-}
+        SealingDirectory successor = createKeys("successor");
+        assertThatThrownBy(() -> successor.checkCopyTarget(ward)).hasMessageContaining("tag.secret is not a key");
+        Files.delete(ward.path().resolve("tag.secret"));
+        assertThatThrownBy(() -> successor.checkCopyTarget(ward)).hasMessageContaining("recipient is not a key");
+    }
 
-private SealingDirectory createKeys(String name) throws IOException {
+    private SealingDirectory createKeys(String name) throws IOException {
         SealingDirectory directory = new SealingDirectory(root.resolve(name));
         directory.createKeys(name);
         directory.createTagSecret();
