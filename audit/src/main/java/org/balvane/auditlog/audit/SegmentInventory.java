@@ -9,8 +9,10 @@ import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.balvane.auditlog.storage.ChangingTreeVisitor;
 import org.balvane.auditlog.storage.Expiry;
 import org.balvane.auditlog.storage.SegmentFile;
@@ -76,10 +78,14 @@ public final class SegmentInventory {
         if (Files.notExists(root)) {
             throw new NoSuchFileException(root.toString());
         }
+        Set<Path> nodeDirectories = new HashSet<>();
         new ChangingTreeVisitor() {
             @Override
             public FileVisitResult preVisitDirectory(Path directory, BasicFileAttributes attributes)
                     throws IOException {
+                if (nodeDirectories.contains(directory)) {
+                    return FileVisitResult.SKIP_SUBTREE;
+                }
                 if (!SegmentFiles.isDataDirectory(directory)) {
                     return FileVisitResult.CONTINUE;
                 }
@@ -88,7 +94,10 @@ public final class SegmentInventory {
                 expiryRecords.addAll(SegmentFiles.listExpiryRecords(directory));
                 SegmentFiles.listPruned(directory)
                         .forEach(range -> prunedHeightsByDirectory.merge(directory, range.lastHeight(), Math::max));
-                return FileVisitResult.SKIP_SUBTREE;
+                // One file's name makes a directory a data directory, so that must not hide the segments in the rest of
+                // it.
+                nodeDirectories.addAll(SegmentFiles.listNodeDirectories(directory));
+                return FileVisitResult.CONTINUE;
             }
 
             @Override

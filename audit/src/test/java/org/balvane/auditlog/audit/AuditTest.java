@@ -393,6 +393,17 @@ class AuditTest {
                 70);
     }
 
+    @Test
+    void aFileNamedVotesHidesNoArchivedSegment() throws Exception {
+        Path segment = findSegment(writeLongLog(), 1).path();
+        Path copy = Files.copy(
+                segment,
+                Files.createDirectories(directory.resolve("archive/shards")).resolve(segment.getFileName()));
+        SegmentEditor.editEntries(copy, 2, List::removeFirst);
+        Files.createFile(directory.resolve("archive/votes"));
+        assertSingleFinding(verifyLog(directory), Kind.INVALID_SEGMENT, 0, 0);
+    }
+
     private static void appendBlocks(TestChain target, int blockCount) {
         for (int i = 0; i < blockCount; i++) {
             target.appendEntries(BLOCK_ENTRY_COUNT, 300);

@@ -70,6 +70,12 @@ public final class SegmentFiles {
                 || !layout.listOpenSegments().isEmpty();
     }
 
+    /** Returns the subdirectories of a data directory that its node manages. {@link #list} finds all of the log in them. */
+    public static List<Path> listNodeDirectories(Path dataDirectory) {
+        DataLayout layout = new DataLayout(dataDirectory);
+        return List.of(layout.getSegmentDirectory(), layout.getTemporaryDirectory(), layout.getDamagedDirectory());
+    }
+
     /** Lists the ranges that were pruned from a data directory, by first height. */
     public static List<SegmentRange> listPruned(Path dataDirectory) throws IOException {
         return findFiles(dataDirectory, ".pruned").stream()
