@@ -29,8 +29,8 @@ tests:
       - {series: 'auditlog_member_score{instance="b", member="2"}', values: 100x30}
       - {series: 'auditlog_member_score{instance="b", member="3"}', values: 100x30}
       - {series: 'auditlog_quorum{instance="b"}', values: 3x30}
-      - {series: 'auditlog_reachable_peers{instance="a"}', values: 3x30}
-      - {series: 'auditlog_reachable_peers{instance="b"}', values: 2x30}
+      - {series: 'auditlog_voting_peers{instance="a"}', values: 3x30}
+      - {series: 'auditlog_voting_peers{instance="b"}', values: 2x30}
     alert_rule_test:
       - alertname: AuditlogShardNearQuorum
         eval_time: 20m

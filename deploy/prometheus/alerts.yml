@@ -22,8 +22,8 @@ groups:
         annotations: {summary: "No node of ours sees new checkpoints in this shard", runbook: a-shard-has-stopped}
       - alert: AuditlogShardNearQuorum
         expr: >-
-          auditlog_reachable_peers + 1 - auditlog_quorum < 1 + auditlog_quorum / 10
-          and auditlog_reachable_peers + 1 < count without (member) (auditlog_member_score)
+          auditlog_voting_peers + 1 - auditlog_quorum < 1 + auditlog_quorum / 10
+          and auditlog_voting_peers + 1 < count without (member) (auditlog_member_score)
         for: 5m
         labels: {severity: warning}
         annotations: {summary: "Nodes are missing, and the shard tolerates few more failures", runbook: a-shard-has-stopped}

@@ -112,6 +112,10 @@ public final class NodeMetrics {
                 .set((System.nanoTime() - checkpointNanos) / NANOS_PER_SECOND);
     }
 
+    public void updateVotingPeerCount(int peerCount) {
+        getGauge("voting_peers", "Peers whose votes keep up with the checkpoints").set(peerCount);
+    }
+
     public void updateDatagramPeerCount(int peerCount) {
         getGauge("datagram_peers", "Peers that datagrams reach").set(peerCount);
     }

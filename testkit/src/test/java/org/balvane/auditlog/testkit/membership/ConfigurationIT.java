@@ -1,5 +1,12 @@
 package org.balvane.auditlog.testkit.membership;
 
+import org.balvane.auditlog.transport.RejectedConnectionException;
+import org.balvane.auditlog.transport.RecordingHandler;
+import org.balvane.auditlog.transport.Endpoint;
+import org.balvane.auditlog.transport.TestNetwork;
+import org.balvane.auditlog.transport.tls.CertificateAuthority;
+import org.balvane.auditlog.transport.tls.Credentials;
+import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.balvane.auditlog.testkit.Auditlog.runSuccessfully;
@@ -232,6 +239,9 @@ final class ConfigurationIT {
                 () -> readStatus().get(0).get("available").asBoolean());
         int leader = readStatus().get(0).get("leader").asInt(0);
         List<NodeId> followers = cluster.selectNodes(node -> node.member() != leader && node.member() != 3);
+        NodeProbe leaderProbe = cluster.getProbe(new NodeId(leader, 0));
+        waitUntil("the node without its key is reachable, but no voter", () -> leaderProbe.readMetricValues().entrySet()
+                .containsAll(Map.of("auditlog_reachable_peers", 3.0, "auditlog_voting_peers", 2.0).entrySet()));
         cluster.kill(followers.subList(0, 1));
         Thread.sleep(1000);
         cluster.stop(followers.subList(1, 2));
@@ -392,6 +402,7 @@ final class ConfigurationIT {
                 .strip();
         changeConfiguration(signers, List.of("--member=" + member + "=" + descriptor));
         cluster.kill(cluster.selectNodes(node -> node.member() == member));
+        assertAuthorityIsRejected(member, signers.getFirst());
         newNodes.start(runSuccessfully("member", "join", "--directory", home, "--genesis", genesis));
         waitUntil(
                 "the newcomer has caught up",
@@ -402,6 +413,16 @@ final class ConfigurationIT {
                                 .get("state")
                                 .asString()
                                 .matches("follower|leader")));
+    }
+
+    /** Connects with a new certificate of the replaced member's authority, as whoever stole it would. */
+    private void assertAuthorityIsRejected(int replaced, int target) throws Exception {
+        Credentials credentials = CertificateAuthority.read(getHome(replaced).resolve("authority.pem")).issueClient(99);
+        try (TestNetwork network = new TestNetwork(4, 1)) {
+            Endpoint endpoint = network.createEndpoint(GenesisFile.read(genesis), credentials);
+            waitUntil("the replaced authority is rejected", () -> endpoint.connect(target, 0, new RecordingHandler())
+                    .handle((_, failure) -> failure instanceof RejectedConnectionException).get());
+        }
     }
 
     private void startCluster(int memberCount, int shardCount, LaunchHooks hooks) throws Exception {
