@@ -1,5 +1,6 @@
 package org.balvane.auditlog.client;
 
+import org.balvane.auditlog.format.ExternalPrograms;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Files;
@@ -12,11 +13,8 @@ import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 
 final class StateOwnerTest extends ClientTestBase {
     @Test
-    @EnabledIfSystemProperty(
-            named = "user.name",
-            matches = "root",
-            disabledReason = "only root can change a file's owner")
     void stateThatRootCreatesBelongsToTheOwnerOfTheDirectory() throws Exception {
+ExternalPrograms.requireRoot();
         Path home = Files.setAttribute(shard.getConfigFile().getParent(), "unix:uid", 4321);
         try (Stream<Path> paths = Files.walk(home.resolve("client-state"))) {
             for (Path path : paths.toList().reversed()) {

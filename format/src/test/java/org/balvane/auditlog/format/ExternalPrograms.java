@@ -16,7 +16,11 @@ public final class ExternalPrograms {
         requireCondition(isOnPath(name), name + " is not on PATH (Debian: apt install " + debianPackage + ")");
     }
 
-    public static boolean isOnPath(String name) {
+    public static void requireRoot() {
+ requireCondition(System.getProperty("user.name").equals("root"), "the test needs root");
+ }
+
+ public static boolean isOnPath(String name) {
         return Arrays.stream(System.getenv("PATH").split(File.pathSeparator, -1))
                 .anyMatch(directory -> Files.isExecutable(Path.of(directory, name)));
     }

@@ -1,5 +1,6 @@
 package org.balvane.auditlog.cli.membership;
 
+import org.balvane.auditlog.format.ExternalPrograms;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.balvane.auditlog.cli.membership.RivalProposalsTest.runCommand;
 
@@ -109,11 +110,8 @@ class MemberCommandsTest {
     }
 
     @Test
-    @EnabledIfSystemProperty(
-            named = "user.name",
-            matches = "root",
-            disabledReason = "only root can change a file's owner")
     void checkNamesEachFileThatTheServiceCannotRead() throws Exception {
+ExternalPrograms.requireRoot();
         runMemberCommand(0, "join", "--new-cluster");
         GenesisFile.writeSuccessors(home.resolve("genesis.json"), GenesisFile.read(genesis));
         try (Stream<Path> paths = Files.walk(home)) {
@@ -132,11 +130,8 @@ class MemberCommandsTest {
     }
 
     @Test
-    @EnabledIfSystemProperty(
-            named = "user.name",
-            matches = "root",
-            disabledReason = "only root can change a file's owner")
     void rotatedKeyHasTheOwnerOfTheEarlierOne() throws Exception {
+ExternalPrograms.requireRoot();
         try (Stream<Path> keys = Files.list(home.resolve("signing-keys"))) {
             Files.setAttribute(keys.findFirst().orElseThrow(), "unix:uid", SERVICE_ID);
         }

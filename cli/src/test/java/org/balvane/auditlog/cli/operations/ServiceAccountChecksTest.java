@@ -1,5 +1,6 @@
 package org.balvane.auditlog.cli.operations;
 
+import org.balvane.auditlog.format.ExternalPrograms;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -26,11 +27,8 @@ final class ServiceAccountChecksTest {
     }
 
     @Test
-    @EnabledIfSystemProperty(
-            named = "user.name",
-            matches = "root",
-            disabledReason = "only root can change a file's owner")
     void keyThatIsPrivateToAnotherAccountFails() throws IOException {
+ExternalPrograms.requireRoot();
         Path keys = Files.createDirectory(directory.resolve("keys"));
         AtomicFiles.writePrivate(keys.resolve("a.key"), "");
         Path data = Files.createDirectory(directory.resolve("data"));

@@ -100,9 +100,6 @@ final class FaultScheduleIT {
     }
 
     private static void requireFacility(boolean isAvailable, Path file, String facility) {
-        if (!isAvailable) {
-            System.err.println("Skipped a test: " + file.getFileName() + " needs " + facility);
-        }
-        assumeTrue(isAvailable);
+        ExternalPrograms.requireCondition(isAvailable, file.getFileName() + " needs " + facility);
     }
 }

@@ -38,8 +38,7 @@ final class PromiseCheckIT {
 
     @BeforeAll
     static void runShortPlan() throws IOException, InterruptedException {
-        assumeTrue(
-                new UnixSystem().getUid() == 0
+        ExternalPrograms.requireCondition( new UnixSystem().getUid() == 0
                         && Files.isWritable(Path.of("/dev/net/tun"))
                         && Files.isWritable(Path.of("/dev/loop-control")),
                 "needs root, /dev/net/tun and loop devices");
