@@ -290,6 +290,11 @@ public final class AuditLogClient implements AutoCloseable {
         return StatusQuery.start(getShard(shard));
     }
 
+    /** Returns whether more nodes of {@code shard} than can be liars reject this client's TLS certificate. */
+    public boolean isCertificateRejected(int shard) {
+        return RejectionQuery.countRejections(getShard(shard)).join() > getConfigurations().getNewest().getFaultLimit();
+    }
+
     /**
      * Asks the home member's node to end its term. It needs that member's operator credential.
      *

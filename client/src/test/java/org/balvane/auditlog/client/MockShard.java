@@ -158,6 +158,11 @@ final class MockShard implements AutoCloseable {
         chain = network.createSuccessor(members, List.of());
     }
 
+    void revokeClientByConfiguration() throws VerificationException {
+        chain = network.createSuccessor(chain.getNewest().members(), List.of(new ClientId(0, 0)));
+        endpoints.forEach(endpoint -> endpoint.updateConfigurations(chain));
+    }
+
     List<String> getTexts() {
         return entries.stream().map(entry -> entry.data().toUtf8()).toList();
     }

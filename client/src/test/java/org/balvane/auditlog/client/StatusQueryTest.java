@@ -18,7 +18,15 @@ final class StatusQueryTest extends ClientTestBase {
     }
 
     @Test
-    void firstQueryAfterAMoveFindsTheNode() throws Exception {
+    void revocationByAConfigurationIsNotAnOutage() throws Exception {
+        assertThat(client.isCertificateRejected(0)).isFalse();
+
+        shard.revokeClientByConfiguration();
+
+        assertThat(client.isCertificateRejected(0)).isTrue();
+    }
+
+    @Test void firstQueryAfterAMoveFindsTheNode() throws Exception {
         shard.moveMember(3);
 
         assertThat(client.fetchStatus(0).join().nodes().get(3).state()).isEqualTo(ShardStatus.State.FOLLOWER);
