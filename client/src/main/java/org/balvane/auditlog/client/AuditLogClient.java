@@ -292,7 +292,8 @@ public final class AuditLogClient implements AutoCloseable {
 
     /** Returns whether more nodes of {@code shard} than can be liars reject this client's TLS certificate. */
     public boolean isCertificateRejected(int shard) {
-        return RejectionQuery.countRejections(getShard(shard)).join() > getConfigurations().getNewest().getFaultLimit();
+        return RejectionQuery.countRejections(getShard(shard)).join()
+                > getConfigurations().getNewest().getFaultLimit();
     }
 
     /**

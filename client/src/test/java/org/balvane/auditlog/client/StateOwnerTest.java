@@ -1,6 +1,5 @@
 package org.balvane.auditlog.client;
 
-import org.balvane.auditlog.format.ExternalPrograms;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Files;
@@ -8,13 +7,13 @@ import java.nio.file.Path;
 import java.util.stream.Stream;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.Entry;
+import org.balvane.auditlog.format.ExternalPrograms;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 
 final class StateOwnerTest extends ClientTestBase {
     @Test
     void stateThatRootCreatesBelongsToTheOwnerOfTheDirectory() throws Exception {
-ExternalPrograms.requireRoot();
+        ExternalPrograms.requireRoot();
         Path home = Files.setAttribute(shard.getConfigFile().getParent(), "unix:uid", 4321);
         try (Stream<Path> paths = Files.walk(home.resolve("client-state"))) {
             for (Path path : paths.toList().reversed()) {

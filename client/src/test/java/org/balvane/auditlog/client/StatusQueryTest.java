@@ -26,7 +26,8 @@ final class StatusQueryTest extends ClientTestBase {
         assertThat(client.isCertificateRejected(0)).isTrue();
     }
 
-    @Test void firstQueryAfterAMoveFindsTheNode() throws Exception {
+    @Test
+    void firstQueryAfterAMoveFindsTheNode() throws Exception {
         shard.moveMember(3);
 
         assertThat(client.fetchStatus(0).join().nodes().get(3).state()).isEqualTo(ShardStatus.State.FOLLOWER);

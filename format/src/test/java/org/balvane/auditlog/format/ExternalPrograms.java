@@ -17,10 +17,10 @@ public final class ExternalPrograms {
     }
 
     public static void requireRoot() {
- requireCondition(System.getProperty("user.name").equals("root"), "the test needs root");
- }
+        requireCondition(System.getProperty("user.name").equals("root"), "the test needs root");
+    }
 
- public static boolean isOnPath(String name) {
+    public static boolean isOnPath(String name) {
         return Arrays.stream(System.getenv("PATH").split(File.pathSeparator, -1))
                 .anyMatch(directory -> Files.isExecutable(Path.of(directory, name)));
     }

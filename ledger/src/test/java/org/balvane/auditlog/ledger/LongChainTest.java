@@ -17,11 +17,15 @@ class LongChainTest {
     void snapshotFitsAMessageAfterManyEpochs() throws Exception {
         TestCluster cluster = new TestCluster(4, 1);
         TestChain chain = new TestChain(cluster, 0);
-        List<ClientId> revoked = IntStream.range(1, 65_536).mapToObj(number -> new ClientId(0, number)).toList();
+        List<ClientId> revoked = IntStream.range(1, 65_536)
+                .mapToObj(number -> new ClientId(0, number))
+                .toList();
         for (int epoch = 0; epoch < 110; epoch++) {
             chain.activateConfiguration(cluster.chain.getNewest().members(), revoked);
         }
 
-        assertThat(chain.createSnapshot(chain.getHeight()).encode().length()).as("snapshot length").isLessThanOrEqualTo(MAX_MESSAGE_BYTES);
+        assertThat(chain.createSnapshot(chain.getHeight()).encode().length())
+                .as("snapshot length")
+                .isLessThanOrEqualTo(MAX_MESSAGE_BYTES);
     }
 }

@@ -25,7 +25,9 @@ record NodeMonitor(NodeContext context, Dispatcher dispatcher) implements Monito
                             freeDiskBytes,
                             context.files().getCredentials().getExpiry());
             if (session != null) {
- context.metrics().updateVotingPeerCount(session.getReplica().getVotingPeers().size());
+                context.metrics()
+                        .updateVotingPeerCount(
+                                session.getReplica().getVotingPeers().size());
                 context.metrics()
                         .updateReplica(
                                 session.getReplica().getStatus(),

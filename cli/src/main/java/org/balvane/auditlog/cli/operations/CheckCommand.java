@@ -135,7 +135,8 @@ public final class CheckCommand implements Callable<Integer> {
                                 "shard " + status.shard() + " does not serve this client: " + e.getMessage(), e);
                     }
                 } else if (client.isCertificateRejected(status.shard())) {
-                    throw new IOException("the nodes of shard " + status.shard() + " reject this client's TLS certificate; a configuration may have revoked it");
+                    throw new IOException("the nodes of shard " + status.shard()
+                            + " reject this client's TLS certificate; a configuration may have revoked it");
                 } else {
                     uncheckedShards.add(status.shard());
                 }

@@ -1,6 +1,5 @@
 package org.balvane.auditlog.cli.membership;
 
-import org.balvane.auditlog.format.ExternalPrograms;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.balvane.auditlog.cli.membership.RivalProposalsTest.runCommand;
 
@@ -11,12 +10,12 @@ import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.balvane.auditlog.client.ClientConfig;
+import org.balvane.auditlog.format.ExternalPrograms;
 import org.balvane.auditlog.format.json.GenesisFile;
 import org.balvane.auditlog.transport.tls.AdminKeyExtension;
 import org.balvane.auditlog.transport.tls.Credentials;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
 
 /** The offline commands on the directory of member 0. */
@@ -111,7 +110,7 @@ class MemberCommandsTest {
 
     @Test
     void checkNamesEachFileThatTheServiceCannotRead() throws Exception {
-ExternalPrograms.requireRoot();
+        ExternalPrograms.requireRoot();
         runMemberCommand(0, "join", "--new-cluster");
         GenesisFile.writeSuccessors(home.resolve("genesis.json"), GenesisFile.read(genesis));
         try (Stream<Path> paths = Files.walk(home)) {
@@ -131,7 +130,7 @@ ExternalPrograms.requireRoot();
 
     @Test
     void rotatedKeyHasTheOwnerOfTheEarlierOne() throws Exception {
-ExternalPrograms.requireRoot();
+        ExternalPrograms.requireRoot();
         try (Stream<Path> keys = Files.list(home.resolve("signing-keys"))) {
             Files.setAttribute(keys.findFirst().orElseThrow(), "unix:uid", SERVICE_ID);
         }

@@ -1,6 +1,5 @@
 package org.balvane.auditlog.cli.operations;
 
-import org.balvane.auditlog.format.ExternalPrograms;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -8,9 +7,9 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import org.balvane.auditlog.format.ExternalPrograms;
 import org.balvane.auditlog.format.json.AtomicFiles;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
 
 final class ServiceAccountChecksTest {
@@ -28,7 +27,7 @@ final class ServiceAccountChecksTest {
 
     @Test
     void keyThatIsPrivateToAnotherAccountFails() throws IOException {
-ExternalPrograms.requireRoot();
+        ExternalPrograms.requireRoot();
         Path keys = Files.createDirectory(directory.resolve("keys"));
         AtomicFiles.writePrivate(keys.resolve("a.key"), "");
         Path data = Files.createDirectory(directory.resolve("data"));

@@ -113,7 +113,8 @@ public final class NodeMetrics {
     }
 
     public void updateVotingPeerCount(int peerCount) {
-        getGauge("voting_peers", "Peers whose votes keep up with the checkpoints").set(peerCount);
+        getGauge("voting_peers", "Peers whose votes keep up with the checkpoints")
+                .set(peerCount);
     }
 
     public void updateDatagramPeerCount(int peerCount) {

@@ -1,12 +1,5 @@
 package org.balvane.auditlog.testkit.membership;
 
-import org.balvane.auditlog.transport.RejectedConnectionException;
-import org.balvane.auditlog.transport.RecordingHandler;
-import org.balvane.auditlog.transport.Endpoint;
-import org.balvane.auditlog.transport.TestNetwork;
-import org.balvane.auditlog.transport.tls.CertificateAuthority;
-import org.balvane.auditlog.transport.tls.Credentials;
-import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.balvane.auditlog.testkit.Auditlog.runSuccessfully;
@@ -18,6 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -34,6 +28,12 @@ import org.balvane.auditlog.testkit.ProposalSigning;
 import org.balvane.auditlog.testkit.liar.Conspiracy;
 import org.balvane.auditlog.testkit.liar.Lie;
 import org.balvane.auditlog.testkit.liar.LyingNodeMain;
+import org.balvane.auditlog.transport.Endpoint;
+import org.balvane.auditlog.transport.RecordingHandler;
+import org.balvane.auditlog.transport.RejectedConnectionException;
+import org.balvane.auditlog.transport.TestNetwork;
+import org.balvane.auditlog.transport.tls.CertificateAuthority;
+import org.balvane.auditlog.transport.tls.Credentials;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -240,8 +240,13 @@ final class ConfigurationIT {
         int leader = readStatus().get(0).get("leader").asInt(0);
         List<NodeId> followers = cluster.selectNodes(node -> node.member() != leader && node.member() != 3);
         NodeProbe leaderProbe = cluster.getProbe(new NodeId(leader, 0));
-        waitUntil("the node without its key is reachable, but no voter", () -> leaderProbe.readMetricValues().entrySet()
-                .containsAll(Map.of("auditlog_reachable_peers", 3.0, "auditlog_voting_peers", 2.0).entrySet()));
+        waitUntil(
+                "the node without its key is reachable, but no voter",
+                () -> leaderProbe
+                        .readMetricValues()
+                        .entrySet()
+                        .containsAll(Map.of("auditlog_reachable_peers", 3.0, "auditlog_voting_peers", 2.0)
+                                .entrySet()));
         cluster.kill(followers.subList(0, 1));
         Thread.sleep(1000);
         cluster.stop(followers.subList(1, 2));
@@ -417,11 +422,15 @@ final class ConfigurationIT {
 
     /** Connects with a new certificate of the replaced member's authority, as whoever stole it would. */
     private void assertAuthorityIsRejected(int replaced, int target) throws Exception {
-        Credentials credentials = CertificateAuthority.read(getHome(replaced).resolve("authority.pem")).issueClient(99);
+        Credentials credentials = CertificateAuthority.read(getHome(replaced).resolve("authority.pem"))
+                .issueClient(99);
         try (TestNetwork network = new TestNetwork(4, 1)) {
             Endpoint endpoint = network.createEndpoint(GenesisFile.read(genesis), credentials);
-            waitUntil("the replaced authority is rejected", () -> endpoint.connect(target, 0, new RecordingHandler())
-                    .handle((_, failure) -> failure instanceof RejectedConnectionException).get());
+            waitUntil(
+                    "the replaced authority is rejected",
+                    () -> endpoint.connect(target, 0, new RecordingHandler())
+                            .handle((_, failure) -> failure instanceof RejectedConnectionException)
+                            .get());
         }
     }
 

@@ -2,7 +2,6 @@ package org.balvane.auditlog.testkit.faults.plan;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.sun.security.auth.module.UnixSystem;
 import java.io.IOException;
@@ -38,7 +37,8 @@ final class PromiseCheckIT {
 
     @BeforeAll
     static void runShortPlan() throws IOException, InterruptedException {
-        ExternalPrograms.requireCondition( new UnixSystem().getUid() == 0
+        ExternalPrograms.requireCondition(
+                new UnixSystem().getUid() == 0
                         && Files.isWritable(Path.of("/dev/net/tun"))
                         && Files.isWritable(Path.of("/dev/loop-control")),
                 "needs root, /dev/net/tun and loop devices");
