@@ -8,6 +8,6 @@
 
 **Fix.** `StoredConfigurations` keeps the chain in the data directory, and saves a new epoch before its first receipt.
 
-**Test.** `StoredConfigurationsIT`.
+**Test.** `GatewayEpochIT.servesAReceiptOfALaterEpochWithoutTheClientStateOrTheCluster`.
 
 **Cost.** Two more files in the data directory.

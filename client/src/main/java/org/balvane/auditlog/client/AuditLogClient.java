@@ -1,5 +1,6 @@
 package org.balvane.auditlog.client;
 
+import org.balvane.auditlog.format.ProducerId;
 import io.netty.channel.EventLoop;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -249,6 +250,24 @@ public final class AuditLogClient implements AutoCloseable {
             }
         }
         return receipts;
+    }
+
+    /** Returns the entry of {@code producer} at {@code sequence}. As with {@link #findReceipts}, the caller must know that the log holds it. */
+    public LogEntry findEntry(int shard, ProducerId producer, long sequence)
+            throws IOException, VerificationException, InterruptedException {
+        Request request = new Request.FindLeaf(VerifiedState.getTreeSize(fetchCheckpoint(shard)), producer, sequence);
+        try (QuerySession session = new QuerySession(getShard(shard), null)) {
+            return session.run(connection -> {
+                long index = session.await(connection.call(request, Response.LeafIndex.class)).index();
+                try (LogReader reader = read(shard, ReadOptions.from(index))) {
+                    LogEntry entry = reader.readSingleEntry();
+                    if (entry == null || !entry.getLeaf().producer().equals(producer) || entry.getLeaf().sequence() != sequence) {
+                        throw new VerificationException("index " + index + " does not hold sequence " + sequence + " of producer " + producer);
+                    }
+                    return entry;
+                }
+            });
+        }
     }
 
     /** Verifies the proof for the leaf hash that the node names, so that its lie differs from a caller's wrong {@code leaf}. */

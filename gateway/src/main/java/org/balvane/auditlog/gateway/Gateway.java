@@ -120,12 +120,13 @@ public final class Gateway {
         });
 
         ReceiptWriter receiptWriter = new ReceiptWriter(configurations::getChain);
+        Appender appender = new Appender(files, client, requestSpool, receipts);
         Router router = new Router(
                 files.callers(),
-                new AppendEndpoints(new Appender(files, client, requestSpool, receipts), receiptWriter),
+                new AppendEndpoints(appender, receiptWriter),
                 new ReadEndpoints(client, receipts, receiptWriter),
                 new MonitoringEndpoints(
-                        List.of(requestSpool, sourceSpool),
+                        List.of(requestSpool, sourceSpool), appender,
                         sources.getProblems(),
                         metrics,
                         new StatusPage(statusClient)));

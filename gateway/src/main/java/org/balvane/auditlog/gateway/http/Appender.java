@@ -53,6 +53,7 @@ public final class Appender {
     private final AuditLogClient client;
     private final Spool spool;
     private final ReceiptStore receipts;
+    private final AppendFailures failures = new AppendFailures();
 
     public Appender(GatewayFiles files, AuditLogClient client, Spool spool, ReceiptStore receipts) {
         this.files = files;
@@ -60,6 +61,10 @@ public final class Appender {
         this.spool = spool;
         this.receipts = receipts;
     }
+
+    AppendFailures getFailures() {
+return failures;
+}
 
     BatchParser.StorageLimits getStorageLimits() {
         return new BatchParser.StorageLimits(
@@ -147,7 +152,7 @@ public final class Appender {
     private CompletableFuture<Receipt> appendUnspooled(Entry entry) {
         long deadlineNanos = admitRequest();
         return convertFailure(
-                appendDirectly(sealEntry(entry))
+                appendDirectly(sealEntry(entry)).whenComplete((_, failure) -> failures.recordResult(client.computeShard(entry.key()), failure))
                         .thenCompose(saved -> limitWait(
                                 receipts.store(saved),
                                 deadlineNanos,

@@ -1,5 +1,6 @@
 package org.balvane.auditlog.gateway.http;
 
+import org.balvane.auditlog.client.AppendException;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.io.IOException;
@@ -19,13 +20,15 @@ public final class MonitoringEndpoints {
     private static final String TEXT = "text/plain; charset=utf-8";
 
     private final List<Spool> spools;
+private final AppendFailures appendFailures;
     private final LastingProblems sourceProblems;
     private final GatewayMetrics metrics;
     private final StatusPage statusPage;
 
     public MonitoringEndpoints(
-            List<Spool> spools, LastingProblems sourceProblems, GatewayMetrics metrics, StatusPage statusPage) {
+            List<Spool> spools, Appender appender, LastingProblems sourceProblems, GatewayMetrics metrics, StatusPage statusPage) {
         this.spools = spools;
+this.appendFailures = appender.getFailures();
         this.sourceProblems = sourceProblems;
         this.metrics = metrics;
         this.statusPage = statusPage;
@@ -53,6 +56,11 @@ public final class MonitoringEndpoints {
         findStallProblem().ifPresent(problem -> {
             throw new HttpError(HttpResponseStatus.SERVICE_UNAVAILABLE, problem);
         });
+        for (AppendException error : appendFailures.listRecentErrors()) {
+            if (error.getReason() == AppendException.Reason.REJECTED) {
+                throw new HttpError(HttpResponseStatus.SERVICE_UNAVAILABLE, describeFailure(error));
+            }
+        }
         // A 503 would make a load balancer turn every caller and sender away because of one file or certificate.
         int problemCount = sourceProblems.listProblems().size();
         return problemCount == 0
@@ -69,12 +77,16 @@ public final class MonitoringEndpoints {
     }
 
     Reply showStatus(Call call) {
-        List<String> problems = Stream.concat(findStallProblem().stream(), sourceProblems.listProblems().stream())
+        List<String> problems = Stream.of(findStallProblem().stream(), appendFailures.listRecentErrors().stream().map(MonitoringEndpoints::describeFailure), sourceProblems.listProblems().stream()).flatMap(Stream::distinct)
                 .toList();
         return Reply.createText(HttpResponseStatus.OK, "text/html; charset=utf-8", statusPage.render(call, problems))
                 .withHeader(
                         HttpHeaderNames.CONTENT_SECURITY_POLICY,
                         "default-src 'none'; style-src 'unsafe-inline'; frame-ancestors 'none'");
+    }
+
+    private static String describeFailure(AppendException error) {
+        return "the latest append failed: " + error.getDetail();
     }
 
     private Optional<String> findStallProblem() {

@@ -429,7 +429,7 @@ final class ShardQueue {
     private boolean continuesLog(@Nullable Progress stored, ProducerState currentState)
             throws ExecutionException, InterruptedException {
         if (stored == null) {
-            return currentState.nextSequence() == 0;
+            return isUnusedByThisMember(currentState);
         }
         if (stored.producer().equals(stream.getId())) {
             return stored.state().equalsIgnoringNonce(currentState);
@@ -440,13 +440,19 @@ final class ShardQueue {
             return true;
         }
         Bytes finalState = database.find(Table.DEFAULT, Progress.encodeFinalStateKey(stream.getId(), shard));
-        return currentState.equalsIgnoringNonce(
-                        finalState == null
-                                ? ProducerState.INITIAL
-                                : Decoder.decode(finalState, ProducerState::readFrom))
+        return (finalState == null ? isUnusedByThisMember(currentState) : currentState.equalsIgnoringNonce(Decoder.decode(finalState, ProducerState::readFrom)))
                 && stored.state()
                         .equalsIgnoringNonce(
                                 stream.fetchState(shard, stored.producer()).get());
+    }
+
+    private boolean isUnusedByThisMember(ProducerState state) throws InterruptedException {
+        try {
+            return state.nextSequence() == 0 || new ProducerHistory(client, shard, stream.getId(), state.nextSequence()).isOfReplacedMember();
+        } catch (IOException | VerificationException e) {
+            LOG.warn("Shard {}: cannot read the last entry of producer {}: {}", shard, stream.getId(), e.getMessage());
+            return false;
+        }
     }
 
     /**

@@ -121,6 +121,9 @@ final class LedgerVersionIT {
             assertThat(submitRevocation().expectExitCode(0).output().lines()).hasSize(SHARD_COUNT);
             assertThat(checkGateway().expectExitCode(2).output()).containsPattern("shard 0 .*of member 0 is revoked");
 
+            assertThat(gateway.post("/v1/entries", "unspooled").statusCode()).isEqualTo(503);
+            assertThat(gateway.get("", "/ready").body()).contains("is revoked");
+            assertThat(gateway.get("monitor", "/").body()).contains("the latest append failed");
             assertThat(postEntry(gateway, "spooled").body()).contains("is revoked", "cannot be saved");
             assertThat(postEntry(gateway, "refused").body()).contains("is revoked", "nothing was appended");
         }

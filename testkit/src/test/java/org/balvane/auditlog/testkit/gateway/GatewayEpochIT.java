@@ -1,5 +1,7 @@
 package org.balvane.auditlog.testkit.gateway;
 
+import org.balvane.auditlog.launcher.HostAssignment;
+import org.balvane.auditlog.launcher.ClusterGenerator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Files;
@@ -16,7 +18,7 @@ import org.balvane.auditlog.testkit.ProposalSigning;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-final class StoredConfigurationsIT {
+final class GatewayEpochIT {
     @TempDir
     private Path root;
 
@@ -28,7 +30,7 @@ final class StoredConfigurationsIT {
             Path genesisCopy = Files.copy(cluster.getDirectory().getGenesisFile(), root.resolve("genesis.json"));
             Files.writeString(
                     clientFile, Toml.override(Files.readString(clientFile), "genesis = '" + genesisCopy + "'"));
-            activateNextEpoch(cluster);
+            activateNextEpoch(cluster, "--revoke=3:9");
             assertThat(gateway.start()
                             .post("/v1/entries", "a", "Idempotency-Key", "a")
                             .statusCode())
@@ -44,16 +46,38 @@ final class StoredConfigurationsIT {
         }
     }
 
-    private void activateNextEpoch(LocalCluster cluster) throws Exception {
+    @Test
+    void aNewcomerReportsNoLossForItsPredecessorsEntries() throws Exception {
+        try (LocalCluster cluster = LocalCluster.startNew(root.resolve("cluster"), 4, 1, LaunchHooks.NONE)) {
+            try (GatewayProcess predecessor = new GatewayProcess(cluster, 3, "http.timeout_seconds = 60").start()) {
+                assertThat(predecessor.post("/v1/entries", "a", "Idempotency-Key", "a").statusCode()).isEqualTo(201);
+            }
+            Path home = root.resolve("newcomer");
+            int port = ClusterGenerator.findFreeBasePort(HostAssignment.createLoopback(4, 1));
+            Auditlog.runSuccessfully("member", "create", "--directory", home, "--name", "newcomer", "--address", "127.0.0.1:" + port);
+            activateNextEpoch(cluster, "--member=3=" + home.resolve("descriptor.json"));
+            Path clientFile = home.resolve("client.toml");
+            Auditlog.runSuccessfully("member", "client", "--directory", home, "--genesis", cluster.getDirectory().getGenesisFile(), "--number", 0, "--output", clientFile);
+
+            try (GatewayProcess newcomer = new GatewayProcess(cluster, 3, "client = '" + clientFile + "'", "data_directory = 'new'").start()) {
+                GatewayProcess.waitUntil("the entry is saved", () -> newcomer.post("/v1/entries", "b", "Idempotency-Key", "b").statusCode() == 201);
+                newcomer.terminate();
+
+                assertThat(newcomer.readLog()).doesNotContain("store_lost");
+            }
+        }
+    }
+
+    private void activateNextEpoch(LocalCluster cluster, String change) throws Exception {
         Path genesis = cluster.getDirectory().getGenesisFile();
         Path proposal = root.resolve("proposal.json");
         Auditlog.Result result = Auditlog.run(
-                        "configuration", "propose", "--genesis", genesis, "--revoke", "3:9", "--output", proposal)
+                        "configuration", "propose", "--genesis", genesis, change, "--output", proposal)
                 .expectExitCode(0);
         String hash = Pattern.compile("[0-9a-f]{64}")
                 .matcher(result.output() + result.errors())
                 .results()
-                .findFirst()
+                .reduce((_, last) -> last)
                 .orElseThrow()
                 .group();
         List<Path> members = Stream.of(0, 1, 2)
