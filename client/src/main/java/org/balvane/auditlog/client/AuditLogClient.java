@@ -1,6 +1,5 @@
 package org.balvane.auditlog.client;
 
-import org.balvane.auditlog.format.ProducerId;
 import io.netty.channel.EventLoop;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -25,6 +24,7 @@ import org.balvane.auditlog.format.Entry;
 import org.balvane.auditlog.format.Evidence;
 import org.balvane.auditlog.format.FormatException;
 import org.balvane.auditlog.format.Leaf;
+import org.balvane.auditlog.format.ProducerId;
 import org.balvane.auditlog.format.SignedConfiguration;
 import org.balvane.auditlog.format.VerificationException;
 import org.balvane.auditlog.format.merkle.MerkleProofs;
@@ -258,11 +258,15 @@ public final class AuditLogClient implements AutoCloseable {
         Request request = new Request.FindLeaf(VerifiedState.getTreeSize(fetchCheckpoint(shard)), producer, sequence);
         try (QuerySession session = new QuerySession(getShard(shard), null)) {
             return session.run(connection -> {
-                long index = session.await(connection.call(request, Response.LeafIndex.class)).index();
+                long index = session.await(connection.call(request, Response.LeafIndex.class))
+                        .index();
                 try (LogReader reader = read(shard, ReadOptions.from(index))) {
                     LogEntry entry = reader.readSingleEntry();
-                    if (entry == null || !entry.getLeaf().producer().equals(producer) || entry.getLeaf().sequence() != sequence) {
-                        throw new VerificationException("index " + index + " does not hold sequence " + sequence + " of producer " + producer);
+                    if (entry == null
+                            || !entry.getLeaf().producer().equals(producer)
+                            || entry.getLeaf().sequence() != sequence) {
+                        throw new VerificationException(
+                                "index " + index + " does not hold sequence " + sequence + " of producer " + producer);
                     }
                     return entry;
                 }

@@ -126,7 +126,8 @@ public final class Gateway {
                 new AppendEndpoints(appender, receiptWriter),
                 new ReadEndpoints(client, receipts, receiptWriter),
                 new MonitoringEndpoints(
-                        List.of(requestSpool, sourceSpool), appender,
+                        List.of(requestSpool, sourceSpool),
+                        appender,
                         sources.getProblems(),
                         metrics,
                         new StatusPage(statusClient)));

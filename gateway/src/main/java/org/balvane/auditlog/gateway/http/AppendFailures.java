@@ -25,6 +25,9 @@ final class AppendFailures {
     }
 
     List<AppendException> listRecentErrors() {
-        return failuresByShard.values().stream().filter(failure -> System.nanoTime() - failure.timeNanos() < MAX_AGE.toNanos()).map(Failure::error).toList();
+        return failuresByShard.values().stream()
+                .filter(failure -> System.nanoTime() - failure.timeNanos() < MAX_AGE.toNanos())
+                .map(Failure::error)
+                .toList();
     }
 }

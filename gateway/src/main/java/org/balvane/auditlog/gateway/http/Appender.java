@@ -63,8 +63,8 @@ public final class Appender {
     }
 
     AppendFailures getFailures() {
-return failures;
-}
+        return failures;
+    }
 
     BatchParser.StorageLimits getStorageLimits() {
         return new BatchParser.StorageLimits(
@@ -152,7 +152,8 @@ return failures;
     private CompletableFuture<Receipt> appendUnspooled(Entry entry) {
         long deadlineNanos = admitRequest();
         return convertFailure(
-                appendDirectly(sealEntry(entry)).whenComplete((_, failure) -> failures.recordResult(client.computeShard(entry.key()), failure))
+                appendDirectly(sealEntry(entry))
+                        .whenComplete((_, failure) -> failures.recordResult(client.computeShard(entry.key()), failure))
                         .thenCompose(saved -> limitWait(
                                 receipts.store(saved),
                                 deadlineNanos,

@@ -1,6 +1,5 @@
 package org.balvane.auditlog.gateway.http;
 
-import org.balvane.auditlog.client.AppendException;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.io.IOException;
@@ -10,6 +9,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Stream;
+import org.balvane.auditlog.client.AppendException;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.gateway.GatewayMetrics;
 import org.balvane.auditlog.gateway.source.LastingProblems;
@@ -20,15 +20,19 @@ public final class MonitoringEndpoints {
     private static final String TEXT = "text/plain; charset=utf-8";
 
     private final List<Spool> spools;
-private final AppendFailures appendFailures;
+    private final AppendFailures appendFailures;
     private final LastingProblems sourceProblems;
     private final GatewayMetrics metrics;
     private final StatusPage statusPage;
 
     public MonitoringEndpoints(
-            List<Spool> spools, Appender appender, LastingProblems sourceProblems, GatewayMetrics metrics, StatusPage statusPage) {
+            List<Spool> spools,
+            Appender appender,
+            LastingProblems sourceProblems,
+            GatewayMetrics metrics,
+            StatusPage statusPage) {
         this.spools = spools;
-this.appendFailures = appender.getFailures();
+        this.appendFailures = appender.getFailures();
         this.sourceProblems = sourceProblems;
         this.metrics = metrics;
         this.statusPage = statusPage;
@@ -77,7 +81,11 @@ this.appendFailures = appender.getFailures();
     }
 
     Reply showStatus(Call call) {
-        List<String> problems = Stream.of(findStallProblem().stream(), appendFailures.listRecentErrors().stream().map(MonitoringEndpoints::describeFailure), sourceProblems.listProblems().stream()).flatMap(Stream::distinct)
+        List<String> problems = Stream.of(
+                        findStallProblem().stream(),
+                        appendFailures.listRecentErrors().stream().map(MonitoringEndpoints::describeFailure),
+                        sourceProblems.listProblems().stream())
+                .flatMap(Stream::distinct)
                 .toList();
         return Reply.createText(HttpResponseStatus.OK, "text/html; charset=utf-8", statusPage.render(call, problems))
                 .withHeader(

@@ -35,7 +35,8 @@ public record ForeignEntrySearch(AuditLogClient client, ReceiptStore receipts, E
             var _ = client.openLookup(KeyQuery.create(key, Instant.EPOCH, Instant.MAX))
                     .searchIndex(entries -> {
                         for (LogEntry entry : entries) {
-                            if (isEarlierSpool(entry.getLeaf().producer()) && ProducerHistory.isOfCurrentMember(entry, client.getConfigurations())) {
+                            if (isEarlierSpool(entry.getLeaf().producer())
+                                    && ProducerHistory.isOfCurrentMember(entry, client.getConfigurations())) {
                                 throw new EntryFoundException(entry.getIndex());
                             }
                         }

@@ -1,6 +1,5 @@
 package org.balvane.auditlog.gateway.store;
 
-import org.balvane.auditlog.format.ConfigurationChain;
 import java.io.IOException;
 import java.util.List;
 import java.util.function.Predicate;
@@ -8,6 +7,7 @@ import org.balvane.auditlog.client.AuditLogClient;
 import org.balvane.auditlog.client.LogEntry;
 import org.balvane.auditlog.client.LogReader;
 import org.balvane.auditlog.client.ReadOptions;
+import org.balvane.auditlog.format.ConfigurationChain;
 import org.balvane.auditlog.format.ProducerId;
 import org.balvane.auditlog.format.VerificationException;
 
@@ -35,11 +35,16 @@ record ProducerHistory(AuditLogClient client, int shard, ProducerId producer, lo
 
     /** Returns whether a replaced member wrote all entries. Its successor continues the sequences of its producers. */
     boolean isOfReplacedMember() throws IOException, VerificationException, InterruptedException {
-return client.getConfigurations().getEpoch() > 0 && !isOfCurrentMember(client.findEntry(shard, producer, endSequence - 1), client.getConfigurations());
+        return client.getConfigurations().getEpoch() > 0
+                && !isOfCurrentMember(client.findEntry(shard, producer, endSequence - 1), client.getConfigurations());
     }
 
     static boolean isOfCurrentMember(LogEntry entry, ConfigurationChain chain) {
-        return entry.findMemberName(chain).equals(chain.getNewest().members().get(entry.getLeaf().producer().member()).name());
+        return entry.findMemberName(chain)
+                .equals(chain.getNewest()
+                        .members()
+                        .get(entry.getLeaf().producer().member())
+                        .name());
     }
 
     /** Returns false, having visited nothing, if the entry of {@code firstSequence} is before {@code firstIndex}. */

@@ -440,7 +440,9 @@ final class ShardQueue {
             return true;
         }
         Bytes finalState = database.find(Table.DEFAULT, Progress.encodeFinalStateKey(stream.getId(), shard));
-        return (finalState == null ? isUnusedByThisMember(currentState) : currentState.equalsIgnoringNonce(Decoder.decode(finalState, ProducerState::readFrom)))
+        return (finalState == null
+                        ? isUnusedByThisMember(currentState)
+                        : currentState.equalsIgnoringNonce(Decoder.decode(finalState, ProducerState::readFrom)))
                 && stored.state()
                         .equalsIgnoringNonce(
                                 stream.fetchState(shard, stored.producer()).get());
@@ -448,7 +450,8 @@ final class ShardQueue {
 
     private boolean isUnusedByThisMember(ProducerState state) throws InterruptedException {
         try {
-            return state.nextSequence() == 0 || new ProducerHistory(client, shard, stream.getId(), state.nextSequence()).isOfReplacedMember();
+            return state.nextSequence() == 0
+                    || new ProducerHistory(client, shard, stream.getId(), state.nextSequence()).isOfReplacedMember();
         } catch (IOException | VerificationException e) {
             LOG.warn("Shard {}: cannot read the last entry of producer {}: {}", shard, stream.getId(), e.getMessage());
             return false;

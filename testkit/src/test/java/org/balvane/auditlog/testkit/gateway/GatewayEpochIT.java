@@ -1,7 +1,5 @@
 package org.balvane.auditlog.testkit.gateway;
 
-import org.balvane.auditlog.launcher.HostAssignment;
-import org.balvane.auditlog.launcher.ClusterGenerator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Files;
@@ -11,6 +9,8 @@ import java.util.List;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.balvane.auditlog.format.json.Toml;
+import org.balvane.auditlog.launcher.ClusterGenerator;
+import org.balvane.auditlog.launcher.HostAssignment;
 import org.balvane.auditlog.launcher.LaunchHooks;
 import org.balvane.auditlog.launcher.LocalCluster;
 import org.balvane.auditlog.testkit.Auditlog;
@@ -50,17 +50,36 @@ final class GatewayEpochIT {
     void aNewcomerReportsNoLossForItsPredecessorsEntries() throws Exception {
         try (LocalCluster cluster = LocalCluster.startNew(root.resolve("cluster"), 4, 1, LaunchHooks.NONE)) {
             try (GatewayProcess predecessor = new GatewayProcess(cluster, 3, "http.timeout_seconds = 60").start()) {
-                assertThat(predecessor.post("/v1/entries", "a", "Idempotency-Key", "a").statusCode()).isEqualTo(201);
+                assertThat(predecessor
+                                .post("/v1/entries", "a", "Idempotency-Key", "a")
+                                .statusCode())
+                        .isEqualTo(201);
             }
             Path home = root.resolve("newcomer");
             int port = ClusterGenerator.findFreeBasePort(HostAssignment.createLoopback(4, 1));
-            Auditlog.runSuccessfully("member", "create", "--directory", home, "--name", "newcomer", "--address", "127.0.0.1:" + port);
+            Auditlog.runSuccessfully(
+                    "member", "create", "--directory", home, "--name", "newcomer", "--address", "127.0.0.1:" + port);
             activateNextEpoch(cluster, "--member=3=" + home.resolve("descriptor.json"));
             Path clientFile = home.resolve("client.toml");
-            Auditlog.runSuccessfully("member", "client", "--directory", home, "--genesis", cluster.getDirectory().getGenesisFile(), "--number", 0, "--output", clientFile);
+            Auditlog.runSuccessfully(
+                    "member",
+                    "client",
+                    "--directory",
+                    home,
+                    "--genesis",
+                    cluster.getDirectory().getGenesisFile(),
+                    "--number",
+                    0,
+                    "--output",
+                    clientFile);
 
-            try (GatewayProcess newcomer = new GatewayProcess(cluster, 3, "client = '" + clientFile + "'", "data_directory = 'new'").start()) {
-                GatewayProcess.waitUntil("the entry is saved", () -> newcomer.post("/v1/entries", "b", "Idempotency-Key", "b").statusCode() == 201);
+            try (GatewayProcess newcomer =
+                    new GatewayProcess(cluster, 3, "client = '" + clientFile + "'", "data_directory = 'new'").start()) {
+                GatewayProcess.waitUntil(
+                        "the entry is saved",
+                        () -> newcomer.post("/v1/entries", "b", "Idempotency-Key", "b")
+                                        .statusCode()
+                                == 201);
                 newcomer.terminate();
 
                 assertThat(newcomer.readLog()).doesNotContain("store_lost");
