@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param timeMillis the log time of the newest verified header, or 0
  * @param leader null while no running node leads
  * @param available whether there is a leader, and a quorum of nodes takes appends and has a recent checkpoint
- * @param toleratedFailures how many more nodes can fail before the shard stops; negative if it lacks that many
+ * @param toleratedFailures how many more nodes can fail before the shard stops or risks saved entries; negative if a quorum lacks that many
  * @param endedTerms recent terms, oldest first
  */
 public record ShardStatus(
@@ -63,7 +63,7 @@ public record ShardStatus(
      *
      * @param reason why the member is or is not eligible to lead
      * @param lagBlocks how far the node's checkpoint is below the newest; null if it has none or is down
-     * @param error why the node is {@link State#DOWN} or cannot vote, or null
+     * @param error why the node is {@link State#DOWN}, cannot vote or lacks history, or null
      */
     public record Node(
             int member,

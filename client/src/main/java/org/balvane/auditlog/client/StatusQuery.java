@@ -1,5 +1,6 @@
 package org.balvane.auditlog.client;
 
+import org.balvane.auditlog.transport.api.Response;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -37,6 +38,9 @@ final class StatusQuery {
     private final Map<Integer, NodeStatus> answers = new TreeMap<>();
     private final Map<Integer, String> errors = new HashMap<>();
     private boolean isFinished;
+private final Map<Integer, Response.HistoryStatus> histories = new HashMap<>();
+
+private record Answer(NodeStatus status, Response.HistoryStatus history) {}
 
     private StatusQuery(ShardContext shard, CompletableFuture<ShardStatus> result) {
         this.shard = shard;
@@ -53,18 +57,28 @@ final class StatusQuery {
         shard.schedule(shard.getTimeoutMillis(), this::finish);
         for (int member : MemberSet.ofAll(shard.getMemberCount())) {
             shard.handle(
-                    shard.callOnce(member, new Request.GetStatus(), NodeStatus.class),
-                    status -> recordAnswer(member, status),
+                    shard.connect(member).thenCompose(connection -> requestAnswer(connection).whenComplete((_, _) -> connection.close())),
+                    answer -> recordAnswer(member, answer.status(), answer.history()),
                     error -> recordError(member, error));
         }
     }
 
-    private void recordAnswer(int member, NodeStatus status) {
+    private static CompletableFuture<Answer> requestAnswer(NodeConnection connection) {
+        return connection.call(new Request.GetStatus(), NodeStatus.class)
+                .thenCompose(status -> connection
+                        .call(new Request.GetHistoryStatus(), Response.HistoryStatus.class)
+                        // A node of an older release does not know the request.
+                        .exceptionally(_ -> new Response.HistoryStatus(0, 0))
+                        .thenApply(history -> new Answer(status, history)));
+    }
+
+    private void recordAnswer(int member, NodeStatus status, Response.HistoryStatus history) {
         if (status.standings().size() != shard.getMemberCount() || status.leader() >= shard.getMemberCount()) {
             recordError(member, new VerificationException("the status does not describe this cluster's members"));
             return;
         }
         answers.put(member, status);
+histories.put(member, history);
         if (answers.size() == configuration.getQuorum()) {
             shard.schedule(STRAGGLER_TIMEOUT_MILLIS, this::finish);
         }
@@ -113,15 +127,32 @@ final class StatusQuery {
                 newest == null ? 0 : newest.summary().timeMillis(),
                 isAvailable,
                 configuration.getQuorum(),
-                (int) answers.values().stream()
-                                .filter(status -> status.recovered() && status.votingProblem() == null)
-                                .filter(status -> status.available() || !isAvailable)
-                                .count()
-                        - configuration.getQuorum(),
+                countToleratedFailures(isAvailable),
                 IntStream.range(0, shard.getMemberCount())
                         .mapToObj(member -> describeNode(member, leader, newest))
                         .toList(),
                 mergeTermEnds(term)));
+    }
+
+    /** A node that lacks history votes, but the next failure could take the last copy of what it lacks. */
+    private int countToleratedFailures(boolean isAvailable) {
+        List<Integer> voters = answers.entrySet().stream()
+                .filter(answer -> answer.getValue().recovered() && answer.getValue().votingProblem() == null)
+.filter(answer -> answer.getValue().available() || !isAvailable)
+.map(Map.Entry::getKey)
+                .toList();
+        int spareCount = voters.size() - configuration.getQuorum();
+        int incompleteCount = (int) voters.stream().filter(member -> findHistoryProblem(member) != null).count();
+        return spareCount < 0 ? spareCount : Math.max(0, spareCount - incompleteCount);
+    }
+
+    /** Ignores the heights that f + 1 members have pruned: an honest member has archived them, and no node may hold them. */
+    private @Nullable String findHistoryProblem(int member) {
+        long missingHeight = Objects.requireNonNull(histories.get(member)).missingHeight();
+        long prunedCount = histories.values().stream().filter(history -> history.prunedHeight() >= missingHeight).count();
+        return missingHeight == 0 || prunedCount > configuration.getFaultLimit()
+                ? null
+                : "it counts as failed until it has fetched its history up to height " + missingHeight;
     }
 
     /** Without a quorum no term ends, so nodes go on naming a leader that has died or restarted. */
@@ -187,7 +218,7 @@ final class StatusQuery {
                 standing.reason(),
                 header == null || newest == null ? null : newest.height() - header.height(),
                 header == null || newest == null ? null : newest.treeSize() - header.treeSize(),
-                own != null ? own.votingProblem() : errors.getOrDefault(member, "no answer in time"));
+                own != null ? (own.votingProblem() != null ? own.votingProblem() : findHistoryProblem(member)) : errors.getOrDefault(member, "no answer in time"));
     }
 
     private static ShardStatus.State getState(@Nullable NodeStatus status, boolean isLeader) {

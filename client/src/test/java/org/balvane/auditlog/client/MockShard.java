@@ -287,7 +287,8 @@ final class MockShard implements AutoCloseable {
                         MerkleProofs.buildInclusionProof(tree, index, leaves.size())));
             case Request.FindKey find -> List.of(findMatches(find));
             case Request.FindTime find -> List.of(findTimeBoundary(find.timeMillis()));
-            case Request.GetStatus _ ->
+            case Request.GetHistoryStatus _ -> List.of(new Response.HistoryStatus(0, 0));
+case Request.GetStatus _ ->
                 List.of(new NodeStatus(
                         true,
                         !Optional.of(RefusalReason.UNAVAILABLE).equals(refusals.get(member)),

@@ -33,7 +33,7 @@ public interface ReplicaStore {
      */
     void commit(List<Block> blocks, CertifiedHeader certified, Supplier<Snapshot> snapshot);
 
-    /** Continues the log from a verified snapshot above the committed height, leaving a gap in the history. */
+    /** Continues the log from a verified snapshot above the committed height, leaving a gap in the history. The store keeps every written block until the gap is filled: this node may have signed one that was committed without its knowledge. */
     void installSnapshot(Snapshot snapshot, Runnable onDurable);
 
     /** Reads a committed block, or yields null if it is missing or damaged. */

@@ -1,5 +1,6 @@
 package org.balvane.auditlog.node;
 
+import org.balvane.auditlog.transport.api.Response;
 import java.io.IOException;
 import java.security.SecureRandom;
 import java.util.List;
@@ -82,7 +83,7 @@ final class ReplicaSession implements AutoCloseable {
                 stored);
         health = new ReplicaHealth(replica, context.files()::hasSigningKey, host::getTimeMillis);
         service = new ClientService(
-                new ReplicaAdapter(replica, health, host::runGuarded),
+                new ReplicaAdapter(replica, health, this::getHistoryStatus, host::runGuarded),
                 store.getHistory(),
                 new ServiceHost(
                         settings.member(),
@@ -145,6 +146,10 @@ final class ReplicaSession implements AutoCloseable {
 
     long countMissingBlocks() {
         return history.countMissingBlocks();
+    }
+
+    private Response.HistoryStatus getHistoryStatus() {
+        return history.getStatus();
     }
 
     void runGuarded(Runnable task) {

@@ -1,5 +1,6 @@
 package org.balvane.auditlog.storage;
 
+import org.balvane.auditlog.format.CertifiedHeader;
 import org.balvane.auditlog.format.Block;
 import org.balvane.auditlog.format.BlockHeader;
 import org.balvane.auditlog.format.Hash;
@@ -15,8 +16,8 @@ final class ChainCheck {
     /** Null at genesis, whose hash only the ledger can derive. */
     private @Nullable Hash hash;
 
-    ChainCheck(@Nullable Snapshot start) {
-        if (start != null) {
+    ChainCheck(@Nullable CertifiedHeader start) {
+if (start != null) {
             height = start.header().height();
             treeSize = start.header().treeSize();
             hash = start.header().computeHash();

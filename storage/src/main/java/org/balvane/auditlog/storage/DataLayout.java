@@ -31,7 +31,12 @@ record DataLayout(Path directory) {
         return directory.resolve("tmp");
     }
 
-    /** Keeps damaged files for the operator; the node never reads them. */
+    /** Keeps former open segments until the log covers the heights of their blocks. */
+    Path getRetainedDirectory() {
+        return directory.resolve("retained");
+    }
+
+    /** Keeps damaged files, whose intact blocks repair may use. Only the operator deletes them. */
     Path getDamagedDirectory() {
         return directory.resolve("damaged");
     }

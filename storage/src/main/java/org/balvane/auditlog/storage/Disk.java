@@ -17,7 +17,7 @@ import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.FormatException;
 import org.balvane.auditlog.format.json.AtomicFiles;
 
-/** Every operation that modifies a data directory. Tests override these to fail or tear them. */
+/** Every operation that modifies a data directory, and the reads that judge damage. Tests override these to fail or tear them. */
 class Disk {
     /** The alignment of the buffer, offset and length of a direct write. */
     static final int PAGE_BYTES = 4096;
@@ -101,6 +101,34 @@ class Disk {
 
     void rename(Path source, Path target) throws IOException {
         Files.move(source, target, StandardCopyOption.ATOMIC_MOVE);
+    }
+
+    void link(Path existing, Path link) throws IOException {
+        Files.createLink(link, existing);
+    }
+
+    ReadableFile openReadable(Path path) throws IOException {
+        return ReadableFile.open(path);
+    }
+
+    final ZeroFillingFile openZeroFilling(Path path) throws IOException {
+        return new ZeroFillingFile(path, openReadable(path));
+    }
+
+    /** Creates {@code directory}, and returns an unused path in it: the name of {@code file}, numbered if it is taken. */
+    final Path prepareUnusedPath(Path directory, Path file) throws IOException {
+        createDirectories(directory);
+        Path path = directory.resolve(file.getFileName());
+        for (int number = 1; Files.exists(path); number++) {
+            path = directory.resolve(file.getFileName() + "." + number);
+        }
+        return path;
+    }
+
+    /** Durably gives {@code file} a second name, in {@code directory}. */
+    final void linkInto(Path directory, Path file) throws IOException {
+        link(file, prepareUnusedPath(directory, file));
+        syncDirectory(directory);
     }
 
     void delete(Path path) throws IOException {

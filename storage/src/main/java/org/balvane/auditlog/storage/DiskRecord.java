@@ -35,7 +35,7 @@ record DiskRecord(Type type, List<Bytes> bodyParts) {
         static Frame read(ReadableFile input, long offset) throws IOException {
             Bytes bytes = input.read(offset, FRAME_BYTES);
             ByteBuffer fields = bytes.asByteBuffer();
-            if (fields.getInt(10) != computeChecksum(List.of(bytes.slice(0, 10)))) {
+            if (!hasValidChecksum(bytes)) {
                 throw new FormatException("the record at offset " + offset + " has a wrong frame checksum");
             }
             Decoder decoder = new Decoder(bytes);
@@ -49,6 +49,10 @@ record DiskRecord(Type type, List<Bytes> bodyParts) {
                 throw new FormatException("the record at offset " + offset + " extends past the end of the file");
             }
             return frame;
+        }
+
+        static boolean hasValidChecksum(Bytes frame) {
+            return frame.asByteBuffer().getInt(10) == computeChecksum(List.of(frame.slice(0, 10)));
         }
 
         long getEndOffset() {

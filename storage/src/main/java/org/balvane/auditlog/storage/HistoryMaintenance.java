@@ -1,6 +1,12 @@
 package org.balvane.auditlog.storage;
 
+import org.balvane.auditlog.format.Bytes;
+import org.balvane.auditlog.format.json.Json;
+import java.nio.file.NoSuchFileException;
+import org.balvane.auditlog.format.Decoder;
+import org.balvane.auditlog.format.Origin;
 import java.io.IOException;
+import java.nio.channels.ClosedByInterruptException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -31,6 +37,14 @@ public final class HistoryMaintenance {
 
     private final Object rebuildLock = new Object();
     private final AtomicBoolean gapsChanged = new AtomicBoolean(true);
+    private final SalvageFiles salvageFiles;
+    /** The height of the newest installed snapshot, or the start of the open segment at start-up. */
+    private volatile long snapshotHeight;
+
+    private volatile Survey survey = new Survey(0, 0, 0);
+
+    /** The gaps up to {@code endHeight}, as {@link #findGaps} last saw them. */
+    private record Survey(long endHeight, long missingHeight, long missingBlockCount) {}
 
     /** Missing blocks, from {@code firstHeight} to the block of {@code last}, which this node's own chain names. */
     public record Gap(long firstHeight, CertifiedHeader last) {}
@@ -47,6 +61,44 @@ public final class HistoryMaintenance {
         this.catalog = catalog;
         this.listener = listener;
         this.requestSeal = requestSeal;
+        salvageFiles = new SalvageFiles(catalog.getDisk(), catalog.getLayout());
+        SegmentIndex newest = catalog.getNewestIndex();
+        snapshotHeight = newest == null ? 0 : newest.getRange().firstHeight() - 1;
+    }
+
+    /** Returns the highest height that is, or may be, in a gap or a damaged segment, or 0. Does not block. */
+    public long getMissingHeight() {
+        Survey current = survey;
+        return suspects.values().stream()
+                .mapToLong(SegmentRange::lastHeight)
+                .reduce(snapshotHeight > current.endHeight() ? snapshotHeight : current.missingHeight(), Math::max);
+    }
+
+    /** Counts the blocks that are, or may be, in gaps and damaged segments. Does not block. */
+    public long countMissingBlocks() {
+        Survey current = survey;
+        return current.missingBlockCount()
+                + Math.max(0, snapshotHeight - current.endHeight())
+                + suspects.values().stream()
+                        .mapToLong(range -> range.lastHeight() - range.firstHeight() + 1)
+                        .sum();
+    }
+
+    /** Returns the height up to which this node's member has pruned or expired the log, which it does oldest first. */
+    public long findPrunedHeight() throws IOException {
+        long low = catalog.reloadExpiredHeight();
+        SegmentIndex newest = catalog.getNewestIndex();
+        long high = newest == null ? 0 : newest.getRange().firstHeight() - 1;
+        while (low < high) {
+            long middle = (low + high + 1) >>> 1;
+            SegmentRange range = catalog.findSealedCeiling(middle);
+            if (range != null && catalog.isPruned(range)) {
+                low = range.lastHeight();
+            } else {
+                high = middle - 1;
+            }
+        }
+        return low;
     }
 
     /** Returns whether a gap may have appeared since the last call. */
@@ -55,16 +107,22 @@ public final class HistoryMaintenance {
     }
 
     /** Lists the gaps, oldest first. Pruned and expired segments are not gaps. Reads the name of every segment. */
-    public List<Gap> findGaps() throws IOException {
+    public synchronized List<Gap> findGaps() throws IOException {
         List<Gap> gaps = new ArrayList<>();
-        for (long next = catalog.reloadExpiredHeight() + 1; ; ) {
+        long missingHeight = 0;
+        long missingBlockCount = 0;
+        catalog.reloadListing();
+        for (long next = catalog.getExpiredHeight() + 1; ; ) {
             long height = next;
             SegmentCatalog.Segment segment = catalog.query(() -> Optional.ofNullable(catalog.findCeiling(height)))
                     .orElse(null);
             if (segment == null) {
+                survey = new Survey(height - 1, missingHeight, missingBlockCount);
                 return gaps;
             }
             if (segment.range().firstHeight() > height) {
+                missingHeight = segment.range().firstHeight() - 1;
+                missingBlockCount += missingHeight - height + 1;
                 try {
                     gaps.add(new Gap(
                             height, Objects.requireNonNull(openIndex(segment).start())));
@@ -74,6 +132,17 @@ public final class HistoryMaintenance {
             }
             next = segment.range().lastHeight() + 1;
         }
+    }
+
+    /** Returns the unverified checkpoint of the expiry record that ends at {@code height}, or null if there is none. */
+    public @Nullable CertifiedHeader findExpiryCheckpoint(long height) throws IOException {
+        for (Path record : catalog.getLayout().listExpiryRecords()) {
+            SegmentRange range = SegmentRange.parse(record);
+            if (range != null && range.lastHeight() == height) {
+                return Decoder.decode(Bytes.fromBase64(Json.read(record, Expiry.Document.class).checkpoint()), CertifiedHeader::readFrom);
+            }
+        }
+        return null;
     }
 
     /** Returns the sealed segment that holds {@code height}, or else the next one, or null. */
@@ -105,19 +174,20 @@ public final class HistoryMaintenance {
         }
     }
 
-    /** Checks every checksum of a sealed segment and rebuilds its index if needed. Returns false if it needs repair. */
+    /**
+     * Checks every checksum of a sealed segment and rebuilds its index if needed. Returns false if it needs repair. An
+     * {@link IOException}, such as a failed write of the index, says nothing about the segment.
+     */
     public boolean scrub(SegmentRange range, Throttle throttle) throws IOException, InterruptedException {
         try {
             checkRecords(range, throttle);
             // A read can also fail because the index belongs to another copy of the segment.
             if (suspects.containsKey(range.firstHeight()) || !isIndexIntact(range)) {
-                catalog.rebuildIndex(range);
-                noteGap();
+                rebuildIndex(range);
             }
-        } catch (IOException | FormatException e) {
-            if (Thread.interrupted()) {
-                throw new InterruptedException("interrupted while scrubbing " + range);
-            }
+        } catch (ClosedByInterruptException e) {
+            throw new InterruptedException("interrupted while scrubbing " + range);
+        } catch (NoSuchFileException | FormatException e) {
             if (range.lastHeight() <= catalog.reloadExpiredHeight()
                     || !range.equals(catalog.findSealedCeiling(range.lastHeight()))) {
                 return true;
@@ -136,7 +206,38 @@ public final class HistoryMaintenance {
         return true;
     }
 
-    /** Returns the ends of a damaged segment from its index. If that is damaged too, makes the segment a gap instead. */
+    /** Returns the blocks from {@code firstHeight} to {@code last} that retained files and damaged ones hold. */
+    public LocalBlockSource findLocalBlocks(long firstHeight, CertifiedHeader last) throws IOException {
+        long lastHeight = last.header().height();
+        SegmentRange sealed = catalog.findSealedCeiling(lastHeight);
+        List<Path> segments = sealed == null || sealed.firstHeight() > lastHeight
+                ? List.of()
+                : List.of(catalog.getLayout().getSegment(sealed));
+        return new LocalBlockSource(salvageFiles.scanFiles(segments, firstHeight, lastHeight), last);
+    }
+
+    /** Deletes each retained file whose heights are all expired, pruned, or in a sealed segment that passes a scrub. */
+    public void deleteRedundantFiles() throws IOException, InterruptedException {
+        salvageFiles.deleteRetainedFiles((firstHeight, lastHeight) -> {
+            List<SegmentRange> ranges = new ArrayList<>();
+            for (long height = Math.max(firstHeight, catalog.getExpiredHeight() + 1); height <= lastHeight; ) {
+                SegmentRange range = catalog.findSealedCeiling(height);
+                if (range == null || range.firstHeight() > height || suspects.containsKey(range.firstHeight())) {
+                    return false;
+                }
+                ranges.add(range);
+                height = range.lastHeight() + 1;
+            }
+            for (SegmentRange range : ranges) {
+                if (!scrub(range, _ -> {})) {
+                    return false;
+                }
+            }
+            return true;
+        });
+    }
+
+    /** Returns the ends of a segment that {@link #scrub} found damaged, from its index. If that is damaged too, makes the segment a gap instead. */
     public @Nullable Bounds prepareRepair(SegmentRange range) throws IOException {
         Path path = catalog.getLayout().getIndex(range);
         try {
@@ -144,6 +245,12 @@ public final class HistoryMaintenance {
                     IndexFile.open(path, catalog.getOrigin(), range).end();
             return new Bounds(SegmentStart.read(path).snapshot(), last);
         } catch (IndexFile.DamagedIndexException e) {
+            // This throws if the index only failed to open, as it does without a free file descriptor.
+            try (ReadableFile input = catalog.getDisk().openZeroFilling(path)) {
+                input.read(0, 1);
+            } catch (NoSuchFileException | FormatException _) {
+                // The index is missing or empty.
+            }
             catalog.discard(range);
             suspects.remove(range.firstHeight());
             noteGap();
@@ -167,8 +274,13 @@ public final class HistoryMaintenance {
         gapsChanged.set(true);
     }
 
+    void noteSnapshot(long height) {
+        snapshotHeight = height;
+        noteGap();
+    }
+
     void reportDamage(SegmentRange range, String description) {
-        if (suspects.size() < MAX_SUSPECT_COUNT && suspects.putIfAbsent(range.firstHeight(), range) == null) {
+        if (!Thread.currentThread().isInterrupted() &&suspects.size() < MAX_SUSPECT_COUNT && suspects.putIfAbsent(range.firstHeight(), range) == null) {
             listener.onDamage(description);
         }
     }
@@ -180,6 +292,17 @@ public final class HistoryMaintenance {
                 catalog.rebuildIndex(range);
                 listener.onDamage("the index of " + range + " was missing or damaged and has been rebuilt");
             }
+        }
+    }
+
+    private void rebuildIndex(SegmentRange range) throws IOException {
+        try {
+            catalog.rebuildIndex(range);
+            noteGap();
+        } catch (IOException e) {
+            // The segment's checksums are valid, so the next read may try again.
+            suspects.remove(range.firstHeight());
+            throw e;
         }
     }
 
@@ -198,8 +321,11 @@ public final class HistoryMaintenance {
 
     private void checkRecords(SegmentRange range, Throttle throttle) throws IOException, InterruptedException {
         Path path = catalog.getLayout().getSegment(range);
-        try (ReadableFile input = ReadableFile.open(path)) {
-            SegmentStart.read(input).checkOrigin(path, catalog.getOrigin());
+        try (ReadableFile input = catalog.getDisk().openZeroFilling(path)) {
+            Origin origin = SegmentStart.read(input).origin();
+            if (!origin.equals(catalog.getOrigin())) {
+                throw new FormatException("the segment belongs to " + origin + "; expected " + catalog.getOrigin());
+            }
             byte[] buffer = new byte[SCRUB_BUFFER_BYTES];
             DiskRecord.Frame frame = DiskRecord.Frame.read(input, 0);
             while (frame.getEndOffset() < input.getSize()) {

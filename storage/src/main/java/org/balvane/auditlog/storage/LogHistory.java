@@ -279,7 +279,10 @@ public final class LogHistory implements SubtreeSource {
             int blockCount = LongList.findFirstRow(
                     (int) Math.min(targetCount, segment.range().lastHeight() - firstHeight + 1),
                     row -> index.getBlockOffset(firstHeight + row) >= endOffset);
-            CertifiedHeader last = readCheckpoint(segment, index, firstHeight + blockCount - 1);
+            CertifiedHeader target = readCheckpoint(segment, index, firstHeight + blockCount - 1);
+            CertifiedHeader last = target.header().height() - firstHeight < CertifiedRange.MAX_ANCESTOR_COUNT
+                    ? target
+                    : readCheckpoint(segment, index, firstHeight);
             long lastHeight = last.header().height();
             if (lastHeight - firstHeight > CertifiedRange.MAX_ANCESTOR_COUNT) {
                 throw new HistoryUnavailableException(Reason.GAP, "no stored checkpoint is near height " + firstHeight);

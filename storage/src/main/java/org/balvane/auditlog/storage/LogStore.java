@@ -50,6 +50,8 @@ public final class LogStore implements Closeable {
     private final DirectoryLock lock;
     private final SegmentCatalog catalog;
     private final long segmentBytes;
+    /** The end of the sealed segments at start-up. The open segment starts below it only if its predecessor was lost. */
+    private final long initialSealedHeight;
     private final LogWriter logWriter;
     private final VoteWriter voteWriter;
     private final StoreHealth health;
@@ -67,7 +69,7 @@ public final class LogStore implements Closeable {
     private long nextSnapshotHeight;
     private long nextSnapshotLength;
 
-    /** The snapshot at the committed height; null until the first commit after opening. */
+    /** The snapshot at the committed height; null if the segment has no committed block, or awaits the replay of its commits. */
     private @Nullable Supplier<Snapshot> committedSnapshot;
 
     private LogStore(DirectoryLock lock, SegmentCatalog catalog, int member, long segmentBytes, StoreListener listener)
@@ -81,6 +83,11 @@ public final class LogStore implements Closeable {
         segment = result.segment();
         sealLength = segmentBytes;
         storedCheckpointHeight = segment.getCommittedHeight();
+        initialSealedHeight = Objects.requireNonNullElse(catalog.findLastSealed(), SegmentRange.EMPTY).lastHeight();
+        Snapshot snapshot = result.state().snapshot();
+        if (snapshot != null) {
+            restoreCommittedSnapshot(snapshot.header().height(), () -> snapshot);
+        }
         publishIndex();
         health = new StoreHealth(listener);
         VoteFile voteFile = new VoteFile(catalog.getDisk(), catalog.getLayout());
@@ -182,13 +189,14 @@ public final class LogStore implements Closeable {
 
     /**
      * Appends the written block of {@code certified} and its ancestors to the log, and abandons the blocks that do not
-     * descend from it. The history shows them when this returns. A height that is already committed is ignored.
+     * descend from it. The history shows them when this returns. A height that is already committed only supplies its snapshot.
      *
      * @param snapshot the snapshot at {@code certified}; it may be evaluated on any thread, or never
      */
     public synchronized void commit(CertifiedHeader certified, Supplier<Snapshot> snapshot) {
         BlockHeader header = certified.header();
         if (header.height() <= segment.getCommittedHeight()) {
+            restoreCommittedSnapshot(header.height(), snapshot);
             return;
         }
         int previousEntryCount = segment.getEntryCount();
@@ -198,6 +206,7 @@ public final class LogStore implements Closeable {
         publishIndex();
         if (sealRequested
                 || header.handover() == Handover.CONFIGURATION
+|| (segment.getStart().getHeight() < initialSealedHeight && header.height() >= initialSealedHeight)
                 || segment.getCommittedLength() >= sealLength
                 || segment.getEntryCount() >= MAX_SEGMENT_ENTRY_COUNT
                 || header.height() - segment.getStart().getHeight() >= MAX_SEGMENT_BLOCK_COUNT) {
@@ -214,11 +223,11 @@ public final class LogStore implements Closeable {
         }
     }
 
-    /** Continues the log from a verified snapshot above the committed height, leaving a gap in the history. */
+    /** Continues the log from a verified snapshot above the committed height, leaving a gap in the history. Written blocks stay on the disk until the log covers their heights. */
     public synchronized void installSnapshot(Snapshot snapshot, Runnable onDurable) {
         if (snapshot.header().height() > segment.getCommittedHeight()) {
             startSegment(snapshot);
-            maintenance.noteGap();
+            maintenance.noteSnapshot(snapshot.header().height());
         }
         logWriter.sync(onDurable);
     }
@@ -246,6 +255,12 @@ public final class LogStore implements Closeable {
             Thread.currentThread().interrupt();
             throw new InterruptedIOException(
                     "interrupted while closing " + catalog.getLayout().directory());
+        }
+    }
+
+    private void restoreCommittedSnapshot(long height, Supplier<Snapshot> snapshot) {
+        if (height == segment.getCommittedHeight() && height > segment.getStart().getHeight()) {
+            committedSnapshot = snapshot;
         }
     }
 
@@ -286,7 +301,11 @@ public final class LogStore implements Closeable {
         pendingBlocks.forEach((hash, pending) -> records.add(segment.addBlock(hash, pending.block())));
         publishIndex();
         logWriter.startSegment(
-                start.getHeight(), records, () -> catalog.seal(previousStart, previousIndex, keptLength));
+                start.getHeight(), records, () -> {
+catalog.seal(previousStart, previousIndex, keptLength);
+// Sealing can retain a file, or make a retained one redundant.
+maintenance.noteGap();
+});
         // Nodes seal at different heights, so that a quorum never pauses for it at once.
         sealLength = segmentBytes - ThreadLocalRandom.current().nextLong(segmentBytes / 8);
         sealRequested = false;

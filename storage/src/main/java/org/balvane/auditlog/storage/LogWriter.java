@@ -57,6 +57,7 @@ final class LogWriter {
             return output;
         } catch (IOException e) {
             output.close();
+            catalog.getDisk().delete(temporary);
             throw e;
         }
     }

@@ -21,11 +21,12 @@ import org.balvane.auditlog.format.Origin;
 import org.balvane.auditlog.format.Snapshot;
 import org.jspecify.annotations.Nullable;
 
-/** Brings a locked data directory to a consistent, synced state at start-up. It reads only the open segments. */
+/** Brings a locked data directory to a consistent, synced state at start-up. It reads only the open segments, unless they are lost. */
 final class Recovery {
     private final SegmentCatalog catalog;
     private final Disk disk;
     private final DataLayout layout;
+    private final DamagedFiles damagedFiles;
     private final int member;
     private final StoreListener listener;
     private boolean lostData;
@@ -36,25 +37,27 @@ final class Recovery {
         this.catalog = catalog;
         this.disk = catalog.getDisk();
         this.layout = catalog.getLayout();
-        this.member = member;
+        this.damagedFiles = new DamagedFiles(disk, layout);
+ this.member = member;
         this.listener = listener;
     }
 
     Result recover() throws IOException {
-        VoteFile.Content votes = VoteFile.read(layout.getVoteFile());
+        VoteFile.Content votes = VoteFile.read(disk, layout.getVoteFile());
         VoteSlot slot = checkIdentity(votes.newest());
         for (Path path : Disk.list(layout.getTemporaryDirectory())) {
             disk.delete(path);
         }
         if (votes.damaged()) {
             reportLoss(layout.getVoteFile() + " is damaged");
+damagedFiles.linkFile(layout.getVoteFile());
         }
         NavigableMap<Long, Path> openSegments = layout.listOpenSegments();
         NavigableMap<Long, SegmentStart> starts = new TreeMap<>();
         List<Path> unreadable = new ArrayList<>();
         for (Map.Entry<Long, Path> open : openSegments.entrySet()) {
-            try {
-                SegmentStart start = SegmentStart.read(open.getValue());
+            try (ReadableFile input = disk.openZeroFilling(open.getValue())) {
+SegmentStart start = SegmentStart.read(input);
                 start.checkOrigin(open.getValue(), catalog.getOrigin());
                 if (start.getHeight() != open.getKey()) {
                     throw new FormatException("its first height is " + (start.getHeight() + 1));
@@ -74,15 +77,14 @@ final class Recovery {
             slot = writeSlot(slot, synced);
         }
         for (Path path : unreadable) {
-            keepDamagedFile(path);
-            disk.delete(path);
+            damagedFiles.moveFile(path);
         }
         if (starts.isEmpty()) {
-            SegmentStart genesis = new SegmentStart(catalog.getOrigin(), null);
+            SegmentStart start = findNewestSealedStart();
             slot = writeSlot(slot, LogPosition.ZERO);
             votes = new VoteFile.Content(slot, false);
-            LogWriter.createSegment(catalog, 0, List.of(genesis.toRecord())).close();
-            starts.put(0L, genesis);
+            LogWriter.createSegment(catalog, start.getHeight(), List.of(start.toRecord())).close();
+            starts.put(start.getHeight(), start);
         }
         // The newest segment's name must be durable before its predecessor is cut.
         disk.syncDirectory(layout.directory());
@@ -97,9 +99,8 @@ final class Recovery {
             Path path = layout.getOpenSegment(startHeight);
             reportLoss(path + " is inconsistent: " + e.getMessage());
             writeSlot(slot, LogPosition.ZERO);
-            keepDamagedFile(path);
-            disk.delete(path);
-            return recover();
+            damagedFiles.moveFile(path);
+return recover();
         }
     }
 
@@ -133,17 +134,17 @@ final class Recovery {
     /** Seals a segment whose successor was created before the crash. */
     private void finishSealing(long startHeight, SegmentStart successor) throws IOException {
         Path path = layout.getOpenSegment(startHeight);
-        try (FileChannel channel = FileChannel.open(path)) {
-            SegmentScan scan = new SegmentScan(ReadableFile.wrap(channel), 0);
+        try (ReadableFile input = disk.openZeroFilling(path)) {
+            SegmentScan scan = new SegmentScan(input, 0);
             CertifiedHeader end = Objects.requireNonNull(successor.getCheckpoint());
             scan.markCommitted(end.header());
             long keptLength = 0;
             if (scan.getCommittedHeight() != end.header().height()) {
                 keptLength = scan.getValidLength();
                 end = scan.readCheckpoint(scan.getCommittedHeight());
-                if (scan.findDamage(channel.size() - Disk.PAGE_BYTES + 1) != null) {
+                if (scan.findDamage(input.getSize() - Disk.PAGE_BYTES + 1) != null) {
                     listener.onDamage(path + " is invalid from offset " + scan.getValidLength());
-                    keepDamagedFile(path);
+damagedFiles.moveTail(path, keptLength);
                 }
             }
             catalog.seal(
@@ -155,12 +156,16 @@ final class Recovery {
 
     private Result recoverTail(long startHeight, VoteFile.Content votes, VoteSlot slot) throws IOException {
         Path path = layout.getOpenSegment(startHeight);
-        try (FileChannel channel = disk.open(path, StandardOpenOption.READ, StandardOpenOption.WRITE)) {
-            SegmentScan scan = new SegmentScan(ReadableFile.wrap(channel), 0);
-            String damage = scan.findDamage(votes.getSyncedLength(startHeight, path));
+        try (ZeroFillingFile input = disk.openZeroFilling(path);
+                FileChannel channel = disk.open(path, StandardOpenOption.WRITE)) {
+            SegmentScan scan = new SegmentScan(input, 0);
+            String damage = input.hasUnreadablePages()
+                    ? "the record at offset " + scan.getValidLength() + " has an unreadable sector"
+                    : scan.findDamage(votes.getSyncedLength(startHeight, path));
             if (damage != null) {
                 reportLoss(path + " is damaged: " + damage);
-                keepDamagedFile(path);
+                writeSlot(slot, slot.syncedPosition());
+                damagedFiles.moveTail(path, scan.getValidLength());
             }
             // A killed process may have left records that are readable but not yet durable.
             disk.sync(channel);
@@ -213,12 +218,19 @@ final class Recovery {
         listener.onDamage(description);
     }
 
-    /** Records after the damage are refetched from peers, but they might be the last copy. */
-    private void keepDamagedFile(Path path) throws IOException {
-        disk.createDirectories(layout.getDamagedDirectory());
-        disk.copy(
-                path,
-                catalog.createTemporaryPath(),
-                layout.getDamagedDirectory().resolve(path.getFileName()));
+
+    /** Returns the newest state that needs no open segment: the start of the last sealed one, or else genesis. */
+    private SegmentStart findNewestSealedStart() throws IOException {
+        SegmentRange last = catalog.findLastSealed();
+        for (Path path : last == null ? List.<Path>of() : List.of(layout.getSegment(last), layout.getIndex(last))) {
+            try (ReadableFile input = disk.openZeroFilling(path)) {
+                SegmentStart start = SegmentStart.read(input);
+                start.checkOrigin(path, catalog.getOrigin());
+                return start;
+            } catch (FormatException | NoSuchFileException _) {
+                // It is pruned, or the scrubber will report it.
+            }
+        }
+        return new SegmentStart(catalog.getOrigin(), null);
     }
 }

@@ -16,8 +16,11 @@ public final class RetainedHeaderFile {
 
     /** Returns no headers if the file is absent, and throws {@link FormatException} if it is damaged. */
     public static RetainedHeaders read(Path dataDirectory) throws IOException {
-        Path file = dataDirectory.resolve(NAME);
-        try (ReadableFile input = ReadableFile.open(file)) {
+        return read(new Disk(), dataDirectory.resolve(NAME));
+    }
+
+    private static RetainedHeaders read(Disk disk, Path file) throws IOException {
+        try (ReadableFile input = disk.openZeroFilling(file)) {
             return DiskRecord.Frame.read(input, 0)
                     .decodeBody(input, DiskRecord.Type.HEADERS, RetainedHeaders::readFrom);
         } catch (NoSuchFileException _) {
@@ -41,14 +44,12 @@ public final class RetainedHeaderFile {
 
     /** Like {@link #read}, but reports a damaged file and moves it aside. No vote depends on its content. */
     static RetainedHeaders recover(Disk disk, DataLayout layout, StoreListener listener) throws IOException {
+        Path file = layout.directory().resolve(NAME);
         try {
-            return read(layout.directory());
+            return read(disk, file);
         } catch (FormatException e) {
             listener.onDamage(String.valueOf(e.getMessage()));
-            disk.createDirectories(layout.getDamagedDirectory());
-            disk.publish(
-                    layout.directory().resolve(NAME),
-                    layout.getDamagedDirectory().resolve(NAME));
+            new DamagedFiles(disk, layout).moveFile(file);
             return RetainedHeaders.EMPTY;
         }
     }

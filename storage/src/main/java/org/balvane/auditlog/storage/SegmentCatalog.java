@@ -59,6 +59,11 @@ final class SegmentCatalog {
         this.disk = disk;
         this.layout = layout;
         this.origin = origin;
+        reloadListing();
+    }
+
+    /** Notices the segments and expiry records that another process has added or removed. */
+    void reloadListing() throws IOException {
         for (Path path : Disk.list(layout.getSegmentDirectory())) {
             String name = String.valueOf(path.getFileName());
             if (BUCKET_NAME.matcher(name).matches()) {
@@ -66,6 +71,7 @@ final class SegmentCatalog {
             }
         }
         reloadExpiredHeight();
+        caches = new Caches();
     }
 
     /** Returns the height up to which sealed segments are ignored: they form a gap that is never filled. */
@@ -161,6 +167,17 @@ final class SegmentCatalog {
         return null;
     }
 
+    @Nullable
+    SegmentRange findLastSealed() throws IOException {
+        for (long bucket : buckets.descendingSet()) {
+            Map.Entry<Long, SegmentRange> last = listBucket(bucket).lastEntry();
+            if (last != null) {
+                return last.getValue();
+            }
+        }
+        return null;
+    }
+
     SegmentIndex getIndex(Segment segment) throws IOException {
         SegmentRange range = segment.range();
         return segment.openIndex() != null
@@ -189,7 +206,9 @@ final class SegmentCatalog {
     }
 
     /**
-     * Ends an open segment with its last checkpoint and makes it a sealed segment.
+     * Ends an open segment with its last checkpoint and makes it a sealed segment. The file is also retained if a snapshot
+     * follows it, because its uncommitted blocks may be the last copies of blocks in the gap. It is only retained if it
+     * repeats a sealed segment, which never changes.
      *
      * @param keptLength the records after the last committed block are cut, unless they lie before this offset. They
      *     may be cut only if the next segment starts at this checkpoint, from where a torn write of it is repeated
@@ -197,7 +216,12 @@ final class SegmentCatalog {
     void seal(SegmentStart start, @Nullable SegmentIndex index, long keptLength) throws IOException {
         Path path = layout.getOpenSegment(start.getHeight());
         Change forget = () -> openIndexes.remove(start.getHeight());
-        if (index == null || index.end().header().height() == start.getHeight()) {
+        boolean isEmpty = index == null || index.end().header().height() == start.getHeight();
+        boolean isRepeated = index != null && !isEmpty && repeatsSealed(index.getRange());
+        if (keptLength > 0 || isRepeated) {
+            disk.linkInto(layout.getRetainedDirectory(), path);
+        }
+        if (index == null || isEmpty || isRepeated) {
             change(forget);
             disk.delete(path);
             return;
@@ -208,6 +232,11 @@ final class SegmentCatalog {
             output.finish();
         }
         add(path, start, index, forget);
+    }
+
+    private boolean repeatsSealed(SegmentRange range) throws IOException {
+        SegmentRange sealed = findSealedCeiling(range.firstHeight());
+        return sealed != null && (range.contains(sealed) || sealed.contains(range));
     }
 
     /** Adds the synced, complete segment file {@code source}, replacing the segments that it contains. */
@@ -230,6 +259,9 @@ final class SegmentCatalog {
         Path target = layout.getSegment(range);
         Path temporaryIndex = writeIndex(start, index);
         disk.createDirectories(Disk.getParent(target));
+        if (Files.exists(target)) {
+            new DamagedFiles(disk, layout).linkFile(target);
+        }
         change(() -> {
             buckets.add(SegmentRange.getBucket(range.lastHeight()));
             disk.rename(source, target);
@@ -259,11 +291,10 @@ final class SegmentCatalog {
 
     /** Moves a sealed segment to the directory of damaged files, which leaves a gap. */
     synchronized void discard(SegmentRange range) throws IOException {
-        disk.createDirectories(layout.getDamagedDirectory());
         Path path = layout.getSegment(range);
         change(() -> {
             if (Files.exists(path)) {
-                disk.rename(path, layout.getDamagedDirectory().resolve(path.getFileName()));
+                new DamagedFiles(disk, layout).moveFile(path);
             }
             disk.delete(layout.getIndex(range));
         });

@@ -72,9 +72,13 @@ final class VoteFile implements Closeable {
     }
 
     static Content read(Path path) throws IOException {
+        return read(new Disk(), path);
+    }
+
+    static Content read(Disk disk, Path path) throws IOException {
         byte[] file = new byte[2 * SLOT_BYTES];
-        try (InputStream input = Files.newInputStream(path)) {
-            input.readNBytes(file, 0, file.length);
+        try (ReadableFile input = disk.openZeroFilling(path)) {
+            input.read(0, (int) Math.min(file.length, input.getSize()), file);
         } catch (NoSuchFileException e) {
             return new Content(null, false);
         }

@@ -138,6 +138,15 @@ final class CrashingDisk extends CachedDisk implements Closeable {
     }
 
     @Override
+    synchronized void link(Path existing, Path link) throws IOException {
+        countOperation();
+        super.link(existing, link);
+        FileModel file = files.get(existing);
+        files.put(link, file);
+        unsyncedChanges.add(new DirectoryChange(link.getParent(), () -> durableFiles.put(link, file)));
+    }
+
+    @Override
     synchronized void delete(Path path) throws IOException {
         countOperation();
         super.delete(path);

@@ -98,7 +98,7 @@ public final class BlockServer {
                 || range.isEmpty()
                 || range.getFirst().height() != firstHeight
                 || range.getFirst().epoch() != last.header().epoch()
-                || MemoryBudget.sumPayloadBytes(range) > DeliveryWindow.MAX_BYTES) {
+                || MemoryBudget.estimateHeapBytes(range) > DeliveryWindow.MAX_BYTES) {
             return null;
         }
         return new CertifiedRange(range.subList(0, range.size() - 1), last);

@@ -1,5 +1,6 @@
 package org.balvane.auditlog.consensus.sync;
 
+import org.balvane.auditlog.format.CertifiedRange;
 import java.util.List;
 import org.balvane.auditlog.consensus.congestion.DeliveryWindow;
 import org.balvane.auditlog.consensus.runtime.Context;
@@ -11,7 +12,7 @@ import org.balvane.auditlog.format.Bundle;
 /** Bounds the blocks that a node fetches above its root, which it holds in memory until they are checkpointed. They get as much as blocks in flight. */
 final class MemoryBudget {
 
-    /** No honest node leaves more payload than this between two stored checkpoints. */
+    /** The most heap that the blocks of one range may take. */
     static final long MAX_RANGE_BYTES = 4 * DeliveryWindow.MAX_BYTES;
 
     /** One range is being written, the payloads of the next are arriving, and those of the third are being requested. */
@@ -33,11 +34,26 @@ final class MemoryBudget {
 
     /** Returns whether {@code block}, which must have a header, fits. {@code payloadBytes} covers it and all lower blocks. */
     static boolean covers(Context context, BlockTree tree, PendingBlock block, long payloadBytes) {
+        return estimateHeapBytes(payloadBytes, tree.getRoot().getHeader(), block.getHeader()) <= DeliveryWindow.MAX_BYTES
+&& block.getHeight() - tree.getRootHeight() < getMaxBlockCount(context);
+    }
+
+    /** Returns the heap of the blocks above {@code parent} up to {@code last}, whose payloads have {@code payloadBytes}. */
+    static long estimateHeapBytes(long payloadBytes, BlockHeader parent, BlockHeader last) {
         // The header may be unvalidated, with any tree size.
-        long entryCount = Math.clamp(
-                block.getHeader().treeSize() - tree.getRoot().getHeader().treeSize(), 0, DeliveryWindow.MAX_BYTES);
-        return payloadBytes + entryCount * Bundle.ENTRY_HEAP_BYTES <= DeliveryWindow.MAX_BYTES
-                && block.getHeight() - tree.getRootHeight() < getMaxBlockCount(context);
+        long entryCount = Math.clamp(last.treeSize() - parent.treeSize(), 0, MAX_RANGE_BYTES);
+        return payloadBytes + entryCount * Bundle.ENTRY_HEAP_BYTES;
+    }
+
+    /** Returns whether a range exceeds the heap, or would leave the requester's stored checkpoints too far apart to be served. */
+    static boolean isOversized(List<BlockHeader> headers) {
+        return headers.size() > CertifiedRange.MAX_ANCESTOR_COUNT / 2
+                || estimateHeapBytes(headers) > MAX_RANGE_BYTES;
+    }
+
+    /** Omits the entries of the first block, whose count only its parent's header shows. */
+    static long estimateHeapBytes(List<BlockHeader> headers) {
+        return estimateHeapBytes(sumPayloadBytes(headers), headers.getFirst(), headers.getLast());
     }
 
     static long sumPayloadBytes(List<BlockHeader> headers) {

@@ -101,7 +101,7 @@ final class RangeSync {
         boolean extendsLinked = headers.getFirst().height() <= getHeight(linked) + 1
                 && last.height() > getHeight(linked)
                 && hasRoom(linked)
-                && MemoryBudget.sumPayloadBytes(headers) <= MemoryBudget.MAX_RANGE_BYTES;
+                && !MemoryBudget.isOversized(headers);
         if ((!extendsLinked && last.height() <= head.getHeight())
                 || !context.verify(sender, () -> range.verify(context.getCommittee()))) {
             return;
@@ -125,7 +125,7 @@ final class RangeSync {
                 && payloadBytes < DeliveryWindow.MAX_BYTES / MemoryBudget.RANGE_BLOCKS_PER_PEER
                 && peers.includesHonestMember(
                         peers.selectAhead(last.height() + MemoryBudget.getRangeBlockCount(context)));
-        if (isShort || last.epoch() != context.getEpoch() || payloadBytes > MemoryBudget.MAX_RANGE_BYTES) {
+        if (isShort || last.epoch() != context.getEpoch() || MemoryBudget.isOversized(headers)) {
             shortRangePeers = (peers.includesHonestMember(shortRangePeers.with(sender))
                             ? MemberSet.EMPTY
                             : shortRangePeers)

@@ -1,5 +1,6 @@
 package org.balvane.auditlog.consensus.sync;
 
+import org.balvane.auditlog.format.BlockHeader;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -118,6 +119,11 @@ public final class StateSync {
     }
 
     public void onRange(int sender, RangeMessage message) {
+        List<BlockHeader> headers = message.range().getHeaders();
+        if (MemoryBudget.isOversized(headers)) {
+            // If no peer has a nearer checkpoint, only a snapshot gets past these blocks.
+            snapshots.onHistoryMissing(sender, headers.getFirst().height());
+        }
         ranges.onRange(sender, message.range());
     }
 

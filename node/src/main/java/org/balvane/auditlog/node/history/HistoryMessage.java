@@ -1,5 +1,6 @@
 package org.balvane.auditlog.node.history;
 
+import org.balvane.auditlog.format.FormatException;
 import java.util.List;
 import org.balvane.auditlog.format.Block;
 import org.balvane.auditlog.format.Bytes;
@@ -36,6 +37,7 @@ sealed interface HistoryMessage extends Encodable {
             .register(4, Unavailable.class, decoder -> new Unavailable(decoder.readI64()));
 
     int MAX_BLOCK_COUNT = 1024;
+    int CHECKPOINT_SPACING_BLOCKS = 32;
 
     /** A response ends with the block that reaches this length. */
     int TARGET_BATCH_BYTES = 1024 * 1024;
@@ -77,9 +79,16 @@ sealed interface HistoryMessage extends Encodable {
     /** The first of the requested blocks, and some checkpoints of them. */
     record Blocks(long id, List<Block> blocks, List<CertifiedHeader> checkpoints) implements HistoryMessage {
         static Blocks readFrom(Decoder decoder) {
+            // Decoded entries take up to 20 times their encoded length, so the message's own limit is too weak.
+            long[] payloadBytes = {0};
             return new Blocks(
                     decoder.readI64(),
-                    decoder.readList("block", MAX_BLOCK_COUNT, Block::readFrom),
+                    decoder.readList("block", MAX_BLOCK_COUNT, input -> {
+                        FormatException.checkRange("payload bytes before a block", payloadBytes[0], 0, TARGET_BATCH_BYTES - 1);
+                        Block block = Block.readFrom(input);
+                        payloadBytes[0] += block.encodedPayload().length();
+                        return block;
+                    }),
                     decoder.readList("checkpoint", MAX_BLOCK_COUNT, CertifiedHeader::readFrom));
         }
 

@@ -22,7 +22,7 @@ final class HistoryServer {
     /** What a request costs at least, so that small answers cannot keep the disk busy. */
     private static final int REQUEST_COST_BYTES = 64 * 1024;
 
-    private static final int CHECKPOINT_SPACING_BLOCKS = 32;
+    
 
     private final LogHistory history;
     private final HistoryNetwork network;
@@ -97,7 +97,8 @@ final class HistoryServer {
                 blocks.add(block);
                 byteCount += block.encodedPayload().length();
                 if (height == request.firstHeight()
-                        || height % CHECKPOINT_SPACING_BLOCKS == 0
+                        || height % HistoryMessage.CHECKPOINT_SPACING_BLOCKS == 0
+|| byteCount >= HistoryMessage.TARGET_BATCH_BYTES
                         || block.header().handover() == Handover.CONFIGURATION) {
                     checkpoints.add(history.readCheckpoint(height));
                 }

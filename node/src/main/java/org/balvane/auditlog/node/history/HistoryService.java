@@ -1,5 +1,7 @@
 package org.balvane.auditlog.node.history;
 
+import org.balvane.auditlog.transport.api.Response;
+import org.balvane.auditlog.storage.HistoryMaintenance;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -17,11 +19,13 @@ public final class HistoryService implements AutoCloseable {
 
     private static final Logger LOG = LoggerFactory.getLogger(HistoryService.class);
     private static final Duration ERROR_PAUSE = Duration.ofSeconds(5);
+private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
 
     private final HistoryServer server;
     private final HistoryClient client;
-    private final Repairer repairer;
+    private final HistoryMaintenance maintenance;
     private final List<Thread> threads;
+private volatile long prunedHeight;
 
     private interface Step {
         void run() throws IOException, InterruptedException;
@@ -40,10 +44,12 @@ public final class HistoryService implements AutoCloseable {
             long scrubBytesPerSecond) {
         server = new HistoryServer(store.getHistory(), network);
         client = new HistoryClient(network);
-        repairer =
-                new Repairer(store.getMaintenance(), new SegmentFetcher(store, shard, configurations, client), client);
+        maintenance = store.getMaintenance();
+        PeerScheduler scheduler = new PeerScheduler(System::nanoTime);
+        Repairer repairer = new Repairer(maintenance, new SegmentFetcher(store, shard, configurations, client, scheduler), client, scheduler);
         threads = List.of(
-                startLoop("history-repairer", repairer::runRound),
+                startLoop("history-poller", this::pollOperatorActions),
+startLoop("history-repairer", repairer::runRound),
                 startLoop("history-scrubber", new Scrubber(store, scrubBytesPerSecond)::scrubNextSegment));
     }
 
@@ -62,9 +68,13 @@ public final class HistoryService implements AutoCloseable {
         }
     }
 
-    /** Returns the number of blocks in gaps, which excludes pruned ones. */
+    /** Returns the number of blocks in gaps and damaged segments, which excludes pruned ones. */
     public long countMissingBlocks() {
-        return repairer.countMissingBlocks();
+        return maintenance.countMissingBlocks();
+    }
+
+    public Response.HistoryStatus getStatus() {
+return new Response.HistoryStatus(maintenance.getMissingHeight(), prunedHeight);
     }
 
     @Override
@@ -78,6 +88,13 @@ public final class HistoryService implements AutoCloseable {
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
         }
+    }
+
+    /** Has its own thread, because the repairer waits for peers. */
+    private void pollOperatorActions() throws IOException, InterruptedException {
+        maintenance.pollSealRequest();
+        prunedHeight = maintenance.findPrunedHeight();
+        Thread.sleep(POLL_INTERVAL);
     }
 
     @SuppressWarnings("ThreadPriorityCheck") // A thread would otherwise inherit the raised priority of the event loop.

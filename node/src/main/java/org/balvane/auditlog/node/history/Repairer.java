@@ -1,5 +1,6 @@
 package org.balvane.auditlog.node.history;
 
+import org.balvane.auditlog.format.FormatException;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HashMap;
@@ -20,11 +21,13 @@ final class Repairer {
     private final HistoryMaintenance maintenance;
     private final SegmentFetcher fetcher;
     private final HistoryClient client;
+private final PeerScheduler scheduler;
 
     /** By the last height of the damaged segment or gap. */
     private final Map<Long, Retry> retries = new HashMap<>();
 
-    private volatile List<HistoryMaintenance.Gap> gaps = List.of();
+    private List<HistoryMaintenance.Gap> gaps = List.of();
+    private boolean hadPeers;
 
     private record Retry(long dueNanos, long intervalNanos) {}
 
@@ -32,34 +35,42 @@ final class Repairer {
         boolean run() throws IOException, InterruptedException;
     }
 
-    Repairer(HistoryMaintenance maintenance, SegmentFetcher fetcher, HistoryClient client) {
+    Repairer(HistoryMaintenance maintenance, SegmentFetcher fetcher, HistoryClient client, PeerScheduler scheduler) {
         this.maintenance = maintenance;
         this.fetcher = fetcher;
         this.client = client;
+        this.scheduler = scheduler;
     }
 
-    long countMissingBlocks() {
-        return gaps.stream()
-                .mapToLong(gap -> gap.last().header().height() - gap.firstHeight() + 1)
-                .sum();
-    }
-
-    /** Fetches at most one segment per damaged segment and gap, and sleeps if there was nothing to fetch. */
+    /** Fetches one segment, or sleeps if none can be fetched. */
     void runRound() throws IOException, InterruptedException {
-        maintenance.pollSealRequest();
-        boolean progressed = false;
-        for (SegmentRange range : maintenance.findSuspects()) {
-            progressed |= attempt(range.firstHeight(), range.lastHeight(), () -> repair(range));
-        }
         if (maintenance.pollGapsChanged()) {
-            gaps = maintenance.findGaps();
+            try {
+                gaps = maintenance.findGaps();
+            } catch (IOException e) {
+                maintenance.noteGap();
+                throw e;
+            }
+            maintenance.deleteRedundantFiles();
+        }
+        List<SegmentRange> suspects = maintenance.findSuspects();
+        if (gaps.isEmpty() && suspects.isEmpty()) {
+            scheduler.clearUsage();
+        } else if (hadPeers == client.listPeers().isEmpty()) {
+            hadPeers = !hadPeers;
+            retries.clear();
+        }
+        for (SegmentRange range : suspects) {
+            if (attempt(range.firstHeight(), range.lastHeight(), () -> repair(range))) {
+                return;
+            }
         }
         for (HistoryMaintenance.Gap gap : gaps.reversed()) {
-            progressed |= attempt(gap.firstHeight(), gap.last().header().height(), () -> fetcher.shrinkGap(gap));
+            if (attempt(gap.firstHeight(), gap.last().header().height(), () -> fetcher.shrinkGap(gap))) {
+                return;
+            }
         }
-        if (!progressed) {
-            Thread.sleep(POLL_INTERVAL);
-        }
+        Thread.sleep(POLL_INTERVAL);
     }
 
     private boolean repair(SegmentRange range) throws IOException, InterruptedException {
@@ -72,8 +83,7 @@ final class Repairer {
 
     private boolean attempt(long firstHeight, long lastHeight, Task task) throws InterruptedException {
         Retry retry = retries.get(lastHeight);
-        if ((retry != null && retry.dueNanos() - System.nanoTime() > 0)
-                || client.listPeers().isEmpty()) {
+        if (retry != null && retry.dueNanos() - System.nanoTime() > 0) {
             return false;
         }
         String problem = "no peer supplied them; they may be pruned everywhere";
@@ -82,10 +92,12 @@ final class Repairer {
                 retries.remove(lastHeight);
                 return true;
             }
-        } catch (IOException | HistoryUnavailableException e) {
+        } catch (IOException | FormatException | HistoryUnavailableException e) {
             problem = e.toString();
         }
-        if (retry == null && !Thread.currentThread().isInterrupted()) {
+        // The operator may fill the gap with segments from an archive.
+maintenance.noteGap();
+if (retry == null && hadPeers && !Thread.currentThread().isInterrupted()) {
             LOG.warn("Cannot fetch heights {} to {} yet: {}", firstHeight, lastHeight, problem);
         }
         long intervalNanos = retry == null

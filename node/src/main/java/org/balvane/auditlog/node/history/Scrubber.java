@@ -45,8 +45,8 @@ final class Scrubber {
             nextHeight = 1;
             // A segment that was deleted together with its index leaves nothing to scrub.
             store.getMaintenance().noteGap();
-            if (range == null) {
-                Thread.sleep(PAUSE_BETWEEN_PASSES);
+            if (range == null || passEndHeight == 0) {
+Thread.sleep(PAUSE_BETWEEN_PASSES);
             }
             passEndHeight = store.getHistory().getHeight();
         } else {

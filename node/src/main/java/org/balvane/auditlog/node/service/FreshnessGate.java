@@ -37,7 +37,11 @@ final class FreshnessGate {
             Freshness freshness,
             long desiredSize,
             Consumer<CertifiedHeader> onReady) {
-        context.requireCheckpoint();
+        CertifiedHeader stored = context.replica().getCheckpoint();
+        // A reader that asks only for what its receipt covers needs no quorum, and so no recovery.
+        if (freshness.confirm() || freshness.knownTreeSize() == 0 || stored == null || stored.header().treeSize() < freshness.knownTreeSize()) {
+            context.requireCheckpoint();
+        }
         Waiter waiter = new Waiter(
                 session,
                 requestId,

@@ -1,5 +1,6 @@
 package org.balvane.auditlog.node.service;
 
+import org.balvane.auditlog.transport.api.Response;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -27,10 +28,12 @@ import org.jspecify.annotations.Nullable;
 public final class ReplicaAdapter implements ServedReplica {
     private final Replica replica;
     private final ReplicaHealth health;
-    private final Executor guard;
+    private final Supplier<Response.HistoryStatus> historyStatus;
+private final Executor guard;
 
     /** The {@code guard} runs each event at once, unless the replica has failed, and takes over its exceptions. */
-    public ReplicaAdapter(Replica replica, ReplicaHealth health, Executor guard) {
+    public ReplicaAdapter(Replica replica, ReplicaHealth health, Supplier<Response.HistoryStatus> historyStatus, Executor guard) {
+this.historyStatus = historyStatus;
         this.health = health;
         this.replica = replica;
         this.guard = guard;
@@ -114,6 +117,11 @@ public final class ReplicaAdapter implements ServedReplica {
                                 change.previousTerm(), change.previousLeader(), describeTermEnd(change)))
                         .toList(),
                 votingProblem);
+    }
+
+    @Override
+    public Response.HistoryStatus getHistoryStatus() {
+        return historyStatus.get();
     }
 
     @Override

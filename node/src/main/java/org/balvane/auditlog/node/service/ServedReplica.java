@@ -1,5 +1,6 @@
 package org.balvane.auditlog.node.service;
 
+import org.balvane.auditlog.transport.api.Response;
 import java.util.List;
 import java.util.function.Consumer;
 import org.balvane.auditlog.format.Bundle;
@@ -41,6 +42,8 @@ public interface ServedReplica {
     void confirmFreshness(Consumer<Boolean> callback);
 
     NodeStatus getStatus();
+
+Response.HistoryStatus getHistoryStatus();
 
     List<Evidence> getEvidence();
 }

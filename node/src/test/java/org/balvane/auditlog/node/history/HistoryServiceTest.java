@@ -1,5 +1,11 @@
 package org.balvane.auditlog.node.history;
 
+import java.util.function.BiConsumer;
+import java.time.Instant;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.atomic.AtomicLong;
+import org.balvane.auditlog.storage.Expiry;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -149,6 +155,142 @@ class HistoryServiceTest {
     }
 
     @Test
+    void fillsAGapFromBlocksThatWereUncommittedAtTheSnapshot() throws Exception {
+        LogStore store = openStore(0);
+        commitBlocks(store, 1, 100);
+        // The second snapshot follows a segment without a committed block.
+        for (long height = 101; height <= 106; height++) {
+            store.writeBlock(chain.getBlock(height), () -> {});
+            if (height == 103) {
+                store.installSnapshot(chain.createSnapshot(103), () -> {});
+            }
+        }
+        store.installSnapshot(chain.createSnapshot(110), () -> {});
+        commitBlocks(store, 111, chain.getHeight());
+        store.close();
+        LogStore reopened = openStore(0);
+        LogStore peer = openStore(1);
+        peer.installSnapshot(chain.createSnapshot(106), () -> {});
+        commitBlocks(peer, 107, chain.getHeight());
+        assertThat(reopened.getMaintenance().getMissingHeight()).isGreaterThanOrEqualTo(110);
+
+        startService(0);
+        startService(1);
+
+        waitUntil(() -> peer.getMaintenance().findGaps().isEmpty());
+        assertCompleteHistory(reopened);
+        waitUntil(() -> services.get(0).getStatus().missingHeight() == 0);
+        waitUntil(() -> getDirectory(0).resolve("retained").toFile().list().length == 0);
+    }
+
+    @Test
+    void rejectsHistoryWithoutTheCheckpointOfAnEpochEnd() throws Exception {
+        AtomicInteger batchCount = new AtomicInteger();
+        lies.put(1, message -> switch (message) {
+            case HistoryMessage.Start start -> new HistoryMessage.Start(start.id(), null);
+            case HistoryMessage.Blocks batch -> {
+                batchCount.incrementAndGet();
+                yield new HistoryMessage.Blocks(batch.id(), batch.blocks(), List.of());
+            }
+            default -> message;
+        });
+        LogStore store = openWithGap(0, 110);
+        startPeers(1);
+        startService(0);
+        waitUntil(() -> batchCount.get() > 0);
+
+        startPeers(2);
+
+        waitUntil(() -> store.getMaintenance().findGaps().isEmpty());
+        assertCompleteHistory(store);
+    }
+
+    @Test
+    void slowPeerGetsOnlyItsShareOfTheTime() throws Exception {
+        AtomicLong clockNanos = new AtomicLong();
+        LogStore store = openWithGap(0, 110);
+        commitBlocks(openStore(1), 1, chain.getHeight());
+        List<Integer> askedPeers = new ArrayList<>();
+        AtomicReference<HistoryClient> client = new AtomicReference<>();
+        HistoryServer server = new HistoryServer(
+                stores.get(1).getHistory(), createNetwork((peer, response) -> client.get().onResponse(peer, response)));
+        client.set(new HistoryClient(createNetwork((peer, request) -> {
+            askedPeers.add(peer);
+            clockNanos.addAndGet(peer.equals(askedPeers.getFirst()) ? TimeUnit.SECONDS.toNanos(7) : 0);
+            server.onRequest(peer, (HistoryMessage.Request) HistoryMessage.CODEC.decode(request));
+        })));
+        SegmentFetcher fetcher = new SegmentFetcher(
+                store, 0, chain.getState()::getConfigurations, client.get(), new PeerScheduler(clockNanos::get));
+
+        while (!store.getMaintenance().findGaps().isEmpty()) {
+            assertThat(fetcher.shrinkGap(store.getMaintenance().findGaps().getLast())).isTrue();
+        }
+
+        server.stop();
+        assertThat(askedPeers).containsOnlyOnce(askedPeers.getFirst());
+    }
+
+    @Test
+    void repairUsesTheIntactBlocksThatPeersLack() throws Exception {
+        LogStore store = openWithGap(chain.getHeight(), chain.getHeight());
+        waitUntil(() -> store.getMaintenance().findSealed(100) != null);
+        SegmentRange range = SegmentFiles.list(getDirectory(0)).get(1).range();
+        Path segment = damageSegment(1);
+        byte[] damagedContent = Files.readAllBytes(segment);
+        assertThat(store.getMaintenance().scrub(range, _ -> {})).isFalse();
+        assertThat(store.getMaintenance().findGaps()).isEmpty();
+        assertThat(store.getMaintenance().countMissingBlocks()).isEqualTo(range.lastHeight() - range.firstHeight() + 1);
+        LogStore peer = openStore(1);
+        peer.installSnapshot(chain.createSnapshot(range.firstHeight()), () -> {});
+        commitBlocks(peer, range.firstHeight() + 1, range.lastHeight() - 1);
+        // The peer's own gap stays open, as if it had pruned those blocks.
+        lies.put(0, message -> message instanceof HistoryMessage.Request ? message : new HistoryMessage.Unavailable(message.id()));
+
+        startService(1);
+        startService(0);
+
+        waitUntil(() -> store.getMaintenance().findSuspects().isEmpty());
+        assertCompleteHistory(store);
+        assertThat(getDirectory(0).resolve("damaged").resolve(segment.getFileName())).hasBinaryContent(damagedContent);
+    }
+
+    @Test
+    void fillsAGapThatBeginsAtTheExpiryHeight() throws Exception {
+        openWithGap(17, 110).close();
+        DataDirectory.open(getDirectory(0))
+                .expire(Expiry.sign(chain.certify(17), chain.getState().getConfigurations(), 0, cluster.adminKeys.get(0), Instant.EPOCH));
+        LogStore store = openStore(0);
+        startPeers(1);
+
+        startService(0);
+
+        waitUntil(() -> store.getMaintenance().findGaps().isEmpty());
+        assertThat(store.getHistory().readBlock(18)).isEqualTo(chain.getBlock(18));
+    }
+
+    @Test
+    void lostOpenSegmentChangesNoSealedOrPrunedSegment() throws Exception {
+        commitBlocks(openStore(0), 1, 30);
+        stores.get(0).close();
+        DataDirectory directory = DataDirectory.open(getDirectory(0));
+        directory.prune(directory.listSealedSegments().getFirst().range(), "archive");
+        List<SegmentFile> sealed = directory.listSealedSegments();
+        Files.delete(SegmentFiles.list(getDirectory(0)).getLast().path());
+
+        LogStore store = openStore(0);
+        for (long height = store.getHistory().getHeight() + 1; height < 33; height++) {
+            store.writeBlock(chain.getBlock(height), () -> {});
+        }
+        commitBlocks(store, 33, chain.getHeight());
+        startService(0);
+
+        waitUntil(() -> store.getMaintenance().findGaps().isEmpty());
+        assertThat(directory.listSealedSegments()).startsWith(sealed.toArray(SegmentFile[]::new));
+        assertThat(store.getHistory().readBlock(31)).isEqualTo(chain.getBlock(31));
+        waitUntil(() -> services.get(0).getStatus().prunedHeight() == sealed.getFirst().firstHeight() - 1);
+    }
+
+    @Test
     void malformedMessagesCauseOnlyFormatExceptions() {
         Random random = new Random(1);
         Bytes valid = HistoryMessage.CODEC.encode(
@@ -291,5 +433,19 @@ class HistoryServiceTest {
         while (!condition.call()) {
             Thread.sleep(20);
         }
+    }
+
+    private static HistoryNetwork createNetwork(BiConsumer<Integer, Bytes> onSend) {
+        return new HistoryNetwork() {
+            @Override
+            public CompletableFuture<MemberSet> getConnectedPeers() {
+                return CompletableFuture.completedFuture(MemberSet.of(1, 2, 3));
+            }
+
+            @Override
+            public void send(int member, Bytes message) {
+                onSend.accept(member, message);
+            }
+        };
     }
 }

@@ -1,5 +1,6 @@
 package org.balvane.auditlog.node.service;
 
+import org.balvane.auditlog.transport.api.Response;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -80,5 +81,10 @@ final class StubReplica implements ServedReplica {
     @Override
     public List<Evidence> getEvidence() {
         return List.of();
+    }
+
+    @Override
+    public Response.HistoryStatus getHistoryStatus() {
+        throw new UnsupportedOperationException();
     }
 }

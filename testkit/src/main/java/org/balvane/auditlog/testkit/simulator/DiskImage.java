@@ -2,6 +2,7 @@ package org.balvane.auditlog.testkit.simulator;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.Deque;
 import java.util.HashSet;
@@ -43,6 +44,11 @@ public final class DiskImage {
     private final List<Block> tailBlocks = new ArrayList<>();
 
     private final Set<Long> installedSnapshotHeights = new HashSet<>();
+    /** The heights that left {@link #tailBlocks} as committed blocks, and are in the log or the archive. */
+    private final BitSet loggedHeights = new BitSet();
+    /** The blocks that left {@link #tailBlocks} when a snapshot was installed. */
+    private final Set<BlockHeader> retainedBlocks = new HashSet<>();
+
     private @Nullable Commit snapshotCommit;
     private @Nullable Commit syncedCommit;
     private Bytes voteState = Bytes.EMPTY;
@@ -63,7 +69,9 @@ public final class DiskImage {
         copy.unsyncedCommits.addAll(unsyncedCommits);
         copy.tailBlocks.addAll(tailBlocks);
         copy.installedSnapshotHeights.addAll(installedSnapshotHeights);
-        copy.snapshotCommit = snapshotCommit;
+        copy.loggedHeights.or(loggedHeights);
+copy.retainedBlocks.addAll(retainedBlocks);
+copy.snapshotCommit = snapshotCommit;
         copy.syncedCommit = syncedCommit;
         copy.voteState = voteState;
         copy.retainedHeaders = retainedHeaders;
@@ -103,9 +111,15 @@ public final class DiskImage {
 
     /** Returns whether a power loss would leave the block of {@code header}, or a snapshot that covers it. */
     public boolean holdsDurably(BlockHeader header) {
-        if (header.height() <= getSnapshotHeight()) {
-            return true;
-        }
+        return header.height() <= getSnapshotHeight() || isInTail(header);
+    }
+
+    /** Returns whether the disk or its archive durably holds the bytes of the committed block of {@code header}. */
+    public boolean holdsBlock(BlockHeader header) {
+        return loggedHeights.get(Math.toIntExact(header.height())) || isInTail(header) || retainedBlocks.contains(header);
+    }
+
+    private boolean isInTail(BlockHeader header) {
         for (Block block : tailBlocks.reversed()) {
             if (block.header().height() == header.height() && block.header().equals(header)) {
                 return true;
@@ -164,6 +178,7 @@ public final class DiskImage {
         if (syncedCommit == null || commit.getHeight() > syncedCommit.getHeight()) {
             syncedCommit = commit;
             installedSnapshotHeights.add(commit.getHeight());
+tailBlocks.forEach(block -> retainedBlocks.add(block.header()));
             takeSnapshot(commit);
         }
     }
@@ -209,6 +224,7 @@ public final class DiskImage {
     }
 
     private void takeSnapshot(Commit commit) {
+committedBlocks.subMap(getSnapshotHeight(), false, commit.getHeight(), true).keySet().forEach(height -> loggedHeights.set(Math.toIntExact(height)));
         snapshotCommit = commit;
         tailBlocks.removeIf(block -> block.header().height() <= commit.getHeight());
         long firstRetainedHeight = commit.getHeight() - settings.retainedBlockCount;

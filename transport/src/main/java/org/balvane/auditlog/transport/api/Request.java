@@ -52,7 +52,8 @@ public sealed interface Request extends Encodable {
                     15,
                     GetSessionStart.class,
                     decoder -> new GetSessionStart(ProducerId.readFrom(decoder), decoder.readI64()))
-            .register(16, GetClientState.class, decoder -> new GetClientState(ProducerId.readFrom(decoder)));
+            .register(16, GetClientState.class, decoder -> new GetClientState(ProducerId.readFrom(decoder)))
+.register(17, GetHistoryStatus.class, decoder -> new GetHistoryStatus());
 
     /**
      * The first request of a connection. The node sends each epoch after {@code knownEpoch} as a {@link
@@ -214,6 +215,12 @@ public sealed interface Request extends Encodable {
 
     /** Asks for an {@link Response.EvidenceList}. */
     record GetEvidence() implements Request {
+        @Override
+        public void writeTo(Encoder encoder) {}
+    }
+
+    /** Asks for a {@link Response.HistoryStatus}. A node of an older release closes the connection. */
+    record GetHistoryStatus() implements Request {
         @Override
         public void writeTo(Encoder encoder) {}
     }

@@ -31,8 +31,7 @@ public sealed interface Response extends Encodable
                 Response.KeyMatches,
                 Response.TimeBoundary,
                 Response.LeafIndex,
-                Response.PrunedConflict,
-                NodeStatus {
+                Response.PrunedConflict, Response.HistoryStatus, NodeStatus {
     int MAX_TEXT_BYTES = 4096;
 
     TaggedCodec<Response> CODEC = new TaggedCodec<Response>("response")
@@ -66,7 +65,8 @@ public sealed interface Response extends Encodable
             .register(12, TimeBoundary.class, decoder -> new TimeBoundary(CertifiedRange.readFrom(decoder)))
             .register(13, LeafIndex.class, decoder -> new LeafIndex(decoder.readU64()))
             .register(14, PrunedConflict.class, decoder -> new PrunedConflict(decoder.readU64()))
-            .register(15, ClientState.class, decoder -> new ClientState(decoder.readBoolean()));
+            .register(15, ClientState.class, decoder -> new ClientState(decoder.readBoolean()))
+.register(16, HistoryStatus.class, decoder -> new HistoryStatus(decoder.readU64(), decoder.readU64()));
 
     /** Reads a node's free text, and replaces the control characters with which it could forge terminal or log output. */
     static String readText(Decoder decoder) {
@@ -214,6 +214,17 @@ public sealed interface Response extends Encodable
         @Override
         public void writeTo(Encoder encoder) {
             encoder.write(headers);
+        }
+    }
+
+    /**
+     * @param missingHeight the highest height that is in a gap or a damaged segment of the node, or 0
+     * @param prunedHeight the height up to which the node's member has archived and pruned the log, or expired it
+     */
+    record HistoryStatus(long missingHeight, long prunedHeight) implements Response {
+        @Override
+        public void writeTo(Encoder encoder) {
+            encoder.writeI64(missingHeight).writeI64(prunedHeight);
         }
     }
 }

@@ -1,5 +1,10 @@
 package org.balvane.auditlog.testkit.simulator.checkers;
 
+import java.util.stream.IntStream;
+import org.balvane.auditlog.format.Hash;
+import java.util.ArrayList;
+import java.util.Map;
+import java.util.HashMap;
 import java.util.List;
 import java.util.function.Supplier;
 import org.balvane.auditlog.format.Block;
@@ -15,14 +20,23 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * P2: a receipted entry would survive a power loss on every honest signer of its receipt, every later checkpoint
- * extends it, and every honest node holds it after healing.
+ * extends it, every honest node reaches it after healing, and honest disks keep the bytes of its block.
  */
 final class DurabilityChecker extends Checker {
     private SimulatedProducer.@Nullable Acknowledgement newestReceipt;
     private long treeSizeBeforeLastChange;
+    /** The written blocks above the newest receipt, by hash. */
+    private final Map<Hash, BlockHeader> writtenHeaders = new HashMap<>();
+
+    private final List<BlockHeader> receiptedHeaders = new ArrayList<>();
 
     DurabilityChecker(SimulatedShard shard) {
         super(shard, Property.P2_DURABILITY);
+    }
+
+    @Override
+    public void onBlockWrite(SimulatedNode node, Block block) {
+        writtenHeaders.put(block.header().computeHash(), block.header());
     }
 
     @Override
@@ -30,7 +44,8 @@ final class DurabilityChecker extends Checker {
         BlockHeader header = acknowledgement.certified().header();
         if (newestReceipt == null
                 || header.height() > newestReceipt.certified().header().height()) {
-            newestReceipt = acknowledgement;
+            long previousHeight = newestReceipt == null ? 0 : newestReceipt.certified().header().height();
+newestReceipt = acknowledgement;
             for (int signer : acknowledgement
                     .certified()
                     .signatures()
@@ -42,11 +57,19 @@ final class DurabilityChecker extends Checker {
                         () -> "member " + signer + " signed a receipt at height " + header.height()
                                 + ", which is not durable on its disk");
             }
+            for (BlockHeader block = header; block != null && block.height() > previousHeight; block = writtenHeaders.get(block.parentHash())) {
+                receiptedHeaders.add(block);
+                requireHonestCopies(block);
+            }
+            writtenHeaders.values().removeIf(written -> written.height() <= header.height());
         }
     }
 
     @Override
     public void onCheckpoint(SimulatedNode node, List<Block> blocks, CertifiedHeader certified, LedgerState state) {
+        if (blocks.isEmpty()) {
+            receiptedHeaders.forEach(this::requireHonestCopies);
+        }
         SimulatedProducer.Acknowledgement receipt = newestReceipt;
         if (receipt != null
                 && certified.header().height() >= receipt.certified().header().height()) {
@@ -76,5 +99,16 @@ final class DurabilityChecker extends Checker {
     public void onFaultChange() {
         treeSizeBeforeLastChange =
                 newestReceipt == null ? 0 : newestReceipt.certified().header().treeSize();
+    }
+
+    /** A quorum stored the block before its first checkpoint. Only a liar or a replaced disk may lose it. */
+    private void requireHonestCopies(BlockHeader header) {
+        long memberCount = IntStream.range(0, settings.memberCount)
+                .filter(member -> settings.liars.contains(member) || shard.hasReplacedDisk(member) || shard.getDisk(member).holdsBlock(header))
+                .count();
+        require(
+                memberCount >= settings.getQuorum(),
+                () -> "the receipted block at height " + header.height() + " has " + memberCount
+                        + " honest holders, liars and replaced disks; expected at least " + settings.getQuorum());
     }
 }

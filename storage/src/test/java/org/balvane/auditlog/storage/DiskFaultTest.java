@@ -1,0 +1,182 @@
+package org.balvane.auditlog.storage;
+
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.balvane.auditlog.format.Bytes;
+import java.nio.file.Files;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.nio.ByteBuffer;
+import static org.assertj.core.api.Assertions.assertThat;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.nio.channels.FileChannel;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.api.io.TempDir;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+/** A full disk and failing reads, during recovery and scrubbing. */
+class DiskFaultTest {
+    private final TestChain chain = TestChain.createMixed(60);
+
+    @TempDir
+    Path root;
+
+    @ParameterizedTest
+    @CsvSource({"000000000001.open, false", "votes, true"})
+    void recoversFromAnUnreadablePage(String fileName, boolean isIntact) throws IOException {
+        Path directory = writeKilledDirectory(chain);
+
+        try (TestStore test = openStore(createUnreadableDisk(directory.resolve(fileName), 4096, 8192), directory)) {
+            assertThat(test.recovered.intact()).isEqualTo(isIntact);
+            assertThat(test.recovered.voteState()).isEqualTo(Bytes.fromUtf8("lock"));
+            test.appendTo(chain.getHeight());
+            test.assertBlocks(1, chain.getHeight());
+        }
+    }
+
+    @Test
+    void whollyUnreadableFileIsNotDamage() throws IOException {
+        Path directory = writeKilledDirectory(chain);
+        Path segment = new DataLayout(directory).getOpenSegment(0);
+
+        assertThatThrownBy(() -> openStore(createUnreadableDisk(segment, 0, Long.MAX_VALUE), directory))
+                .hasMessageContaining(segment.toString());
+
+        try (TestStore test = TestStore.open(directory, chain)) {
+            assertThat(test.recovered.intact()).isTrue();
+        }
+    }
+
+    @Test
+    void keepingADamagedTailTakesOneChunkOfSpace() throws IOException {
+        TestChain largeChain = new TestChain(3);
+        for (int i = 0; i < 20; i++) {
+            largeChain.addBlock(100_000, 2);
+        }
+        DataLayout layout = new DataLayout(writeKilledDirectory(largeChain));
+        Path segment = layout.getOpenSegment(0);
+        TestStore.flipBit(segment, 1000);
+        byte[] content = Files.readAllBytes(segment);
+        Disk disk = new CachedDisk() {
+            private long keptBytes;
+
+            @Override
+            void write(FileChannel channel, ByteBuffer buffer, long offset) throws IOException {
+                keptBytes += buffer.isDirect() ? 0 : buffer.remaining();
+                super.write(channel, buffer, offset);
+            }
+
+            @Override
+            void sync(FileChannel channel) throws IOException {
+                long usedBytes = keptBytes + segment.toFile().length();
+                for (Path file : Disk.list(layout.getTemporaryDirectory())) {
+                    usedBytes += file.toFile().length();
+                }
+                if (usedBytes > content.length + 1_500_000) {
+                    throw new IOException("No space left on device");
+                }
+            }
+        };
+
+        openStore(disk, layout.directory()).close();
+
+        assertThat(layout.getDamagedDirectory().resolve(segment.getFileName())).hasBinaryContent(content);
+    }
+
+    @Test
+    void failedIndexWriteIsNotDamageOfTheSegment() throws Exception {
+        SegmentRange range = TestStore.writeAll(root, chain).getFirst().range();
+        Files.delete(new DataLayout(root).getIndex(range));
+        AtomicBoolean isFull = new AtomicBoolean();
+        Disk disk = new CachedDisk() {
+            @Override
+            FileChannel openDirect(Path path) throws IOException {
+                if (isFull.get()) {
+                    throw new IOException("No space left on device");
+                }
+                return super.openDirect(path);
+            }
+        };
+
+        try (TestStore test = openStore(disk, root)) {
+            isFull.set(true);
+            assertThatThrownBy(() -> test.history.readBlock(1)).isInstanceOf(HistoryUnavailableException.class);
+            assertThatThrownBy(() -> test.maintenance.scrub(range, _ -> {})).hasMessageContaining("No space");
+            assertThat(test.maintenance.findSuspects()).isEmpty();
+            isFull.set(false);
+            test.assertBlocks(1, chain.getHeight());
+        }
+    }
+
+    @Test
+    void sealsAfterARestartWithoutANewCommit() throws IOException {
+        Path directory = writeKilledDirectory(chain);
+
+        try (TestStore test = TestStore.open(directory, chain)) {
+            test.store.commit(chain.certify(chain.getHeight()), () -> chain.getSnapshot(chain.getHeight()));
+        }
+
+        assertThat(new DataLayout(directory).listOpenSegments()).containsOnlyKeys((long) chain.getHeight());
+    }
+
+    @Test
+    void importContinuesFromItsCheckpointAfterAFalseBlock() throws Exception {
+        try (TestStore test = TestStore.create(root, chain)) {
+            test.installSnapshot(20);
+            try (SegmentImport segment = test.maintenance.startImport(new HistoryMaintenance.Bounds(null, chain.certify(20)))) {
+                for (long height = 1; height <= 20; height++) {
+                    segment.appendBlock(chain.createFork(height));
+                    segment.discardUncertifiedBlocks();
+                    segment.appendBlock(chain.getBlock(height));
+                    segment.appendCheckpoint(chain.certify(height));
+                }
+                segment.finish();
+            }
+            test.assertBlocks(1, 20);
+            assertThat(test.history.readCheckpoint(7)).isEqualTo(chain.certify(7));
+        }
+    }
+
+    private TestStore openStore(Disk disk, Path directory) throws IOException {
+        return new TestStore(disk, directory, chain, LogStore.DEFAULT_SEGMENT_BYTES);
+    }
+
+    /** Returns a directory whose open segment holds all of {@code content}. */
+    private Path writeKilledDirectory(TestChain content) throws IOException {
+        Path running = root.resolve("running");
+        try (TestStore test = new TestStore(new CachedDisk(), running, content, LogStore.DEFAULT_SEGMENT_BYTES)) {
+            test.appendTo(content.getHeight());
+            test.await(onDurable -> test.store.writeBlock(content.getBlock(1), onDurable));
+            test.writeVoteState(Bytes.fromUtf8("lock"));
+            TestStore.copyDirectory(running, root.resolve("killed"));
+        }
+        return root.resolve("killed");
+    }
+
+    private static Disk createUnreadableDisk(Path file, long startOffset, long endOffset) {
+        return new CachedDisk() {
+            @Override
+            ReadableFile openReadable(Path path) throws IOException {
+                ReadableFile input = super.openReadable(path);
+                return new ReadableFile() {
+                    @Override
+                    public long getSize() throws IOException {
+                        return input.getSize();
+                    }
+
+                    @Override
+                    public Bytes read(long offset, int length, byte[] target) throws IOException {
+                        if (path.equals(file) && offset < endOffset && offset + length > startOffset) {
+                            throw new IOException("Input/output error");
+                        }
+                        return input.read(offset, length, target);
+                    }
+
+                    @Override
+                    public void close() throws IOException {
+                        input.close();
+                    }
+                };
+            }
+        };
+    }
+}
