@@ -1,6 +1,5 @@
 package org.balvane.auditlog.client;
 
-import org.balvane.auditlog.transport.api.Response;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -22,6 +21,7 @@ import org.balvane.auditlog.format.MemberSet;
 import org.balvane.auditlog.format.VerificationException;
 import org.balvane.auditlog.transport.api.NodeStatus;
 import org.balvane.auditlog.transport.api.Request;
+import org.balvane.auditlog.transport.api.Response;
 import org.jspecify.annotations.Nullable;
 
 /** Asks every node of a shard for its status and merges the answers. Confined to the shard's event loop. */
@@ -38,9 +38,9 @@ final class StatusQuery {
     private final Map<Integer, NodeStatus> answers = new TreeMap<>();
     private final Map<Integer, String> errors = new HashMap<>();
     private boolean isFinished;
-private final Map<Integer, Response.HistoryStatus> histories = new HashMap<>();
+    private final Map<Integer, Response.HistoryStatus> histories = new HashMap<>();
 
-private record Answer(NodeStatus status, Response.HistoryStatus history) {}
+    private record Answer(NodeStatus status, Response.HistoryStatus history) {}
 
     private StatusQuery(ShardContext shard, CompletableFuture<ShardStatus> result) {
         this.shard = shard;
@@ -57,14 +57,17 @@ private record Answer(NodeStatus status, Response.HistoryStatus history) {}
         shard.schedule(shard.getTimeoutMillis(), this::finish);
         for (int member : MemberSet.ofAll(shard.getMemberCount())) {
             shard.handle(
-                    shard.connect(member).thenCompose(connection -> requestAnswer(connection).whenComplete((_, _) -> connection.close())),
+                    shard.connect(member)
+                            .thenCompose(
+                                    connection -> requestAnswer(connection).whenComplete((_, _) -> connection.close())),
                     answer -> recordAnswer(member, answer.status(), answer.history()),
                     error -> recordError(member, error));
         }
     }
 
     private static CompletableFuture<Answer> requestAnswer(NodeConnection connection) {
-        return connection.call(new Request.GetStatus(), NodeStatus.class)
+        return connection
+                .call(new Request.GetStatus(), NodeStatus.class)
                 .thenCompose(status -> connection
                         .call(new Request.GetHistoryStatus(), Response.HistoryStatus.class)
                         // A node of an older release does not know the request.
@@ -78,7 +81,7 @@ private record Answer(NodeStatus status, Response.HistoryStatus history) {}
             return;
         }
         answers.put(member, status);
-histories.put(member, history);
+        histories.put(member, history);
         if (answers.size() == configuration.getQuorum()) {
             shard.schedule(STRAGGLER_TIMEOUT_MILLIS, this::finish);
         }
@@ -137,19 +140,24 @@ histories.put(member, history);
     /** A node that lacks history votes, but the next failure could take the last copy of what it lacks. */
     private int countToleratedFailures(boolean isAvailable) {
         List<Integer> voters = answers.entrySet().stream()
-                .filter(answer -> answer.getValue().recovered() && answer.getValue().votingProblem() == null)
-.filter(answer -> answer.getValue().available() || !isAvailable)
-.map(Map.Entry::getKey)
+                .filter(answer ->
+                        answer.getValue().recovered() && answer.getValue().votingProblem() == null)
+                .filter(answer -> answer.getValue().available() || !isAvailable)
+                .map(Map.Entry::getKey)
                 .toList();
         int spareCount = voters.size() - configuration.getQuorum();
-        int incompleteCount = (int) voters.stream().filter(member -> findHistoryProblem(member) != null).count();
+        int incompleteCount = (int) voters.stream()
+                .filter(member -> findHistoryProblem(member) != null)
+                .count();
         return spareCount < 0 ? spareCount : Math.max(0, spareCount - incompleteCount);
     }
 
     /** Ignores the heights that f + 1 members have pruned: an honest member has archived them, and no node may hold them. */
     private @Nullable String findHistoryProblem(int member) {
         long missingHeight = Objects.requireNonNull(histories.get(member)).missingHeight();
-        long prunedCount = histories.values().stream().filter(history -> history.prunedHeight() >= missingHeight).count();
+        long prunedCount = histories.values().stream()
+                .filter(history -> history.prunedHeight() >= missingHeight)
+                .count();
         return missingHeight == 0 || prunedCount > configuration.getFaultLimit()
                 ? null
                 : "it counts as failed until it has fetched its history up to height " + missingHeight;
@@ -218,7 +226,9 @@ histories.put(member, history);
                 standing.reason(),
                 header == null || newest == null ? null : newest.height() - header.height(),
                 header == null || newest == null ? null : newest.treeSize() - header.treeSize(),
-                own != null ? (own.votingProblem() != null ? own.votingProblem() : findHistoryProblem(member)) : errors.getOrDefault(member, "no answer in time"));
+                own != null
+                        ? (own.votingProblem() != null ? own.votingProblem() : findHistoryProblem(member))
+                        : errors.getOrDefault(member, "no answer in time"));
     }
 
     private static ShardStatus.State getState(@Nullable NodeStatus status, boolean isLeader) {

@@ -1,13 +1,16 @@
 package org.balvane.auditlog.client;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.balvane.auditlog.transport.api.Response;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import static org.assertj.core.api.Assertions.assertThat;
-import org.balvane.auditlog.transport.api.Response;
+
 final class HistoryStatusTest extends ClientTestBase {
     @ParameterizedTest
     @CsvSource({"0, 0", "1, 0", "2, 1"})
-    void nodeWithoutHistoryIsAFailureUnlessAnHonestMemberPrunedIt(int pruningMemberCount, int expectedCount) throws Exception {
+    void nodeWithoutHistoryIsAFailureUnlessAnHonestMemberPrunedIt(int pruningMemberCount, int expectedCount)
+            throws Exception {
         shard.addEntries(OTHER_PRODUCER, createEntries("a"));
         setLie(0, Response.HistoryStatus.class, _ -> new Response.HistoryStatus(40, 0));
         for (int member = 1; member <= pruningMemberCount; member++) {

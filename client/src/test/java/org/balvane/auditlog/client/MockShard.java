@@ -288,7 +288,7 @@ final class MockShard implements AutoCloseable {
             case Request.FindKey find -> List.of(findMatches(find));
             case Request.FindTime find -> List.of(findTimeBoundary(find.timeMillis()));
             case Request.GetHistoryStatus _ -> List.of(new Response.HistoryStatus(0, 0));
-case Request.GetStatus _ ->
+            case Request.GetStatus _ ->
                 List.of(new NodeStatus(
                         true,
                         !Optional.of(RefusalReason.UNAVAILABLE).equals(refusals.get(member)),

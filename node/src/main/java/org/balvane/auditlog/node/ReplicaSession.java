@@ -1,6 +1,5 @@
 package org.balvane.auditlog.node;
 
-import org.balvane.auditlog.transport.api.Response;
 import java.io.IOException;
 import java.security.SecureRandom;
 import java.util.List;
@@ -37,6 +36,7 @@ import org.balvane.auditlog.storage.LogStore;
 import org.balvane.auditlog.storage.StoreListener;
 import org.balvane.auditlog.transport.Connection;
 import org.balvane.auditlog.transport.ConnectionHandler;
+import org.balvane.auditlog.transport.api.Response;
 import org.balvane.auditlog.transport.mesh.SendConditions;
 import org.balvane.auditlog.transport.tls.Identity;
 import org.slf4j.Logger;

@@ -1,9 +1,10 @@
 package org.balvane.auditlog.storage;
 
-import org.balvane.auditlog.format.CertifiedHeader;
-import org.balvane.auditlog.format.Block;
 import java.io.IOException;
+import org.balvane.auditlog.format.Block;
+import org.balvane.auditlog.format.CertifiedHeader;
 import org.balvane.auditlog.format.VerificationException;
+
 /** Receives untrusted blocks, and checks that they form one hash chain. The caller checks signatures. */
 public interface BlockSink {
     void appendBlock(Block block) throws IOException, VerificationException;

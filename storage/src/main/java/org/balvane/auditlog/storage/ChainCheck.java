@@ -1,10 +1,9 @@
 package org.balvane.auditlog.storage;
 
-import org.balvane.auditlog.format.CertifiedHeader;
 import org.balvane.auditlog.format.Block;
 import org.balvane.auditlog.format.BlockHeader;
+import org.balvane.auditlog.format.CertifiedHeader;
 import org.balvane.auditlog.format.Hash;
-import org.balvane.auditlog.format.Snapshot;
 import org.balvane.auditlog.format.VerificationException;
 import org.jspecify.annotations.Nullable;
 
@@ -17,7 +16,7 @@ final class ChainCheck {
     private @Nullable Hash hash;
 
     ChainCheck(@Nullable CertifiedHeader start) {
-if (start != null) {
+        if (start != null) {
             height = start.header().height();
             treeSize = start.header().treeSize();
             hash = start.header().computeHash();

@@ -1,9 +1,10 @@
 package org.balvane.auditlog.storage;
 
 import java.io.IOException;
-import java.nio.file.StandardOpenOption;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+
 /** Keeps damaged data in the directory {@code damaged}. It overwrites nothing, and needs almost no free space. */
 record DamagedFiles(Disk disk, DataLayout layout) {
     private static final int CHUNK_BYTES = 1024 * 1024;

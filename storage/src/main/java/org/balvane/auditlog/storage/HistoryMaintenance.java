@@ -1,13 +1,9 @@
 package org.balvane.auditlog.storage;
 
-import org.balvane.auditlog.format.Bytes;
-import org.balvane.auditlog.format.json.Json;
-import java.nio.file.NoSuchFileException;
-import org.balvane.auditlog.format.Decoder;
-import org.balvane.auditlog.format.Origin;
 import java.io.IOException;
 import java.nio.channels.ClosedByInterruptException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -16,11 +12,15 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicBoolean;
+import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.CertifiedHeader;
+import org.balvane.auditlog.format.Decoder;
 import org.balvane.auditlog.format.FormatException;
 import org.balvane.auditlog.format.Hash;
+import org.balvane.auditlog.format.Origin;
 import org.balvane.auditlog.format.Snapshot;
 import org.balvane.auditlog.format.VerificationException;
+import org.balvane.auditlog.format.json.Json;
 import org.jspecify.annotations.Nullable;
 
 /** Finds damaged and missing history and accepts replacements. Thread-safe; the methods block on the disk. */
@@ -139,7 +139,10 @@ public final class HistoryMaintenance {
         for (Path record : catalog.getLayout().listExpiryRecords()) {
             SegmentRange range = SegmentRange.parse(record);
             if (range != null && range.lastHeight() == height) {
-                return Decoder.decode(Bytes.fromBase64(Json.read(record, Expiry.Document.class).checkpoint()), CertifiedHeader::readFrom);
+                return Decoder.decode(
+                        Bytes.fromBase64(
+                                Json.read(record, Expiry.Document.class).checkpoint()),
+                        CertifiedHeader::readFrom);
             }
         }
         return null;
@@ -280,7 +283,9 @@ public final class HistoryMaintenance {
     }
 
     void reportDamage(SegmentRange range, String description) {
-        if (!Thread.currentThread().isInterrupted() &&suspects.size() < MAX_SUSPECT_COUNT && suspects.putIfAbsent(range.firstHeight(), range) == null) {
+        if (!Thread.currentThread().isInterrupted()
+                && suspects.size() < MAX_SUSPECT_COUNT
+                && suspects.putIfAbsent(range.firstHeight(), range) == null) {
             listener.onDamage(description);
         }
     }

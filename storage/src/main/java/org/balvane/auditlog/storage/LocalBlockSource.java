@@ -1,20 +1,21 @@
 package org.balvane.auditlog.storage;
 
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
+import org.balvane.auditlog.format.Block;
+import org.balvane.auditlog.format.CertifiedHeader;
+import org.balvane.auditlog.format.Decoder;
+import org.balvane.auditlog.format.FormatException;
 import org.balvane.auditlog.format.Hash;
 import org.jspecify.annotations.Nullable;
-import org.balvane.auditlog.format.FormatException;
-import org.balvane.auditlog.format.Block;
-import java.util.LinkedHashMap;
-import java.util.HashMap;
-import org.balvane.auditlog.format.CertifiedHeader;
-import java.util.function.Function;
-import java.nio.file.Path;
-import org.balvane.auditlog.format.Decoder;
-import java.io.IOException;
-import java.util.List;
-import java.util.Set;
-import java.util.Map;
-import java.util.ArrayList;
+
 /**
  * The blocks up to one checkpoint that this node holds outside its readable log: in retained files and in damaged ones.
  * The caller verifies them as it does a peer's.

@@ -52,6 +52,7 @@ public final class LogStore implements Closeable {
     private final long segmentBytes;
     /** The end of the sealed segments at start-up. The open segment starts below it only if its predecessor was lost. */
     private final long initialSealedHeight;
+
     private final LogWriter logWriter;
     private final VoteWriter voteWriter;
     private final StoreHealth health;
@@ -83,7 +84,8 @@ public final class LogStore implements Closeable {
         segment = result.segment();
         sealLength = segmentBytes;
         storedCheckpointHeight = segment.getCommittedHeight();
-        initialSealedHeight = Objects.requireNonNullElse(catalog.findLastSealed(), SegmentRange.EMPTY).lastHeight();
+        initialSealedHeight = Objects.requireNonNullElse(catalog.findLastSealed(), SegmentRange.EMPTY)
+                .lastHeight();
         Snapshot snapshot = result.state().snapshot();
         if (snapshot != null) {
             restoreCommittedSnapshot(snapshot.header().height(), () -> snapshot);
@@ -206,7 +208,7 @@ public final class LogStore implements Closeable {
         publishIndex();
         if (sealRequested
                 || header.handover() == Handover.CONFIGURATION
-|| (segment.getStart().getHeight() < initialSealedHeight && header.height() >= initialSealedHeight)
+                || (segment.getStart().getHeight() < initialSealedHeight && header.height() >= initialSealedHeight)
                 || segment.getCommittedLength() >= sealLength
                 || segment.getEntryCount() >= MAX_SEGMENT_ENTRY_COUNT
                 || header.height() - segment.getStart().getHeight() >= MAX_SEGMENT_BLOCK_COUNT) {
@@ -259,7 +261,8 @@ public final class LogStore implements Closeable {
     }
 
     private void restoreCommittedSnapshot(long height, Supplier<Snapshot> snapshot) {
-        if (height == segment.getCommittedHeight() && height > segment.getStart().getHeight()) {
+        if (height == segment.getCommittedHeight()
+                && height > segment.getStart().getHeight()) {
             committedSnapshot = snapshot;
         }
     }
@@ -300,12 +303,11 @@ public final class LogStore implements Closeable {
                 records.getFirst().getLength());
         pendingBlocks.forEach((hash, pending) -> records.add(segment.addBlock(hash, pending.block())));
         publishIndex();
-        logWriter.startSegment(
-                start.getHeight(), records, () -> {
-catalog.seal(previousStart, previousIndex, keptLength);
-// Sealing can retain a file, or make a retained one redundant.
-maintenance.noteGap();
-});
+        logWriter.startSegment(start.getHeight(), records, () -> {
+            catalog.seal(previousStart, previousIndex, keptLength);
+            // Sealing can retain a file, or make a retained one redundant.
+            maintenance.noteGap();
+        });
         // Nodes seal at different heights, so that a quorum never pauses for it at once.
         sealLength = segmentBytes - ThreadLocalRandom.current().nextLong(segmentBytes / 8);
         sealRequested = false;

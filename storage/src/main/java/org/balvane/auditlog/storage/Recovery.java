@@ -38,7 +38,7 @@ final class Recovery {
         this.disk = catalog.getDisk();
         this.layout = catalog.getLayout();
         this.damagedFiles = new DamagedFiles(disk, layout);
- this.member = member;
+        this.member = member;
         this.listener = listener;
     }
 
@@ -50,14 +50,14 @@ final class Recovery {
         }
         if (votes.damaged()) {
             reportLoss(layout.getVoteFile() + " is damaged");
-damagedFiles.linkFile(layout.getVoteFile());
+            damagedFiles.linkFile(layout.getVoteFile());
         }
         NavigableMap<Long, Path> openSegments = layout.listOpenSegments();
         NavigableMap<Long, SegmentStart> starts = new TreeMap<>();
         List<Path> unreadable = new ArrayList<>();
         for (Map.Entry<Long, Path> open : openSegments.entrySet()) {
             try (ReadableFile input = disk.openZeroFilling(open.getValue())) {
-SegmentStart start = SegmentStart.read(input);
+                SegmentStart start = SegmentStart.read(input);
                 start.checkOrigin(open.getValue(), catalog.getOrigin());
                 if (start.getHeight() != open.getKey()) {
                     throw new FormatException("its first height is " + (start.getHeight() + 1));
@@ -83,7 +83,8 @@ SegmentStart start = SegmentStart.read(input);
             SegmentStart start = findNewestSealedStart();
             slot = writeSlot(slot, LogPosition.ZERO);
             votes = new VoteFile.Content(slot, false);
-            LogWriter.createSegment(catalog, start.getHeight(), List.of(start.toRecord())).close();
+            LogWriter.createSegment(catalog, start.getHeight(), List.of(start.toRecord()))
+                    .close();
             starts.put(start.getHeight(), start);
         }
         // The newest segment's name must be durable before its predecessor is cut.
@@ -100,7 +101,7 @@ SegmentStart start = SegmentStart.read(input);
             reportLoss(path + " is inconsistent: " + e.getMessage());
             writeSlot(slot, LogPosition.ZERO);
             damagedFiles.moveFile(path);
-return recover();
+            return recover();
         }
     }
 
@@ -144,7 +145,7 @@ return recover();
                 end = scan.readCheckpoint(scan.getCommittedHeight());
                 if (scan.findDamage(input.getSize() - Disk.PAGE_BYTES + 1) != null) {
                     listener.onDamage(path + " is invalid from offset " + scan.getValidLength());
-damagedFiles.moveTail(path, keptLength);
+                    damagedFiles.moveTail(path, keptLength);
                 }
             }
             catalog.seal(
@@ -217,7 +218,6 @@ damagedFiles.moveTail(path, keptLength);
         lostData = true;
         listener.onDamage(description);
     }
-
 
     /** Returns the newest state that needs no open segment: the start of the last sealed one, or else genesis. */
     private SegmentStart findNewestSealedStart() throws IOException {

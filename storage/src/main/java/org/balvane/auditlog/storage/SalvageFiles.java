@@ -1,16 +1,16 @@
 package org.balvane.auditlog.storage;
 
 import java.io.IOException;
-import java.util.List;
-import java.util.concurrent.ConcurrentHashMap;
-import java.nio.file.Path;
-import java.util.Set;
-import java.util.Map;
 import java.nio.file.Files;
-import org.jspecify.annotations.Nullable;
-import java.util.ArrayList;
-import java.util.LongSummaryStatistics;
+import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
 
 /** Finds the retained and damaged files by the heights of their intact blocks. Thread-safe. */
 final class SalvageFiles {

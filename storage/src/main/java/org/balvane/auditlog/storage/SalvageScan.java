@@ -1,17 +1,18 @@
 package org.balvane.auditlog.storage;
 
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.balvane.auditlog.format.BlockHeader;
+import org.balvane.auditlog.format.Bytes;
+import org.balvane.auditlog.format.CertifiedHeader;
+import org.balvane.auditlog.format.FormatException;
 import org.balvane.auditlog.format.Hash;
 import org.jspecify.annotations.Nullable;
-import org.balvane.auditlog.format.FormatException;
-import org.balvane.auditlog.format.Bytes;
-import java.util.HashMap;
-import org.balvane.auditlog.format.CertifiedHeader;
-import java.nio.file.Path;
-import java.io.IOException;
-import java.util.List;
-import org.balvane.auditlog.format.BlockHeader;
-import java.util.Map;
-import java.util.ArrayList;
+
 /** The intact records of a segment file. Unlike {@link SegmentScan}, it continues after damage. Nothing in it is verified. */
 final class SalvageScan {
     private static final int SEARCH_WINDOW_BYTES = 64 * 1024;

@@ -1,19 +1,18 @@
 package org.balvane.auditlog.storage;
 
-import java.nio.channels.FileChannel;
-import org.jspecify.annotations.Nullable;
-import java.nio.file.StandardOpenOption;
-import org.balvane.auditlog.format.CertifiedRange;
-import org.balvane.auditlog.format.Bundle;
 import java.io.Closeable;
 import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import org.balvane.auditlog.format.Block;
-import org.balvane.auditlog.format.BlockHeader;
+import org.balvane.auditlog.format.Bundle;
 import org.balvane.auditlog.format.CertifiedHeader;
+import org.balvane.auditlog.format.CertifiedRange;
 import org.balvane.auditlog.format.Handover;
 import org.balvane.auditlog.format.Hash;
 import org.balvane.auditlog.format.VerificationException;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Writes a sealed segment from untrusted blocks, which it checks against the hash chain between two trusted ends. The
@@ -68,9 +67,10 @@ public final class SegmentImport implements BlockSink, Closeable {
 
     /** Throws if a checkpoint that verification or readers need is missing before {@code block}. */
     @Override
-public void appendBlock(Block block) throws IOException, VerificationException {
+    public void appendBlock(Block block) throws IOException, VerificationException {
         if (isEpochEndUncertified) {
-            throw new VerificationException("the epoch that ends at height " + chain.getHeight() + " has no checkpoint");
+            throw new VerificationException(
+                    "the epoch that ends at height " + chain.getHeight() + " has no checkpoint");
         }
         if (chain.getHeight() - getCheckpointHeight() >= CertifiedRange.MAX_ANCESTOR_COUNT
                 || output.getLength() - checkpointEndOffset > MAX_UNCERTIFIED_BYTES) {
@@ -89,7 +89,7 @@ public void appendBlock(Block block) throws IOException, VerificationException {
         long offset = output.getLength();
         output.append(BlockRecord.encode(block));
         indexBuilder.addBlock(block, hash, offset, output.getLength());
-isEpochEndUncertified = block.header().handover() == Handover.CONFIGURATION;
+        isEpochEndUncertified = block.header().handover() == Handover.CONFIGURATION;
     }
 
     @Override
@@ -109,7 +109,8 @@ isEpochEndUncertified = block.header().handover() == Handover.CONFIGURATION;
         }
         output.sync();
         output.close();
-        try (FileChannel channel = catalog.getDisk().open(temporary, StandardOpenOption.READ, StandardOpenOption.WRITE)) {
+        try (FileChannel channel =
+                catalog.getDisk().open(temporary, StandardOpenOption.READ, StandardOpenOption.WRITE)) {
             catalog.getDisk().truncate(channel, checkpointEndOffset);
             indexBuilder = checkpointEndOffset == 0
                     ? new IndexBuilder(start)
@@ -123,8 +124,8 @@ isEpochEndUncertified = block.header().handover() == Handover.CONFIGURATION;
     /** Checks that the blocks end at the trusted checkpoint, and only then makes them readable. */
     public void finish() throws IOException, VerificationException {
         if (!last.equals(checkpoint)) {
-appendCheckpoint(last);
-}
+            appendCheckpoint(last);
+        }
         output.finish();
         catalog.add(temporary, start, indexBuilder.build(last), onAdded::run);
     }

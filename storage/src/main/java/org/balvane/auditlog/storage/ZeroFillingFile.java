@@ -2,11 +2,12 @@ package org.balvane.auditlog.storage;
 
 import java.io.IOException;
 import java.nio.channels.ClosedChannelException;
-import java.util.HashSet;
-import java.util.Arrays;
-import org.balvane.auditlog.format.Bytes;
 import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.HashSet;
 import java.util.Set;
+import org.balvane.auditlog.format.Bytes;
+
 /**
  * A file whose unreadable pages read as zeros, so that checksums find a bad sector as they find any other damage. A page
  * is unreadable if it fails twice. If the file's other pages fail too, the device is at fault and the read throws.

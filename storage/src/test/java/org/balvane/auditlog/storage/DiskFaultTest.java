@@ -1,18 +1,20 @@
 package org.balvane.auditlog.storage;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.balvane.auditlog.format.Bytes;
-import java.nio.file.Files;
-import java.io.IOException;
-import java.nio.file.Path;
-import java.nio.ByteBuffer;
-import static org.assertj.core.api.Assertions.assertThat;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.nio.channels.FileChannel;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.api.io.TempDir;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
 /** A full disk and failing reads, during recovery and scrubbing. */
 class DiskFaultTest {
     private final TestChain chain = TestChain.createMixed(60);
@@ -122,7 +124,8 @@ class DiskFaultTest {
     void importContinuesFromItsCheckpointAfterAFalseBlock() throws Exception {
         try (TestStore test = TestStore.create(root, chain)) {
             test.installSnapshot(20);
-            try (SegmentImport segment = test.maintenance.startImport(new HistoryMaintenance.Bounds(null, chain.certify(20)))) {
+            try (SegmentImport segment =
+                    test.maintenance.startImport(new HistoryMaintenance.Bounds(null, chain.certify(20)))) {
                 for (long height = 1; height <= 20; height++) {
                     segment.appendBlock(chain.createFork(height));
                     segment.discardUncertifiedBlocks();

@@ -51,7 +51,14 @@ final class StatusText {
         if (shard.available()) {
             return "tolerates " + count + (count == 1 ? " more failure" : " more failures");
         }
-        return "UNAVAILABLE: " + (count >= 0 && shard.nodes().stream().anyMatch(node -> node.state() != ShardStatus.State.DOWN && node.error() != null) ? "at least " : "") + (shard.quorum() + count) + " nodes are up and can vote; "
+        return "UNAVAILABLE: "
+                + (count >= 0
+                                && shard.nodes().stream()
+                                        .anyMatch(
+                                                node -> node.state() != ShardStatus.State.DOWN && node.error() != null)
+                        ? "at least "
+                        : "")
+                + (shard.quorum() + count) + " nodes are up and can vote; "
                 + (count < 0
                         ? "it needs " + shard.quorum()
                         : shard.leader() == null

@@ -122,7 +122,9 @@ final class BlockSync {
         return block.isProposed()
                 || MemoryBudget.covers(context, tree, block, precedingBytes)
                 || (!mayFollowCheckpoint
-                        && MemoryBudget.estimateHeapBytes(precedingBytes, tree.getRoot().getHeader(), block.getHeader()) <= 2 * MemoryBudget.MAX_RANGE_BYTES
+                        && MemoryBudget.estimateHeapBytes(
+                                        precedingBytes, tree.getRoot().getHeader(), block.getHeader())
+                                <= 2 * MemoryBudget.MAX_RANGE_BYTES
                         && !ranges.isAwaitingRange(block.getHeight()));
     }
 

@@ -1,6 +1,5 @@
 package org.balvane.auditlog.consensus.sync;
 
-import org.balvane.auditlog.format.CertifiedRange;
 import java.util.List;
 import org.balvane.auditlog.consensus.congestion.DeliveryWindow;
 import org.balvane.auditlog.consensus.runtime.Context;
@@ -8,6 +7,7 @@ import org.balvane.auditlog.consensus.safety.BlockTree;
 import org.balvane.auditlog.consensus.safety.PendingBlock;
 import org.balvane.auditlog.format.BlockHeader;
 import org.balvane.auditlog.format.Bundle;
+import org.balvane.auditlog.format.CertifiedRange;
 
 /** Bounds the blocks that a node fetches above its root, which it holds in memory until they are checkpointed. They get as much as blocks in flight. */
 final class MemoryBudget {
@@ -34,8 +34,9 @@ final class MemoryBudget {
 
     /** Returns whether {@code block}, which must have a header, fits. {@code payloadBytes} covers it and all lower blocks. */
     static boolean covers(Context context, BlockTree tree, PendingBlock block, long payloadBytes) {
-        return estimateHeapBytes(payloadBytes, tree.getRoot().getHeader(), block.getHeader()) <= DeliveryWindow.MAX_BYTES
-&& block.getHeight() - tree.getRootHeight() < getMaxBlockCount(context);
+        return estimateHeapBytes(payloadBytes, tree.getRoot().getHeader(), block.getHeader())
+                        <= DeliveryWindow.MAX_BYTES
+                && block.getHeight() - tree.getRootHeight() < getMaxBlockCount(context);
     }
 
     /** Returns the heap of the blocks above {@code parent} up to {@code last}, whose payloads have {@code payloadBytes}. */
@@ -47,8 +48,7 @@ final class MemoryBudget {
 
     /** Returns whether a range exceeds the heap, or would leave the requester's stored checkpoints too far apart to be served. */
     static boolean isOversized(List<BlockHeader> headers) {
-        return headers.size() > CertifiedRange.MAX_ANCESTOR_COUNT / 2
-                || estimateHeapBytes(headers) > MAX_RANGE_BYTES;
+        return headers.size() > CertifiedRange.MAX_ANCESTOR_COUNT / 2 || estimateHeapBytes(headers) > MAX_RANGE_BYTES;
     }
 
     /** Omits the entries of the first block, whose count only its parent's header shows. */

@@ -1,6 +1,5 @@
 package org.balvane.auditlog.consensus.sync;
 
-import org.balvane.auditlog.format.BlockHeader;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -21,6 +20,7 @@ import org.balvane.auditlog.consensus.safety.Committer;
 import org.balvane.auditlog.consensus.safety.PendingBlock;
 import org.balvane.auditlog.consensus.safety.VoteJournal;
 import org.balvane.auditlog.format.Block;
+import org.balvane.auditlog.format.BlockHeader;
 import org.balvane.auditlog.format.BlockId;
 import org.balvane.auditlog.format.Election;
 import org.balvane.auditlog.format.SignedHeader;

@@ -1,22 +1,22 @@
 package org.balvane.auditlog.node.history;
 
+import java.io.IOException;
+import java.util.ArrayList;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.TreeMap;
+import org.balvane.auditlog.format.Block;
+import org.balvane.auditlog.format.CertifiedHeader;
+import org.balvane.auditlog.format.Committee;
+import org.balvane.auditlog.format.ConfigurationChain;
+import org.balvane.auditlog.format.Handover;
 import org.balvane.auditlog.format.MemberSet;
 import org.balvane.auditlog.format.VerificationException;
-import org.jspecify.annotations.Nullable;
-import org.balvane.auditlog.format.Committee;
-import org.balvane.auditlog.format.Block;
-import org.balvane.auditlog.format.Handover;
-import org.slf4j.LoggerFactory;
-import java.util.Optional;
-import org.balvane.auditlog.format.CertifiedHeader;
-import org.balvane.auditlog.format.ConfigurationChain;
-import java.io.IOException;
-import org.slf4j.Logger;
-import java.util.ArrayList;
 import org.balvane.auditlog.storage.BlockSink;
 import org.balvane.auditlog.storage.LocalBlockSource;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Obtains the blocks up to a trusted checkpoint, from this node's own files and from peers. One source supplies each run
@@ -84,7 +84,9 @@ final class BlockTransfer {
                     return null;
                 }
                 return switch (client.request(
-                        peer, id -> new HistoryMessage.GetBlocks(id, height, last.header().height()))) {
+                        peer,
+                        id -> new HistoryMessage.GetBlocks(
+                                id, height, last.header().height()))) {
                     case HistoryMessage.Blocks batch when !batch.blocks().isEmpty() -> batch;
                     // The peer may have pruned the blocks between this node's last checkpoint and its damaged one.
                     case HistoryMessage.Unavailable _ -> readLocalBatch(height);
@@ -121,14 +123,17 @@ final class BlockTransfer {
     /** Appends the blocks up to the last one that has a checkpoint, or all if none has. */
     private void appendBatch(long firstHeight, HistoryMessage.Blocks batch) throws IOException, VerificationException {
         NavigableMap<Long, CertifiedHeader> checkpoints = new TreeMap<>();
-        batch.checkpoints().forEach(certified -> checkpoints.put(certified.header().height(), certified));
+        batch.checkpoints()
+                .forEach(certified -> checkpoints.put(certified.header().height(), certified));
         checkpoints.put(last.header().height(), last);
-        long batchEndHeight = Math.min(firstHeight + batch.blocks().size() - 1, last.header().height());
+        long batchEndHeight =
+                Math.min(firstHeight + batch.blocks().size() - 1, last.header().height());
         Long checkpointHeight = checkpoints.tailMap(firstHeight, true).floorKey(batchEndHeight);
         long endHeight = checkpointHeight == null ? batchEndHeight : checkpointHeight;
         for (long height = firstHeight; height <= endHeight; height++) {
             Block block = batch.blocks().get((int) (height - firstHeight));
-            Committee committee = configurations.findCommittee(last.header().origin(), block.header().epoch());
+            Committee committee = configurations.findCommittee(
+                    last.header().origin(), block.header().epoch());
             // The hash chain does not cover this signature.
             if (!block.signedHeader().isAuthentic(committee)) {
                 throw new VerificationException("the header at height " + height + " has a wrong signature");

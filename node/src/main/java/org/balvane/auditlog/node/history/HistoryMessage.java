@@ -1,6 +1,5 @@
 package org.balvane.auditlog.node.history;
 
-import org.balvane.auditlog.format.FormatException;
 import java.util.List;
 import org.balvane.auditlog.format.Block;
 import org.balvane.auditlog.format.Bytes;
@@ -8,6 +7,7 @@ import org.balvane.auditlog.format.CertifiedHeader;
 import org.balvane.auditlog.format.Decoder;
 import org.balvane.auditlog.format.Encodable;
 import org.balvane.auditlog.format.Encoder;
+import org.balvane.auditlog.format.FormatException;
 import org.balvane.auditlog.format.Limits;
 import org.balvane.auditlog.format.Snapshot;
 import org.balvane.auditlog.format.TaggedCodec;
@@ -84,7 +84,8 @@ sealed interface HistoryMessage extends Encodable {
             return new Blocks(
                     decoder.readI64(),
                     decoder.readList("block", MAX_BLOCK_COUNT, input -> {
-                        FormatException.checkRange("payload bytes before a block", payloadBytes[0], 0, TARGET_BATCH_BYTES - 1);
+                        FormatException.checkRange(
+                                "payload bytes before a block", payloadBytes[0], 0, TARGET_BATCH_BYTES - 1);
                         Block block = Block.readFrom(input);
                         payloadBytes[0] += block.encodedPayload().length();
                         return block;

@@ -22,8 +22,6 @@ final class HistoryServer {
     /** What a request costs at least, so that small answers cannot keep the disk busy. */
     private static final int REQUEST_COST_BYTES = 64 * 1024;
 
-    
-
     private final LogHistory history;
     private final HistoryNetwork network;
     private final Set<Integer> waitingPeers = ConcurrentHashMap.newKeySet();
@@ -98,7 +96,7 @@ final class HistoryServer {
                 byteCount += block.encodedPayload().length();
                 if (height == request.firstHeight()
                         || height % HistoryMessage.CHECKPOINT_SPACING_BLOCKS == 0
-|| byteCount >= HistoryMessage.TARGET_BATCH_BYTES
+                        || byteCount >= HistoryMessage.TARGET_BATCH_BYTES
                         || block.header().handover() == Handover.CONFIGURATION) {
                     checkpoints.add(history.readCheckpoint(height));
                 }

@@ -1,7 +1,5 @@
 package org.balvane.auditlog.node.history;
 
-import org.balvane.auditlog.transport.api.Response;
-import org.balvane.auditlog.storage.HistoryMaintenance;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -9,7 +7,9 @@ import java.util.function.Supplier;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.ConfigurationChain;
 import org.balvane.auditlog.format.FormatException;
+import org.balvane.auditlog.storage.HistoryMaintenance;
 import org.balvane.auditlog.storage.LogStore;
+import org.balvane.auditlog.transport.api.Response;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -19,13 +19,13 @@ public final class HistoryService implements AutoCloseable {
 
     private static final Logger LOG = LoggerFactory.getLogger(HistoryService.class);
     private static final Duration ERROR_PAUSE = Duration.ofSeconds(5);
-private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
 
     private final HistoryServer server;
     private final HistoryClient client;
     private final HistoryMaintenance maintenance;
     private final List<Thread> threads;
-private volatile long prunedHeight;
+    private volatile long prunedHeight;
 
     private interface Step {
         void run() throws IOException, InterruptedException;
@@ -46,10 +46,11 @@ private volatile long prunedHeight;
         client = new HistoryClient(network);
         maintenance = store.getMaintenance();
         PeerScheduler scheduler = new PeerScheduler(System::nanoTime);
-        Repairer repairer = new Repairer(maintenance, new SegmentFetcher(store, shard, configurations, client, scheduler), client, scheduler);
+        Repairer repairer = new Repairer(
+                maintenance, new SegmentFetcher(store, shard, configurations, client, scheduler), client, scheduler);
         threads = List.of(
                 startLoop("history-poller", this::pollOperatorActions),
-startLoop("history-repairer", repairer::runRound),
+                startLoop("history-repairer", repairer::runRound),
                 startLoop("history-scrubber", new Scrubber(store, scrubBytesPerSecond)::scrubNextSegment));
     }
 
@@ -74,7 +75,7 @@ startLoop("history-repairer", repairer::runRound),
     }
 
     public Response.HistoryStatus getStatus() {
-return new Response.HistoryStatus(maintenance.getMissingHeight(), prunedHeight);
+        return new Response.HistoryStatus(maintenance.getMissingHeight(), prunedHeight);
     }
 
     @Override

@@ -1,14 +1,15 @@
 package org.balvane.auditlog.node.history;
 
 import java.time.Duration;
-import java.util.List;
-import java.util.Comparator;
-import java.util.Collection;
-import org.balvane.auditlog.format.MemberSet;
-import org.balvane.auditlog.format.Limits;
 import java.util.Arrays;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.LongSupplier;
+import org.balvane.auditlog.format.Limits;
+import org.balvane.auditlog.format.MemberSet;
+
 /**
  * Shares the repair thread's time equally among the peers: the one that has used least is asked next. A slow or lying
  * peer therefore wastes only its own share, whatever it answers. Not thread-safe.

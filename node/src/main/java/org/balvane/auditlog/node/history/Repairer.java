@@ -1,11 +1,11 @@
 package org.balvane.auditlog.node.history;
 
-import org.balvane.auditlog.format.FormatException;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.balvane.auditlog.format.FormatException;
 import org.balvane.auditlog.storage.HistoryMaintenance;
 import org.balvane.auditlog.storage.HistoryUnavailableException;
 import org.balvane.auditlog.storage.SegmentRange;
@@ -21,7 +21,7 @@ final class Repairer {
     private final HistoryMaintenance maintenance;
     private final SegmentFetcher fetcher;
     private final HistoryClient client;
-private final PeerScheduler scheduler;
+    private final PeerScheduler scheduler;
 
     /** By the last height of the damaged segment or gap. */
     private final Map<Long, Retry> retries = new HashMap<>();
@@ -96,8 +96,8 @@ private final PeerScheduler scheduler;
             problem = e.toString();
         }
         // The operator may fill the gap with segments from an archive.
-maintenance.noteGap();
-if (retry == null && hadPeers && !Thread.currentThread().isInterrupted()) {
+        maintenance.noteGap();
+        if (retry == null && hadPeers && !Thread.currentThread().isInterrupted()) {
             LOG.warn("Cannot fetch heights {} to {} yet: {}", firstHeight, lastHeight, problem);
         }
         long intervalNanos = retry == null

@@ -46,7 +46,7 @@ final class Scrubber {
             // A segment that was deleted together with its index leaves nothing to scrub.
             store.getMaintenance().noteGap();
             if (range == null || passEndHeight == 0) {
-Thread.sleep(PAUSE_BETWEEN_PASSES);
+                Thread.sleep(PAUSE_BETWEEN_PASSES);
             }
             passEndHeight = store.getHistory().getHeight();
         } else {

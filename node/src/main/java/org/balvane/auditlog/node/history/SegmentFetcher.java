@@ -1,24 +1,16 @@
 package org.balvane.auditlog.node.history;
 
-import org.balvane.auditlog.format.MemberSet;
 import java.io.IOException;
-import java.util.ArrayDeque;
-import java.util.Deque;
-import java.util.HashMap;
-import java.util.Map;
 import java.util.function.Supplier;
-import org.balvane.auditlog.format.Block;
-import org.balvane.auditlog.format.BlockHeader;
 import org.balvane.auditlog.format.CertifiedHeader;
-import org.balvane.auditlog.format.Committee;
 import org.balvane.auditlog.format.ConfigurationChain;
+import org.balvane.auditlog.format.MemberSet;
 import org.balvane.auditlog.format.Snapshot;
 import org.balvane.auditlog.format.VerificationException;
 import org.balvane.auditlog.ledger.LedgerState;
-import org.balvane.auditlog.ledger.Validation;
+import org.balvane.auditlog.storage.BlockSink;
 import org.balvane.auditlog.storage.HistoryMaintenance;
 import org.balvane.auditlog.storage.LogStore;
-import org.balvane.auditlog.storage.BlockSink;
 import org.balvane.auditlog.storage.SegmentImport;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -40,7 +32,12 @@ final class SegmentFetcher {
     private final HistoryClient client;
     private final PeerScheduler scheduler;
 
-    SegmentFetcher(LogStore store, int shard, Supplier<ConfigurationChain> configurations, HistoryClient client, PeerScheduler scheduler) {
+    SegmentFetcher(
+            LogStore store,
+            int shard,
+            Supplier<ConfigurationChain> configurations,
+            HistoryClient client,
+            PeerScheduler scheduler) {
         this.store = store;
         this.shard = shard;
         this.configurations = configurations;
@@ -54,7 +51,10 @@ final class SegmentFetcher {
         try {
             return importSegment(bounds);
         } catch (VerificationException e) {
-            LOG.warn("Cannot replace the segment that ends at height {}: {}", bounds.last().header().height(), e.getMessage());
+            LOG.warn(
+                    "Cannot replace the segment that ends at height {}: {}",
+                    bounds.last().header().height(),
+                    e.getMessage());
             return false;
         }
     }
@@ -63,7 +63,8 @@ final class SegmentFetcher {
     boolean shrinkGap(HistoryMaintenance.Gap gap) throws IOException, InterruptedException {
         scheduler.startSegment(client.listPeers());
         long lastHeight = gap.last().header().height();
-        for (HistoryMaintenance.Bounds bounds : store.getMaintenance().findLocalBlocks(lastHeight, gap.last()).listBounds()) {
+        for (HistoryMaintenance.Bounds bounds :
+                store.getMaintenance().findLocalBlocks(lastHeight, gap.last()).listBounds()) {
             if (fillGapFrom("this node", bounds.start(), gap)) {
                 return true;
             }
@@ -119,7 +120,9 @@ final class SegmentFetcher {
             throw new VerificationException("a segment from height " + firstHeight + " would be too long");
         }
         LedgerReplay replay = new LedgerReplay(start);
-        return transferBlocks(firstHeight, target, replay) ? replay.getCertifiedState().toSnapshot(target.signatures()) : null;
+        return transferBlocks(firstHeight, target, replay)
+                ? replay.getCertifiedState().toSnapshot(target.signatures())
+                : null;
     }
 
     private boolean importSegment(HistoryMaintenance.Bounds bounds)
@@ -130,14 +133,23 @@ final class SegmentFetcher {
                 return false;
             }
             segment.finish();
-            LOG.info("Fetched heights {} to {}", firstHeight, bounds.last().header().height());
+            LOG.info(
+                    "Fetched heights {} to {}",
+                    firstHeight,
+                    bounds.last().header().height());
             return true;
         }
     }
 
     private boolean transferBlocks(long firstHeight, CertifiedHeader last, BlockSink sink)
             throws IOException, InterruptedException {
-        return new BlockTransfer(client, scheduler, configurations.get(), store.getMaintenance().findLocalBlocks(firstHeight, last), last, sink)
+        return new BlockTransfer(
+                        client,
+                        scheduler,
+                        configurations.get(),
+                        store.getMaintenance().findLocalBlocks(firstHeight, last),
+                        last,
+                        sink)
                 .transferFrom(firstHeight);
     }
 }

@@ -236,7 +236,7 @@ public final class ClientService implements Acceptor, AutoCloseable {
                         _ -> new Response.LeafIndex(
                                 ReceiptLookup.findLeafIndex(context.history(), producer, sequence)));
             case Request.GetHistoryStatus _ -> session.respond(requestId, replica.getHistoryStatus());
-case Request.GetStatus _ -> session.respond(requestId, replica.getStatus());
+            case Request.GetStatus _ -> session.respond(requestId, replica.getStatus());
             case Request.GetEvidence _ -> session.respond(requestId, new Response.EvidenceList(replica.getEvidence()));
             case Request.SubmitRevocation(ClientRevocation revocation) ->
                 revocations.submitRevocation(session, requestId, revocation);

@@ -39,7 +39,10 @@ final class FreshnessGate {
             Consumer<CertifiedHeader> onReady) {
         CertifiedHeader stored = context.replica().getCheckpoint();
         // A reader that asks only for what its receipt covers needs no quorum, and so no recovery.
-        if (freshness.confirm() || freshness.knownTreeSize() == 0 || stored == null || stored.header().treeSize() < freshness.knownTreeSize()) {
+        if (freshness.confirm()
+                || freshness.knownTreeSize() == 0
+                || stored == null
+                || stored.header().treeSize() < freshness.knownTreeSize()) {
             context.requireCheckpoint();
         }
         Waiter waiter = new Waiter(

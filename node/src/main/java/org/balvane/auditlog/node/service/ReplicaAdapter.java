@@ -1,6 +1,5 @@
 package org.balvane.auditlog.node.service;
 
-import org.balvane.auditlog.transport.api.Response;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -22,6 +21,7 @@ import org.balvane.auditlog.format.ProducerId;
 import org.balvane.auditlog.ledger.LedgerState;
 import org.balvane.auditlog.transport.api.NodeStatus;
 import org.balvane.auditlog.transport.api.RefusalReason;
+import org.balvane.auditlog.transport.api.Response;
 import org.jspecify.annotations.Nullable;
 
 /** Presents a {@link Replica} to {@link ClientService}. */
@@ -29,11 +29,12 @@ public final class ReplicaAdapter implements ServedReplica {
     private final Replica replica;
     private final ReplicaHealth health;
     private final Supplier<Response.HistoryStatus> historyStatus;
-private final Executor guard;
+    private final Executor guard;
 
     /** The {@code guard} runs each event at once, unless the replica has failed, and takes over its exceptions. */
-    public ReplicaAdapter(Replica replica, ReplicaHealth health, Supplier<Response.HistoryStatus> historyStatus, Executor guard) {
-this.historyStatus = historyStatus;
+    public ReplicaAdapter(
+            Replica replica, ReplicaHealth health, Supplier<Response.HistoryStatus> historyStatus, Executor guard) {
+        this.historyStatus = historyStatus;
         this.health = health;
         this.replica = replica;
         this.guard = guard;

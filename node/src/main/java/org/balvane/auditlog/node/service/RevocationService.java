@@ -48,7 +48,8 @@ final class RevocationService {
     /** Refuses a revoked client, except for the requests that precede an append or confirm a revocation. */
     void checkAccess(ClientSession session, Request request) {
         if (request instanceof Request.WatchConfigurations
-                || request instanceof Request.GetStatus || request instanceof Request.GetHistoryStatus
+                || request instanceof Request.GetStatus
+                || request instanceof Request.GetHistoryStatus
                 || request instanceof Request.GetProducerState
                 || request instanceof Request.GetSessionStart
                 || request instanceof Request.SubmitRevocation) {

@@ -1,6 +1,5 @@
 package org.balvane.auditlog.node.service;
 
-import org.balvane.auditlog.transport.api.Response;
 import java.util.List;
 import java.util.function.Consumer;
 import org.balvane.auditlog.format.Bundle;
@@ -12,6 +11,7 @@ import org.balvane.auditlog.format.ProducerId;
 import org.balvane.auditlog.ledger.LedgerState;
 import org.balvane.auditlog.transport.api.NodeStatus;
 import org.balvane.auditlog.transport.api.RefusalReason;
+import org.balvane.auditlog.transport.api.Response;
 import org.jspecify.annotations.Nullable;
 
 /** What serving clients needs from the consensus state machine. Methods and callbacks run on the event loop. */
@@ -43,7 +43,7 @@ public interface ServedReplica {
 
     NodeStatus getStatus();
 
-Response.HistoryStatus getHistoryStatus();
+    Response.HistoryStatus getHistoryStatus();
 
     List<Evidence> getEvidence();
 }

@@ -1,16 +1,11 @@
 package org.balvane.auditlog.node.history;
 
-import java.util.function.BiConsumer;
-import java.time.Instant;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicReference;
-import java.util.concurrent.atomic.AtomicLong;
-import org.balvane.auditlog.storage.Expiry;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -20,7 +15,11 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BiConsumer;
 import java.util.function.UnaryOperator;
 import org.balvane.auditlog.format.Block;
 import org.balvane.auditlog.format.Bytes;
@@ -34,6 +33,7 @@ import org.balvane.auditlog.format.Snapshot;
 import org.balvane.auditlog.format.TestCluster;
 import org.balvane.auditlog.ledger.TestChain;
 import org.balvane.auditlog.storage.DataDirectory;
+import org.balvane.auditlog.storage.Expiry;
 import org.balvane.auditlog.storage.HistoryMaintenance;
 import org.balvane.auditlog.storage.LogStore;
 import org.balvane.auditlog.storage.SegmentFile;
@@ -213,7 +213,8 @@ class HistoryServiceTest {
         List<Integer> askedPeers = new ArrayList<>();
         AtomicReference<HistoryClient> client = new AtomicReference<>();
         HistoryServer server = new HistoryServer(
-                stores.get(1).getHistory(), createNetwork((peer, response) -> client.get().onResponse(peer, response)));
+                stores.get(1).getHistory(),
+                createNetwork((peer, response) -> client.get().onResponse(peer, response)));
         client.set(new HistoryClient(createNetwork((peer, request) -> {
             askedPeers.add(peer);
             clockNanos.addAndGet(peer.equals(askedPeers.getFirst()) ? TimeUnit.SECONDS.toNanos(7) : 0);
@@ -223,7 +224,8 @@ class HistoryServiceTest {
                 store, 0, chain.getState()::getConfigurations, client.get(), new PeerScheduler(clockNanos::get));
 
         while (!store.getMaintenance().findGaps().isEmpty()) {
-            assertThat(fetcher.shrinkGap(store.getMaintenance().findGaps().getLast())).isTrue();
+            assertThat(fetcher.shrinkGap(store.getMaintenance().findGaps().getLast()))
+                    .isTrue();
         }
 
         server.stop();
@@ -244,21 +246,31 @@ class HistoryServiceTest {
         peer.installSnapshot(chain.createSnapshot(range.firstHeight()), () -> {});
         commitBlocks(peer, range.firstHeight() + 1, range.lastHeight() - 1);
         // The peer's own gap stays open, as if it had pruned those blocks.
-        lies.put(0, message -> message instanceof HistoryMessage.Request ? message : new HistoryMessage.Unavailable(message.id()));
+        lies.put(
+                0,
+                message -> message instanceof HistoryMessage.Request
+                        ? message
+                        : new HistoryMessage.Unavailable(message.id()));
 
         startService(1);
         startService(0);
 
         waitUntil(() -> store.getMaintenance().findSuspects().isEmpty());
         assertCompleteHistory(store);
-        assertThat(getDirectory(0).resolve("damaged").resolve(segment.getFileName())).hasBinaryContent(damagedContent);
+        assertThat(getDirectory(0).resolve("damaged").resolve(segment.getFileName()))
+                .hasBinaryContent(damagedContent);
     }
 
     @Test
     void fillsAGapThatBeginsAtTheExpiryHeight() throws Exception {
         openWithGap(17, 110).close();
         DataDirectory.open(getDirectory(0))
-                .expire(Expiry.sign(chain.certify(17), chain.getState().getConfigurations(), 0, cluster.adminKeys.get(0), Instant.EPOCH));
+                .expire(Expiry.sign(
+                        chain.certify(17),
+                        chain.getState().getConfigurations(),
+                        0,
+                        cluster.adminKeys.get(0),
+                        Instant.EPOCH));
         LogStore store = openStore(0);
         startPeers(1);
 
@@ -287,7 +299,8 @@ class HistoryServiceTest {
         waitUntil(() -> store.getMaintenance().findGaps().isEmpty());
         assertThat(directory.listSealedSegments()).startsWith(sealed.toArray(SegmentFile[]::new));
         assertThat(store.getHistory().readBlock(31)).isEqualTo(chain.getBlock(31));
-        waitUntil(() -> services.get(0).getStatus().prunedHeight() == sealed.getFirst().firstHeight() - 1);
+        waitUntil(() ->
+                services.get(0).getStatus().prunedHeight() == sealed.getFirst().firstHeight() - 1);
     }
 
     @Test

@@ -1,6 +1,5 @@
 package org.balvane.auditlog.node.service;
 
-import org.balvane.auditlog.transport.api.Response;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -15,6 +14,7 @@ import org.balvane.auditlog.ledger.LedgerState;
 import org.balvane.auditlog.ledger.TestChain;
 import org.balvane.auditlog.transport.api.NodeStatus;
 import org.balvane.auditlog.transport.api.RefusalReason;
+import org.balvane.auditlog.transport.api.Response;
 import org.jspecify.annotations.Nullable;
 
 /** A recovered replica at the end of a {@link TestChain}, which records the bundles that it takes. */

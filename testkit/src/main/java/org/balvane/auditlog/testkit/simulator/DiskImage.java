@@ -70,8 +70,8 @@ public final class DiskImage {
         copy.tailBlocks.addAll(tailBlocks);
         copy.installedSnapshotHeights.addAll(installedSnapshotHeights);
         copy.loggedHeights.or(loggedHeights);
-copy.retainedBlocks.addAll(retainedBlocks);
-copy.snapshotCommit = snapshotCommit;
+        copy.retainedBlocks.addAll(retainedBlocks);
+        copy.snapshotCommit = snapshotCommit;
         copy.syncedCommit = syncedCommit;
         copy.voteState = voteState;
         copy.retainedHeaders = retainedHeaders;
@@ -116,7 +116,9 @@ copy.snapshotCommit = snapshotCommit;
 
     /** Returns whether the disk or its archive durably holds the bytes of the committed block of {@code header}. */
     public boolean holdsBlock(BlockHeader header) {
-        return loggedHeights.get(Math.toIntExact(header.height())) || isInTail(header) || retainedBlocks.contains(header);
+        return loggedHeights.get(Math.toIntExact(header.height()))
+                || isInTail(header)
+                || retainedBlocks.contains(header);
     }
 
     private boolean isInTail(BlockHeader header) {
@@ -178,7 +180,7 @@ copy.snapshotCommit = snapshotCommit;
         if (syncedCommit == null || commit.getHeight() > syncedCommit.getHeight()) {
             syncedCommit = commit;
             installedSnapshotHeights.add(commit.getHeight());
-tailBlocks.forEach(block -> retainedBlocks.add(block.header()));
+            tailBlocks.forEach(block -> retainedBlocks.add(block.header()));
             takeSnapshot(commit);
         }
     }
@@ -224,7 +226,10 @@ tailBlocks.forEach(block -> retainedBlocks.add(block.header()));
     }
 
     private void takeSnapshot(Commit commit) {
-committedBlocks.subMap(getSnapshotHeight(), false, commit.getHeight(), true).keySet().forEach(height -> loggedHeights.set(Math.toIntExact(height)));
+        committedBlocks
+                .subMap(getSnapshotHeight(), false, commit.getHeight(), true)
+                .keySet()
+                .forEach(height -> loggedHeights.set(Math.toIntExact(height)));
         snapshotCommit = commit;
         tailBlocks.removeIf(block -> block.header().height() <= commit.getHeight());
         long firstRetainedHeight = commit.getHeight() - settings.retainedBlockCount;

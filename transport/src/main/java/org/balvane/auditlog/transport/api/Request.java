@@ -53,7 +53,7 @@ public sealed interface Request extends Encodable {
                     GetSessionStart.class,
                     decoder -> new GetSessionStart(ProducerId.readFrom(decoder), decoder.readI64()))
             .register(16, GetClientState.class, decoder -> new GetClientState(ProducerId.readFrom(decoder)))
-.register(17, GetHistoryStatus.class, decoder -> new GetHistoryStatus());
+            .register(17, GetHistoryStatus.class, decoder -> new GetHistoryStatus());
 
     /**
      * The first request of a connection. The node sends each epoch after {@code knownEpoch} as a {@link

@@ -31,7 +31,9 @@ public sealed interface Response extends Encodable
                 Response.KeyMatches,
                 Response.TimeBoundary,
                 Response.LeafIndex,
-                Response.PrunedConflict, Response.HistoryStatus, NodeStatus {
+                Response.PrunedConflict,
+                Response.HistoryStatus,
+                NodeStatus {
     int MAX_TEXT_BYTES = 4096;
 
     TaggedCodec<Response> CODEC = new TaggedCodec<Response>("response")
@@ -66,7 +68,7 @@ public sealed interface Response extends Encodable
             .register(13, LeafIndex.class, decoder -> new LeafIndex(decoder.readU64()))
             .register(14, PrunedConflict.class, decoder -> new PrunedConflict(decoder.readU64()))
             .register(15, ClientState.class, decoder -> new ClientState(decoder.readBoolean()))
-.register(16, HistoryStatus.class, decoder -> new HistoryStatus(decoder.readU64(), decoder.readU64()));
+            .register(16, HistoryStatus.class, decoder -> new HistoryStatus(decoder.readU64(), decoder.readU64()));
 
     /** Reads a node's free text, and replaces the control characters with which it could forge terminal or log output. */
     static String readText(Decoder decoder) {

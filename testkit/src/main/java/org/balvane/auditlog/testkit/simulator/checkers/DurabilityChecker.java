@@ -1,15 +1,15 @@
 package org.balvane.auditlog.testkit.simulator.checkers;
 
-import java.util.stream.IntStream;
-import org.balvane.auditlog.format.Hash;
 import java.util.ArrayList;
-import java.util.Map;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.balvane.auditlog.format.Block;
 import org.balvane.auditlog.format.BlockHeader;
 import org.balvane.auditlog.format.CertifiedHeader;
+import org.balvane.auditlog.format.Hash;
 import org.balvane.auditlog.ledger.LedgerState;
 import org.balvane.auditlog.testkit.simulator.Property;
 import org.balvane.auditlog.testkit.simulator.SimulatedNode;
@@ -44,8 +44,10 @@ final class DurabilityChecker extends Checker {
         BlockHeader header = acknowledgement.certified().header();
         if (newestReceipt == null
                 || header.height() > newestReceipt.certified().header().height()) {
-            long previousHeight = newestReceipt == null ? 0 : newestReceipt.certified().header().height();
-newestReceipt = acknowledgement;
+            long previousHeight = newestReceipt == null
+                    ? 0
+                    : newestReceipt.certified().header().height();
+            newestReceipt = acknowledgement;
             for (int signer : acknowledgement
                     .certified()
                     .signatures()
@@ -57,7 +59,9 @@ newestReceipt = acknowledgement;
                         () -> "member " + signer + " signed a receipt at height " + header.height()
                                 + ", which is not durable on its disk");
             }
-            for (BlockHeader block = header; block != null && block.height() > previousHeight; block = writtenHeaders.get(block.parentHash())) {
+            for (BlockHeader block = header;
+                    block != null && block.height() > previousHeight;
+                    block = writtenHeaders.get(block.parentHash())) {
                 receiptedHeaders.add(block);
                 requireHonestCopies(block);
             }
@@ -104,7 +108,9 @@ newestReceipt = acknowledgement;
     /** A quorum stored the block before its first checkpoint. Only a liar or a replaced disk may lose it. */
     private void requireHonestCopies(BlockHeader header) {
         long memberCount = IntStream.range(0, settings.memberCount)
-                .filter(member -> settings.liars.contains(member) || shard.hasReplacedDisk(member) || shard.getDisk(member).holdsBlock(header))
+                .filter(member -> settings.liars.contains(member)
+                        || shard.hasReplacedDisk(member)
+                        || shard.getDisk(member).holdsBlock(header))
                 .count();
         require(
                 memberCount >= settings.getQuorum(),
