@@ -310,7 +310,22 @@ final class ClientCommandsIT {
         assertReceipts(receiptsFile, List.of("a", "b", "c"), log);
     }
 
-    private List<String> appendThroughPipes(String... lines) throws Exception {
+    @Test
+void pipeThatDiffersLateIsANewAppendAndKeepsTheInterruptedOne() throws Exception {
+// Longer than a pipe's buffer, so that the next line arrives after the append has started.
+String header = "h".repeat(200_000);
+Process interrupted = startAppend(Path.of("-"), "-", 120);
+writeLines(interrupted, List.of(header, "monday"));
+assertThat(interrupted.inputReader().lines().limit(2)).hasSize(2);
+interrupted.destroyForcibly().waitFor();
+
+appendThroughPipes(header, "tuesday");
+appendThroughPipes(header, "monday");
+
+assertThat(readLog()).containsExactly(header, "monday", header, "tuesday");
+}
+
+private List<String> appendThroughPipes(String... lines) throws Exception {
         Process process = startAppend(Path.of("-"), "-", 120);
         writeLines(process, List.of(lines));
         process.getOutputStream().close();
@@ -540,24 +555,19 @@ final class ClientCommandsIT {
 
     @Test
     void signalAfterTheEndOfAPipeLeavesTheAppendUnfinished() throws Exception {
-        List<String> lines = new ArrayList<>();
-        for (String fragment : List.of("", "la")) {
-            lines.add("line " + lines.size());
-            Process process = startAppend(receiptsFile, "-", 120);
-            writeLines(process, lines);
-            waitForReceipts(lines.size());
-            process.getOutputStream().write(fragment.getBytes(StandardCharsets.UTF_8));
-            // A signal to a pipeline takes effect in the producer first.
-            process.getOutputStream().close();
-            Thread.sleep(20);
-            process.toHandle().destroy();
-            assertThat(process.waitFor()).isNotZero();
-        }
-        lines.add("last");
+Process process = startAppend(receiptsFile, "-", 120);
+writeLines(process, List.of("first"));
+waitForReceipts(1);
+process.getOutputStream().write("la".getBytes(StandardCharsets.UTF_8));
+// A signal to a pipeline takes effect in the producer first.
+process.getOutputStream().close();
+Thread.sleep(20);
+process.toHandle().destroy();
+assertThat(process.waitFor()).isNotZero();
 
-        append(writeInput(String.join("\n", lines))).expectExitCode(0);
+append(writeInput("first\nlast\n")).expectExitCode(0);
 
-        assertThat(readLog()).isEqualTo(lines);
+assertThat(readLog()).containsExactly("first", "last");
     }
 
     @Test
@@ -577,4 +587,16 @@ final class ClientCommandsIT {
 
         assertThat(readLog()).containsExactly("one", "two", "three");
     }
+
+@Test
+void signalAfterTheLastStepLeavesExitCodeZero() throws Exception {
+Process process = startAppend(receiptsFile, "-", 120);
+writeLines(process, List.of("a"));
+waitForReceipts(1);
+process.getOutputStream().close();
+while (process.isAlive() && Files.exists(directory.resolve("receipts.jsonl.resume"))) { Thread.onSpinWait(); }
+process.toHandle().destroy();
+
+assertThat(process.waitFor()).isZero();
+}
 }

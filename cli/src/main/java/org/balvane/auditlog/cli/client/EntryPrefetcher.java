@@ -19,7 +19,7 @@ final class EntryPrefetcher {
     private static final int ITEM_OVERHEAD_BYTES = 512;
 
     record Prefetched(
-            Entry entry, long ordinal, long digest, long lineNumber, long endPosition, boolean isTerminated) {}
+            Entry entry, long ordinal, long digest, long lineNumber, long endPosition) {}
 
     private final EntrySource source;
     private final Semaphore freeBytes = new Semaphore(MAX_PREFETCHED_BYTES);
@@ -70,8 +70,7 @@ final class EntryPrefetcher {
                         item.ordinal(),
                         source.computeDigest(item.data()),
                         item.lineNumber(),
-                        item.endPosition(),
-                        item.isTerminated()))
+                        item.endPosition()))
                 .toList();
     }
 

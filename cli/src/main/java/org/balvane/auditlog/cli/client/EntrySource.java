@@ -20,9 +20,10 @@ final class EntrySource {
     private static final int MAX_SAMPLE_BYTES = 4 << 20;
 
     /** A record before sealing; {@code endPosition} is the input offset after it. */
-    record Item(Bytes data, long ordinal, long lineNumber, long endPosition, boolean isTerminated) {}
+    record Item(Bytes data, long ordinal, long lineNumber, long endPosition) {}
 
     private final LineReader lines;
+private final BufferedInputStream input;
     private final @Nullable Path regularFile;
     private final byte[] sample;
     private final Bytes key;
@@ -41,6 +42,7 @@ final class EntrySource {
         this.regularFile = regularFile;
         this.sample = regularFile == null ? readSample(input) : new byte[0];
         this.lines = lines;
+this.input = input;
         this.key = key;
         this.sealer = sealer;
         updateSession(0, false);
@@ -51,7 +53,7 @@ final class EntrySource {
     Item peek() throws IOException {
         Bytes data = next == null ? lines.readLine() : null;
         if (data != null) {
-            next = new Item(data, ordinal, lines.getLineNumber(), lines.getPosition(), lines.isTerminated());
+            next = new Item(data, ordinal, lines.getLineNumber(), lines.getPosition());
         }
         return next;
     }
@@ -79,7 +81,14 @@ final class EntrySource {
         return new InputPreview(known, lines.withInput(known), regularFile != null);
     }
 
-    /** Returns the bytes that arrive with the first, without consuming them. */
+    /** Like {@link #openPreview}, but waits for a pipe's first {@link #MAX_SAMPLE_BYTES}. It must be closed before the first {@link #peek}. */
+InputPreview openBlockingPreview() throws IOException {
+if (regularFile != null) { return openPreview(); }
+InputStream known = new LookaheadInput(input, MAX_SAMPLE_BYTES);
+return new InputPreview(known, lines.withInput(known), false);
+}
+
+/** Returns the bytes that arrive with the first, without consuming them. */
     private static byte[] readSample(BufferedInputStream input) throws IOException {
         input.mark(MAX_SAMPLE_BYTES);
         var _ = input.read();
@@ -137,7 +146,7 @@ final class EntrySource {
 
     /** Returns the key as the log stores it: its tag, if the entries are sealed. */
     Bytes computeStoredKey() {
-        return createEntry(new Item(Bytes.wrap(new byte[1]), 0, 0, 0, true)).key();
+        return createEntry(new Item(Bytes.wrap(new byte[1]), 0, 0, 0)).key();
     }
 
     /** Returns the line number of the record that {@link #peek} returned. */

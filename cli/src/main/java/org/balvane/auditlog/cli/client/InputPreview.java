@@ -7,7 +7,7 @@ import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.FormatException;
 import org.jspecify.annotations.Nullable;
 
-/** The records that are known before an append starts: all of a regular file, and of a pipe those that arrived with its first byte. */
+/** The records that are known before an append starts: all of a regular file, and the first of a pipe. */
 record InputPreview(InputStream input, LineReader lines, boolean isWholeInput) implements Closeable {
     /** Returns null after the last known record. */
     @Nullable

@@ -22,10 +22,11 @@ record PipeState(Path file, FileChannel lock) implements Closeable {
         Path directory = Files.createDirectories(clientDirectory).resolve("appends");
         Files.createDirectories(
                 directory, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
-        EntrySource.Item first = input.peek();
+        Bytes first;
+try (InputPreview preview = input.openBlockingPreview()) { first = Objects.requireNonNullElse(preview.lines().readLine(), Bytes.EMPTY); }
         String prefix = "%016x-"
                 .formatted(InputJournal.computeDigest(
-                        input.computeStoredKey(), first == null ? Bytes.EMPTY : first.data()));
+                        input.computeStoredKey(), first));
         try (DirectoryStream<Path> candidates = Files.newDirectoryStream(directory, prefix + "*" + SUFFIX)) {
             for (Path candidate : candidates) {
                 PipeState state = isUnfinished(candidate) ? tryLock(candidate) : null;
@@ -64,7 +65,7 @@ record PipeState(Path file, FileChannel lock) implements Closeable {
 
     private static boolean isRepeatedBy(Path file, EntrySource input) throws IOException {
         try (InputJournal journal = InputJournal.open(new ResumeFiles(file).getJournal());
-                InputPreview preview = input.openPreview()) {
+                InputPreview preview = input.openBlockingPreview()) {
             for (long ordinal = 0; ordinal < journal.getRecordCount(); ordinal++) {
                 Bytes data = preview.readRecord();
                 if (data == null) {

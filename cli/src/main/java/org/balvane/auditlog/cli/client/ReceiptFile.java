@@ -193,8 +193,7 @@ final class ReceiptFile implements Closeable {
         int knownCount = Math.clamp(journal.getRecordCount() - batch.getFirst().ordinal(), 0, batch.size());
         for (EntryPrefetcher.Prefetched known : batch.subList(0, knownCount)) {
             if (journal.readDigest(known.ordinal()) != known.digest()) {
-                String difference = "its input differs from line " + known.lineNumber() + " on";
-                throw known.isTerminated() ? createMismatch(difference) : createRefusal(difference);
+                throw createMismatch("its input differs from line " + known.lineNumber() + " on");
             }
         }
         for (EntryPrefetcher.Prefetched next : batch.subList(knownCount, batch.size())) {
@@ -213,7 +212,7 @@ final class ReceiptFile implements Closeable {
     /** Fails if the input has ended before a record that an earlier run may have saved. */
     void checkInputComplete() throws IOException {
         if (journal != null && journal.getRecordCount() > receiptCount) {
-            throw createRefusal("its input ends after " + receiptCount + " of the " + journal.getRecordCount()
+            throw createMismatch("its input ends after " + receiptCount + " of the " + journal.getRecordCount()
                     + " entries that were submitted");
         }
     }
@@ -346,8 +345,7 @@ final class ReceiptFile implements Closeable {
             if (item == null
                     || input.computeDigest(item.data())
                             != Objects.requireNonNull(journal).readDigest(receiptCount)) {
-                String difference = "its input differs after " + receiptCount + " entries";
-                throw item != null && item.isTerminated() ? createMismatch(difference) : createRefusal(difference);
+                throw createMismatch("its input differs after " + receiptCount + " entries");
             }
             input.advance();
         }
@@ -404,18 +402,7 @@ final class ReceiptFile implements Closeable {
         }
     }
 
-    private FormatException createMismatch(String difference) throws IOException {
-        if (!regular) {
-            // The caller cannot name another state, so keeping this one would refuse the same input for ever.
-            resumeFiles.deleteAll();
-            return new FormatException("this run continued an interrupted append, but " + difference
-                    + "; that append is now abandoned, so the next run stores every line");
-        }
-        return createRefusal(difference);
-    }
-
-    /** Keeps the resume files, also those of a pipe: an input that ends early may come from a producer that failed. */
-    private FormatException createRefusal(String difference) {
+    private FormatException createMismatch(String difference) {
         return new FormatException(
                 (regular ? file + " belongs to" : "this run continued") + " an interrupted append, but " + difference
                         + "; run it again unchanged to finish it. For a new append, "

@@ -1,0 +1,8 @@
+# A signal just before the exit hid a complete append
+
+- **Found by:** an independent tester (a model).
+- **Symptom:** SIGTERM after the deletion of the marker gave exit 143, and the repeated command stored every line again.
+- **Cause:** The JVM's signal handling chose the exit code.
+- **Fix:** `Termination`, as for [a signaled pipeline](signaled-pipeline-stores-every-line-twice.md). The client also closes before the marker is deleted, which shortens the window for SIGKILL.
+- **Test:** `ClientCommandsIT.signalAfterTheLastStepLeavesExitCodeZero`.
+- **Cost:** None.
