@@ -311,21 +311,21 @@ final class ClientCommandsIT {
     }
 
     @Test
-void pipeThatDiffersLateIsANewAppendAndKeepsTheInterruptedOne() throws Exception {
-// Longer than a pipe's buffer, so that the next line arrives after the append has started.
-String header = "h".repeat(200_000);
-Process interrupted = startAppend(Path.of("-"), "-", 120);
-writeLines(interrupted, List.of(header, "monday"));
-assertThat(interrupted.inputReader().lines().limit(2)).hasSize(2);
-interrupted.destroyForcibly().waitFor();
+    void pipeThatDiffersLateIsANewAppendAndKeepsTheInterruptedOne() throws Exception {
+        // Longer than a pipe's buffer, so that the next line arrives after the append has started.
+        String header = "h".repeat(200_000);
+        Process interrupted = startAppend(Path.of("-"), "-", 120);
+        writeLines(interrupted, List.of(header, "monday"));
+        assertThat(interrupted.inputReader().lines().limit(2)).hasSize(2);
+        interrupted.destroyForcibly().waitFor();
 
-appendThroughPipes(header, "tuesday");
-appendThroughPipes(header, "monday");
+        appendThroughPipes(header, "tuesday");
+        appendThroughPipes(header, "monday");
 
-assertThat(readLog()).containsExactly(header, "monday", header, "tuesday");
-}
+        assertThat(readLog()).containsExactly(header, "monday", header, "tuesday");
+    }
 
-private List<String> appendThroughPipes(String... lines) throws Exception {
+    private List<String> appendThroughPipes(String... lines) throws Exception {
         Process process = startAppend(Path.of("-"), "-", 120);
         writeLines(process, List.of(lines));
         process.getOutputStream().close();
@@ -555,19 +555,19 @@ private List<String> appendThroughPipes(String... lines) throws Exception {
 
     @Test
     void signalAfterTheEndOfAPipeLeavesTheAppendUnfinished() throws Exception {
-Process process = startAppend(receiptsFile, "-", 120);
-writeLines(process, List.of("first"));
-waitForReceipts(1);
-process.getOutputStream().write("la".getBytes(StandardCharsets.UTF_8));
-// A signal to a pipeline takes effect in the producer first.
-process.getOutputStream().close();
-Thread.sleep(20);
-process.toHandle().destroy();
-assertThat(process.waitFor()).isNotZero();
+        Process process = startAppend(receiptsFile, "-", 120);
+        writeLines(process, List.of("first"));
+        waitForReceipts(1);
+        process.getOutputStream().write("la".getBytes(StandardCharsets.UTF_8));
+        // A signal to a pipeline takes effect in the producer first.
+        process.getOutputStream().close();
+        Thread.sleep(20);
+        process.toHandle().destroy();
+        assertThat(process.waitFor()).isNotZero();
 
-append(writeInput("first\nlast\n")).expectExitCode(0);
+        append(writeInput("first\nlast\n")).expectExitCode(0);
 
-assertThat(readLog()).containsExactly("first", "last");
+        assertThat(readLog()).containsExactly("first", "last");
     }
 
     @Test
@@ -588,15 +588,17 @@ assertThat(readLog()).containsExactly("first", "last");
         assertThat(readLog()).containsExactly("one", "two", "three");
     }
 
-@Test
-void signalAfterTheLastStepLeavesExitCodeZero() throws Exception {
-Process process = startAppend(receiptsFile, "-", 120);
-writeLines(process, List.of("a"));
-waitForReceipts(1);
-process.getOutputStream().close();
-while (process.isAlive() && Files.exists(directory.resolve("receipts.jsonl.resume"))) { Thread.onSpinWait(); }
-process.toHandle().destroy();
+    @Test
+    void signalAfterTheLastStepLeavesExitCodeZero() throws Exception {
+        Process process = startAppend(receiptsFile, "-", 120);
+        writeLines(process, List.of("a"));
+        waitForReceipts(1);
+        process.getOutputStream().close();
+        while (process.isAlive() && Files.exists(directory.resolve("receipts.jsonl.resume"))) {
+            Thread.onSpinWait();
+        }
+        process.toHandle().destroy();
 
-assertThat(process.waitFor()).isZero();
-}
+        assertThat(process.waitFor()).isZero();
+    }
 }

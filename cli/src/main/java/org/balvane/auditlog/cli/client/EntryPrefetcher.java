@@ -18,8 +18,7 @@ final class EntryPrefetcher {
     private static final int MAX_PREFETCHED_BYTES = 4 << 20;
     private static final int ITEM_OVERHEAD_BYTES = 512;
 
-    record Prefetched(
-            Entry entry, long ordinal, long digest, long lineNumber, long endPosition) {}
+    record Prefetched(Entry entry, long ordinal, long digest, long lineNumber, long endPosition) {}
 
     private final EntrySource source;
     private final Semaphore freeBytes = new Semaphore(MAX_PREFETCHED_BYTES);

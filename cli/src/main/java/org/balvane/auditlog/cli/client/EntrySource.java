@@ -23,7 +23,7 @@ final class EntrySource {
     record Item(Bytes data, long ordinal, long lineNumber, long endPosition) {}
 
     private final LineReader lines;
-private final BufferedInputStream input;
+    private final BufferedInputStream input;
     private final @Nullable Path regularFile;
     private final byte[] sample;
     private final Bytes key;
@@ -42,7 +42,7 @@ private final BufferedInputStream input;
         this.regularFile = regularFile;
         this.sample = regularFile == null ? readSample(input) : new byte[0];
         this.lines = lines;
-this.input = input;
+        this.input = input;
         this.key = key;
         this.sealer = sealer;
         updateSession(0, false);
@@ -82,13 +82,15 @@ this.input = input;
     }
 
     /** Like {@link #openPreview}, but waits for a pipe's first {@link #MAX_SAMPLE_BYTES}. It must be closed before the first {@link #peek}. */
-InputPreview openBlockingPreview() throws IOException {
-if (regularFile != null) { return openPreview(); }
-InputStream known = new LookaheadInput(input, MAX_SAMPLE_BYTES);
-return new InputPreview(known, lines.withInput(known), false);
-}
+    InputPreview openBlockingPreview() throws IOException {
+        if (regularFile != null) {
+            return openPreview();
+        }
+        InputStream known = new LookaheadInput(input, MAX_SAMPLE_BYTES);
+        return new InputPreview(known, lines.withInput(known), false);
+    }
 
-/** Returns the bytes that arrive with the first, without consuming them. */
+    /** Returns the bytes that arrive with the first, without consuming them. */
     private static byte[] readSample(BufferedInputStream input) throws IOException {
         input.mark(MAX_SAMPLE_BYTES);
         var _ = input.read();

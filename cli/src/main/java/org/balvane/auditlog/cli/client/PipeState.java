@@ -23,10 +23,10 @@ record PipeState(Path file, FileChannel lock) implements Closeable {
         Files.createDirectories(
                 directory, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
         Bytes first;
-try (InputPreview preview = input.openBlockingPreview()) { first = Objects.requireNonNullElse(preview.lines().readLine(), Bytes.EMPTY); }
-        String prefix = "%016x-"
-                .formatted(InputJournal.computeDigest(
-                        input.computeStoredKey(), first));
+        try (InputPreview preview = input.openBlockingPreview()) {
+            first = Objects.requireNonNullElse(preview.lines().readLine(), Bytes.EMPTY);
+        }
+        String prefix = "%016x-".formatted(InputJournal.computeDigest(input.computeStoredKey(), first));
         try (DirectoryStream<Path> candidates = Files.newDirectoryStream(directory, prefix + "*" + SUFFIX)) {
             for (Path candidate : candidates) {
                 PipeState state = isUnfinished(candidate) ? tryLock(candidate) : null;
