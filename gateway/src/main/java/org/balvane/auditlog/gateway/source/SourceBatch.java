@@ -56,12 +56,16 @@ final class SourceBatch {
         return putCursor(name, Bytes.EMPTY);
     }
 
-    /** Waits for room in the spool, but not for the disk. */
+    /** Waits for room in the spool, but not for the disk. A batch without records may use the spool's reserve. */
     void submit() throws InterruptedException {
         if (entries.isEmpty() && cursors.isEmpty()) {
             return;
         }
-        context.spool().put(entries, cursors);
+        if (entries.size() == gaps.size()) {
+            context.spool().putReserved(entries, cursors);
+        } else {
+            context.spool().put(entries, cursors);
+        }
         context.metrics().recordSourceRecords(source, entries.size() - gaps.size());
         for (Gap gap : gaps) {
             context.metrics().recordGap(gap.notice());

@@ -41,6 +41,9 @@ public final class Spool {
     private static final Logger LOG = LoggerFactory.getLogger(Spool.class);
     private static final Duration POLL_INTERVAL = Duration.ofSeconds(1);
     private static final int MAX_UNWRITTEN_BYTES = 16 << 20;
+    /** The part of the spool that {@link #put} and {@link #putOnce} leave to {@link #putReserved} is 1 in this many bytes. */
+    private static final int RESERVE_DIVISOR = 32;
+
     private static final long MAX_OFFERED_BYTES = 128 << 20;
     private static final long OFFERED_ENTRY_OVERHEAD_BYTES = 512;
 
@@ -67,6 +70,10 @@ public final class Spool {
     private final Database database;
     private final ReceiptStore receipts;
     private final long maxBytes;
+    private final long maxUnreservedBytes;
+    /** Exceeds {@code maxBytes} only if the recovered entries occupy the reserve, as after a decrease of that limit. */
+    private final long maxBytesWithReserve;
+
     private final List<ShardQueue> shards = new ArrayList<>();
     private final BlockingQueue<Submission> submissions = new LinkedBlockingQueue<>();
     /** What to do once each written batch is durable. The next batch is written while these wait for the disk. */
@@ -98,6 +105,8 @@ public final class Spool {
                     database, receipts, client, stream, earlierProducers, spool, shard, this::releaseBytes));
             byteCount += shards.getLast().getRecoveredByteCount();
         }
+        maxUnreservedBytes = maxBytes - maxBytes / RESERVE_DIVISOR;
+        maxBytesWithReserve = Math.max(maxBytes, byteCount + maxBytes / RESERVE_DIVISOR);
         for (int shard = 0; shard < shardCount; shard++) {
             supervisor.start("spool-" + spool + "-shard-" + shard, shards.get(shard)::deliverForever);
         }
@@ -179,7 +188,16 @@ public final class Spool {
      * them; an empty one is deleted.
      */
     public void put(List<Entry> entries, Map<Bytes, Bytes> cursors) throws InterruptedException {
-        submitWhenRoom(computeLength(entries), batch -> {
+        putWithin(maxUnreservedBytes, entries, cursors);
+    }
+
+    /** Like {@link #put}, but may use the reserve, so that a backlog of records does not block the caller. */
+    public void putReserved(List<Entry> entries, Map<Bytes, Bytes> cursors) throws InterruptedException {
+        putWithin(maxBytesWithReserve, entries, cursors);
+    }
+
+    private void putWithin(long limitBytes, List<Entry> entries, Map<Bytes, Bytes> cursors) throws InterruptedException {
+        submitWhenRoom(computeLength(entries), limitBytes, batch -> {
             addEntries(batch, entries);
             cursors.forEach((name, cursor) -> {
                 if (cursor.length() == 0) {
@@ -199,7 +217,7 @@ public final class Spool {
     public CompletableFuture<Position> putOnce(Entry entry, @Nullable Idempotency idempotency)
             throws InterruptedException {
         CompletableFuture<Position> result = new CompletableFuture<>();
-        submitWhenRoom(entry.getEncodedLength(), batch -> {
+        submitWhenRoom(entry.getEncodedLength(), maxUnreservedBytes, batch -> {
             if (idempotency != null && findRequest(idempotency) != null) {
                 releaseBytes(entry.getEncodedLength());
             }
@@ -273,9 +291,9 @@ public final class Spool {
         return Objects.requireNonNull(receipts.find(position.shard(), index));
     }
 
-    private void submitWhenRoom(int length, Submission submission) throws InterruptedException {
+    private void submitWhenRoom(int length, long limitBytes, Submission submission) throws InterruptedException {
         synchronized (this) {
-            while (!tryReserveBytes(length)) {
+            while (!tryReserveBytes(length, limitBytes)) {
                 wait();
             }
         }
@@ -388,7 +406,7 @@ public final class Spool {
                 throw new SpoolRefusal(SpoolRefusal.Reason.STALLED, stall.get());
             }
         }
-        if (!tryReserveBytes(length)) {
+        if (!tryReserveBytes(length, maxBytes)) {
             throw new SpoolRefusal(SpoolRefusal.Reason.FULL, "the spool is at its limit of " + maxBytes + " bytes");
         }
     }
@@ -401,8 +419,8 @@ public final class Spool {
         return entries.stream().mapToInt(Entry::getEncodedLength).sum();
     }
 
-    private synchronized boolean tryReserveBytes(int length) {
-        if (length > 0 && byteCount + length > maxBytes) {
+    private synchronized boolean tryReserveBytes(int length, long limitBytes) {
+        if (length > 0 && byteCount + length > limitBytes) {
             return false;
         }
         byteCount += length;
