@@ -79,7 +79,7 @@ final class FileFollower {
         context.metrics().addSource(source.name());
         watch = new SourceWatch(context, source.name(), TYPE);
         scanHistory = new ScanHistory(context, source.name());
-        legacyCursors = new LegacyCursors(context.spool(), source.name());
+        legacyCursors = new LegacyCursors(context, source);
         CursorKind.FILE.scanRows(
                 context.spool(), source.name(), (name, value) -> addFile(new FileCursor(name.readI64(), value)));
         if (watch.getFirstMillis() == 0) {
@@ -171,6 +171,9 @@ final class FileFollower {
             problems.addAll(scan.problemsByName().values());
             directoryWatcher.deliverEvents();
             scanHistory.recordScan(scan, watch.recordWatching(), unscannedFiles.finishScan(scan));
+            if (!legacyCursors.getInodes().isEmpty()) {
+                legacyCursors.matchRotations(directory, scan.files(), files.stream().map(file -> file.getCursor().inode).collect(Collectors.toSet()));
+            }
             return scan;
         } catch (IOException e) {
             problems.add(SourceDirectory.describeError(directory.getPath(), e));
@@ -195,7 +198,7 @@ final class FileFollower {
                         return;
                     }
                 }
-                if (listing.isSelected() || hasLegacyCursor(listing)) {
+                if (listing.isSelected() || legacyCursors.claimFile(listing)) {
                     FollowedFile file =
                             addFile(new FileCursor(listing.identity().inode()));
                     file.setListing(listing);
@@ -205,15 +208,6 @@ final class FileFollower {
             });
         }
         return listed;
-    }
-
-    private boolean hasLegacyCursor(FileListing listing) throws IOException {
-        if (!legacyCursors.getInodes().contains(listing.identity().inode()) || !Files.isReadable(listing.path())) {
-            return false;
-        }
-        try (FileContent content = new FileContent(listing, source.format())) {
-            return legacyCursors.hasCursor(content);
-        }
     }
 
     private void retireUnlisted(SourceDirectory.Scan scan, List<FollowedFile> listed) throws InterruptedException {
@@ -242,9 +236,7 @@ final class FileFollower {
                 && scan.problemsByName().isEmpty()) {
             Set<Long> unusedInodes = new HashSet<>(legacyCursors.getInodes());
             listed.forEach(file -> unusedInodes.remove(file.getCursor().inode));
-            SourceBatch batch = new SourceBatch(context, source.name());
-            unusedInodes.forEach(inode -> legacyCursors.deleteCursor(batch, inode));
-            batch.submit();
+            legacyCursors.deleteMissing(unusedInodes);
         }
     }
 

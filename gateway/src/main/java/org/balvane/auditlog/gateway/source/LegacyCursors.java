@@ -1,5 +1,14 @@
 package org.balvane.auditlog.gateway.source;
 
+import org.jspecify.annotations.Nullable;
+import org.balvane.auditlog.gateway.GatewaySettings.FileSource;
+import org.balvane.auditlog.format.Bytes;
+import java.util.List;
+import java.util.HashSet;
+import java.util.Collection;
+import java.util.ArrayList;
+import java.nio.file.attribute.FileTime;
+import java.nio.file.Files;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.HashMap;
@@ -15,14 +24,20 @@ final class LegacyCursors {
     /** {@code headHash} covers the bytes before {@code offset}, up to 4 KiB. */
     private record Cursor(long offset, long line, Hash headHash) {}
 
-    private final String source;
+    private final SourceContext context;
+    private final FileSource source;
     private final Map<Long, Cursor> cursorsByInode = new HashMap<>();
+    /** The rotated files that were written after the last one that release 0.2.0 read. */
+    private final Set<FileListing.Identity> unreadFiles = new HashSet<>();
 
-    LegacyCursors(Spool spool, String source) {
+    private boolean hasMatchedRotations;
+
+    LegacyCursors(SourceContext context, FileSource source) {
+        this.context = context;
         this.source = source;
         CursorKind.scanPrefix(
-                spool,
-                new Encoder().writeString(source).toBytes(),
+                context.spool(),
+                new Encoder().writeString(source.name()).toBytes(),
                 (name, value) -> cursorsByInode.put(
                         name.readI64(), new Cursor(value.readU64(), value.readU64(), value.readHash())));
     }
@@ -31,13 +46,68 @@ final class LegacyCursors {
         return cursorsByInode.keySet();
     }
 
+    /**
+     * Finds the files that were rotated during the upgrade, once, before any cursor is migrated. A cursor whose inode no longer
+     * has its content passes to the copies of that content.
+     *
+     * @param listings oldest first
+     * @param followedInodes those that have a cursor in the current format
+     */
+    void matchRotations(SourceDirectory directory, List<FileListing> listings, Set<Long> followedInodes)
+            throws IOException, InterruptedException {
+        if (hasMatchedRotations || listings.isEmpty()) {
+            return;
+        }
+        Map<Long, Cursor> orphans = new HashMap<>(cursorsByInode);
+        Set<FileListing> readFiles = new HashSet<>();
+        List<FileListing> unknownFiles = new ArrayList<>();
+        for (FileListing listing : listings) {
+            if (hasCursor(listing)) {
+                orphans.remove(listing.identity().inode());
+                readFiles.add(listing);
+            } else if (!followedInodes.contains(listing.identity().inode())
+                    && directory.isSourceName(listing.path().getFileName())) {
+                unknownFiles.add(listing);
+            }
+        }
+        for (FileListing listing : unknownFiles) {
+            Cursor original = findOriginal(listing, orphans.values());
+            if (original != null) {
+                copyCursor(original, listing);
+                readFiles.add(listing);
+            }
+        }
+        Map<String, FileTime> lastReadTimes = new HashMap<>();
+        listings.stream()
+                .filter(readFiles::contains)
+                .forEach(listing -> lastReadTimes.put(SourceDirectory.removeRotationSuffix(listing.getName()), listing.modifiedTime()));
+        for (FileListing listing : unknownFiles) {
+            FileTime lastReadTime = lastReadTimes.get(SourceDirectory.removeRotationSuffix(listing.getName()));
+            if (lastReadTime != null && listing.modifiedTime().compareTo(lastReadTime) >= 0) {
+                unreadFiles.add(listing.identity());
+            }
+        }
+        hasMatchedRotations = true;
+    }
+
+    /** Returns whether {@code listing} belongs to the source although its name and time do not select it. */
+    boolean claimFile(FileListing listing) throws IOException {
+        return unreadFiles.remove(listing.identity()) || hasCursor(listing);
+    }
+
+    private boolean hasCursor(FileListing listing) throws IOException {
+        if (!cursorsByInode.containsKey(listing.identity().inode()) || !Files.isReadable(listing.path())) {
+            return false;
+        }
+        try (FileContent content = new FileContent(listing, source.format())) {
+            return hasCursor(content);
+        }
+    }
+
     /** Returns whether records of {@code content} were read under a legacy cursor. */
-    boolean hasCursor(FileContent content) throws IOException {
+    private boolean hasCursor(FileContent content) throws IOException {
         Cursor cursor = cursorsByInode.get(content.getIdentity().inode());
-        return cursor != null
-                && cursor.offset() > 0
-                && Hash.compute(content.readRange(0, Math.min(cursor.offset(), FileContent.SAMPLE_LENGTH)))
-                        .equals(cursor.headHash());
+        return cursor != null && hasSameHead(content.readRange(0, FileContent.SAMPLE_LENGTH), cursor);
     }
 
     /** Lets {@code file} inherit what its legacy cursor has read, if it has one. */
@@ -49,20 +119,70 @@ final class LegacyCursors {
         }
         SourceBatch batch = file.createBatch();
         FileContent content = file.openContent();
-        if (hasCursor(content)) {
-            if (content.readSize() >= cursor.offset() && countNewlines(content, cursor.offset()) == cursor.line() - 1) {
-                file.getCursor().inheritedEnd = cursor.offset();
-            } else {
-                file.addGap(batch, Cause.FILE_REWRITTEN, "it changed during the upgrade, and is read from its start");
-            }
+        if (hasCursor(content) && hasSameLineCount(content, cursor)) {
+            file.getCursor().inheritedEnd = cursor.offset();
+        } else if (cursor.offset() > 0) {
+            batch.addGap(Cause.FILE_REWRITTEN, 0, file.getPath() + ": it changed during the upgrade, and is read from its start");
         }
         deleteCursor(batch, inode);
         file.storeCursor(batch).submit();
     }
 
-    void deleteCursor(SourceBatch batch, long inode) {
+    /** Deletes the cursors of {@code inodes}, whose files have left the directory, with one gap entry. */
+    void deleteMissing(Set<Long> inodes) throws InterruptedException {
+        if (!inodes.isEmpty()) {
+            SourceBatch batch = new SourceBatch(context, source.name())
+                    .addGap(Cause.FILE_MISSING, 0, inodes.size() + " files that were followed before the upgrade are gone");
+            inodes.forEach(inode -> deleteCursor(batch, inode));
+            batch.submit();
+        }
+    }
+
+    /** Returns the one of {@code cursors} that has read the most of the content of {@code listing}, or null. */
+    private @Nullable Cursor findOriginal(FileListing listing, Collection<Cursor> cursors) throws IOException {
+        if (!Files.isReadable(listing.path())) {
+            return null;
+        }
+        Cursor original = null;
+        try (FileContent content = new FileContent(listing, source.format())) {
+            Bytes head = content.readRange(0, FileContent.SAMPLE_LENGTH);
+            for (Cursor cursor : cursors) {
+                if ((original == null || cursor.offset() > original.offset())
+                        && hasSameHead(head, cursor)
+                        && hasSameLineCount(content, cursor)) {
+                    original = cursor;
+                }
+            }
+        }
+        return original;
+    }
+
+    private void copyCursor(Cursor cursor, FileListing copy) throws InterruptedException {
+        cursorsByInode.put(copy.identity().inode(), cursor);
+        new SourceBatch(context, source.name())
+                .addGap(Cause.ASSUMED_DUPLICATE, 0, copy.path() + ": its first " + cursor.offset() + " bytes were saved from another file before the upgrade")
+                .putCursor(
+                        encodeName(copy.identity().inode()),
+                        new Encoder().writeI64(cursor.offset()).writeI64(cursor.line()).write(cursor.headHash()).toBytes())
+                .submit();
+    }
+
+    private void deleteCursor(SourceBatch batch, long inode) {
         cursorsByInode.remove(inode);
-        batch.deleteCursor(new Encoder().writeString(source).writeI64(inode).toBytes());
+        batch.deleteCursor(encodeName(inode));
+    }
+
+    private Bytes encodeName(long inode) {
+        return new Encoder().writeString(source.name()).writeI64(inode).toBytes();
+    }
+
+    private static boolean hasSameHead(Bytes head, Cursor cursor) {
+        return cursor.offset() > 0
+                && Hash.compute(head.slice(0, (int) Math.min(cursor.offset(), head.length()))).equals(cursor.headHash());
+    }
+
+    private static boolean hasSameLineCount(FileContent content, Cursor cursor) throws IOException {
+        return content.readSize() >= cursor.offset() && countNewlines(content, cursor.offset()) == cursor.line() - 1;
     }
 
     private static long countNewlines(FileContent content, long end) throws IOException {

@@ -76,6 +76,11 @@ public final class SourceDirectory {
         return pattern.matches(name) || isRotatedName(name.toString());
     }
 
+    static String removeRotationSuffix(String name) {
+        Matcher rotated = ROTATED_NAME.matcher(name);
+        return rotated.matches() ? rotated.group(1) : name;
+    }
+
     private boolean isRotatedName(String name) {
         Matcher rotated = ROTATED_NAME.matcher(name);
         return rotated.matches() && pattern.matches(Path.of(rotated.group(1)));

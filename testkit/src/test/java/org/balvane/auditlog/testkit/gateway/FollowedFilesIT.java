@@ -374,12 +374,12 @@ class FollowedFilesIT {
                 source.appendText("with-reused-inode.log", "three\n"), "other\n");
         PreviousStore.writeCursors(gateway.getFile("gateway-data/database"), source.name(), savedTexts);
         gateway.start();
-        gateway.expectSource(source, List.of("one", "two", "three"));
+        gateway.expectSource(source, List.of("one", "two", "three"), "file_rewritten");
 
         gateway.kill();
         source.appendText("renamed", "four\n");
         gateway.start();
-        gateway.expectSource(source, List.of("one", "two", "three", "four"));
+        gateway.expectSource(source, List.of("one", "two", "three", "four"), "file_rewritten");
     }
 
     /** Replaces the content in one write, so that no poll sees a shorter file. */
