@@ -2,7 +2,6 @@ package org.balvane.auditlog.gateway.source;
 
 import java.io.EOFException;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -172,7 +171,10 @@ final class FileFollower {
             directoryWatcher.deliverEvents();
             scanHistory.recordScan(scan, watch.recordWatching(), unscannedFiles.finishScan(scan));
             if (!legacyCursors.getInodes().isEmpty()) {
-                legacyCursors.matchRotations(directory, scan.files(), files.stream().map(file -> file.getCursor().inode).collect(Collectors.toSet()));
+                legacyCursors.matchRotations(
+                        directory,
+                        scan.files(),
+                        files.stream().map(file -> file.getCursor().inode).collect(Collectors.toSet()));
             }
             return scan;
         } catch (IOException e) {

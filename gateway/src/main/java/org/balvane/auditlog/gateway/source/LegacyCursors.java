@@ -1,23 +1,22 @@
 package org.balvane.auditlog.gateway.source;
 
-import org.jspecify.annotations.Nullable;
-import org.balvane.auditlog.gateway.GatewaySettings.FileSource;
-import org.balvane.auditlog.format.Bytes;
-import java.util.List;
-import java.util.HashSet;
-import java.util.Collection;
-import java.util.ArrayList;
-import java.nio.file.attribute.FileTime;
-import java.nio.file.Files;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.attribute.FileTime;
+import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.Encoder;
 import org.balvane.auditlog.format.Hash;
 import org.balvane.auditlog.format.json.GapNotice.Cause;
-import org.balvane.auditlog.gateway.store.Spool;
+import org.balvane.auditlog.gateway.GatewaySettings.FileSource;
+import org.jspecify.annotations.Nullable;
 
 /** Migrates the cursors of release 0.2.0, which have no fingerprints. Each is deleted in the write that replaces it. */
 final class LegacyCursors {
@@ -80,7 +79,8 @@ final class LegacyCursors {
         Map<String, FileTime> lastReadTimes = new HashMap<>();
         listings.stream()
                 .filter(readFiles::contains)
-                .forEach(listing -> lastReadTimes.put(SourceDirectory.removeRotationSuffix(listing.getName()), listing.modifiedTime()));
+                .forEach(listing -> lastReadTimes.put(
+                        SourceDirectory.removeRotationSuffix(listing.getName()), listing.modifiedTime()));
         for (FileListing listing : unknownFiles) {
             FileTime lastReadTime = lastReadTimes.get(SourceDirectory.removeRotationSuffix(listing.getName()));
             if (lastReadTime != null && listing.modifiedTime().compareTo(lastReadTime) >= 0) {
@@ -122,7 +122,10 @@ final class LegacyCursors {
         if (hasCursor(content) && hasSameLineCount(content, cursor)) {
             file.getCursor().inheritedEnd = cursor.offset();
         } else if (cursor.offset() > 0) {
-            batch.addGap(Cause.FILE_REWRITTEN, 0, file.getPath() + ": it changed during the upgrade, and is read from its start");
+            batch.addGap(
+                    Cause.FILE_REWRITTEN,
+                    0,
+                    file.getPath() + ": it changed during the upgrade, and is read from its start");
         }
         deleteCursor(batch, inode);
         file.storeCursor(batch).submit();
@@ -132,7 +135,10 @@ final class LegacyCursors {
     void deleteMissing(Set<Long> inodes) throws InterruptedException {
         if (!inodes.isEmpty()) {
             SourceBatch batch = new SourceBatch(context, source.name())
-                    .addGap(Cause.FILE_MISSING, 0, inodes.size() + " files that were followed before the upgrade are gone");
+                    .addGap(
+                            Cause.FILE_MISSING,
+                            0,
+                            inodes.size() + " files that were followed before the upgrade are gone");
             inodes.forEach(inode -> deleteCursor(batch, inode));
             batch.submit();
         }
@@ -160,10 +166,18 @@ final class LegacyCursors {
     private void copyCursor(Cursor cursor, FileListing copy) throws InterruptedException {
         cursorsByInode.put(copy.identity().inode(), cursor);
         new SourceBatch(context, source.name())
-                .addGap(Cause.ASSUMED_DUPLICATE, 0, copy.path() + ": its first " + cursor.offset() + " bytes were saved from another file before the upgrade")
+                .addGap(
+                        Cause.ASSUMED_DUPLICATE,
+                        0,
+                        copy.path() + ": its first " + cursor.offset()
+                                + " bytes were saved from another file before the upgrade")
                 .putCursor(
                         encodeName(copy.identity().inode()),
-                        new Encoder().writeI64(cursor.offset()).writeI64(cursor.line()).write(cursor.headHash()).toBytes())
+                        new Encoder()
+                                .writeI64(cursor.offset())
+                                .writeI64(cursor.line())
+                                .write(cursor.headHash())
+                                .toBytes())
                 .submit();
     }
 
@@ -178,7 +192,8 @@ final class LegacyCursors {
 
     private static boolean hasSameHead(Bytes head, Cursor cursor) {
         return cursor.offset() > 0
-                && Hash.compute(head.slice(0, (int) Math.min(cursor.offset(), head.length()))).equals(cursor.headHash());
+                && Hash.compute(head.slice(0, (int) Math.min(cursor.offset(), head.length())))
+                        .equals(cursor.headHash());
     }
 
     private static boolean hasSameLineCount(FileContent content, Cursor cursor) throws IOException {

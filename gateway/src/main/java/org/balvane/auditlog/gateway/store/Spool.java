@@ -196,7 +196,8 @@ public final class Spool {
         putWithin(maxBytesWithReserve, entries, cursors);
     }
 
-    private void putWithin(long limitBytes, List<Entry> entries, Map<Bytes, Bytes> cursors) throws InterruptedException {
+    private void putWithin(long limitBytes, List<Entry> entries, Map<Bytes, Bytes> cursors)
+            throws InterruptedException {
         submitWhenRoom(computeLength(entries), limitBytes, batch -> {
             addEntries(batch, entries);
             cursors.forEach((name, cursor) -> {

@@ -1,6 +1,5 @@
 package org.balvane.auditlog.testkit.gateway;
 
-import static org.assertj.core.api.Assertions.assertThat;
 import static org.balvane.auditlog.testkit.gateway.FollowedSource.concatenateLists;
 import static org.balvane.auditlog.testkit.gateway.FollowedSource.createRecords;
 import static org.balvane.auditlog.testkit.gateway.GatewayProcess.waitUntil;
@@ -53,10 +52,16 @@ class FileRecordsIT {
         PreviousStore.writeCursors(
                 gateway.getFile("gateway-data/database"),
                 source.name(),
-                Map.of(source.appendText("a.log", "three\n"), saved, source.appendText("b.log", "deleted\n"), "deleted\n"));
+                Map.of(
+                        source.appendText("a.log", "three\n"),
+                        saved,
+                        source.appendText("b.log", "deleted\n"),
+                        "deleted\n"));
         Files.delete(source.getFile("b.log"));
 
-        gateway.start().expectSource(source, List.of("one", "two", "three"), "assumed_duplicate", "file_missing", "file_rewritten");
+        gateway.start()
+                .expectSource(
+                        source, List.of("one", "two", "three"), "assumed_duplicate", "file_missing", "file_rewritten");
     }
 
     /** The smaller limit of the second start makes the spool full. */
@@ -65,7 +70,9 @@ class FileRecordsIT {
         FollowedSource source = SourcePool.createSource(root, "full", "lines");
         List<String> backlog = Collections.nCopies(45, "x".repeat(200_000));
         List<NodeId> half = cluster.selectNodes(node -> node.member() >= 2);
-        try (GatewayProcess first = new GatewayProcess(cluster, 1, FollowedSource.formatSettings(List.of(source)), "plaintext = true").start();
+        try (GatewayProcess first = new GatewayProcess(
+                                cluster, 1, FollowedSource.formatSettings(List.of(source)), "plaintext = true")
+                        .start();
                 GatewayProcess second = new GatewayProcess(cluster, 1, "spool_bytes = 8388608")) {
             cluster.pause(half);
             try {
