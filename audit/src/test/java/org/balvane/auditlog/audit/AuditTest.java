@@ -404,7 +404,15 @@ class AuditTest {
         assertSingleFinding(verifyLog(directory), Kind.INVALID_SEGMENT, 0, 0);
     }
 
-    private static void appendBlocks(TestChain target, int blockCount) {
+    @ParameterizedTest
+ @CsvSource({"tmp", "damaged", "retained"})
+ void ignoresTheFilesThatANodeHasSetAside(String subdirectory) throws Exception {
+ Path log = writeLongLog();
+ Files.writeString(Files.createDirectories(log.resolve(subdirectory)).resolve("000000000001.open"), "torn");
+ assertThat(verifyLog(log).findings()).isEmpty();
+ }
+
+ private static void appendBlocks(TestChain target, int blockCount) {
         for (int i = 0; i < blockCount; i++) {
             target.appendEntries(BLOCK_ENTRY_COUNT, 300);
         }
