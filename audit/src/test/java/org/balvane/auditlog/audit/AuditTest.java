@@ -405,14 +405,14 @@ class AuditTest {
     }
 
     @ParameterizedTest
- @CsvSource({"tmp", "damaged", "retained"})
- void ignoresTheFilesThatANodeHasSetAside(String subdirectory) throws Exception {
- Path log = writeLongLog();
- Files.writeString(Files.createDirectories(log.resolve(subdirectory)).resolve("000000000001.open"), "torn");
- assertThat(verifyLog(log).findings()).isEmpty();
- }
+    @CsvSource({"tmp", "damaged", "retained"})
+    void ignoresTheFilesThatANodeHasSetAside(String subdirectory) throws Exception {
+        Path log = writeLongLog();
+        Files.writeString(Files.createDirectories(log.resolve(subdirectory)).resolve("000000000001.open"), "torn");
+        assertThat(verifyLog(log).findings()).isEmpty();
+    }
 
- private static void appendBlocks(TestChain target, int blockCount) {
+    private static void appendBlocks(TestChain target, int blockCount) {
         for (int i = 0; i < blockCount; i++) {
             target.appendEntries(BLOCK_ENTRY_COUNT, 300);
         }

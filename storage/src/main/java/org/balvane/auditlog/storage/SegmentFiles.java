@@ -73,7 +73,11 @@ public final class SegmentFiles {
     /** Returns the subdirectories of a data directory that its node manages. {@link #list} finds all of the log in them. */
     public static List<Path> listNodeDirectories(Path dataDirectory) {
         DataLayout layout = new DataLayout(dataDirectory);
-        return List.of(layout.getSegmentDirectory(), layout.getTemporaryDirectory(), layout.getDamagedDirectory(), layout.getRetainedDirectory());
+        return List.of(
+                layout.getSegmentDirectory(),
+                layout.getTemporaryDirectory(),
+                layout.getDamagedDirectory(),
+                layout.getRetainedDirectory());
     }
 
     /** Lists the ranges that were pruned from a data directory, by first height. */
