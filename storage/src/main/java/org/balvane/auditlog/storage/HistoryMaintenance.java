@@ -37,7 +37,8 @@ public final class HistoryMaintenance {
 
     private final Object rebuildLock = new Object();
     private final AtomicBoolean gapsChanged = new AtomicBoolean(true);
-    private final SalvageFiles salvageFiles;
+    private final AtomicBoolean segmentsChanged = new AtomicBoolean(true);
+private final SalvageFiles salvageFiles;
     /** The height of the newest installed snapshot, or the start of the open segment at start-up. */
     private volatile long snapshotHeight;
 
@@ -221,7 +222,10 @@ public final class HistoryMaintenance {
 
     /** Deletes each retained file whose heights are all expired, pruned, or in a sealed segment that passes a scrub. */
     public void deleteRedundantFiles() throws IOException, InterruptedException {
-        salvageFiles.deleteRetainedFiles((firstHeight, lastHeight) -> {
+        if (!segmentsChanged.getAndSet(false)) {
+return;
+}
+salvageFiles.deleteRetainedFiles((firstHeight, lastHeight) -> {
             List<SegmentRange> ranges = new ArrayList<>();
             for (long height = Math.max(firstHeight, catalog.getExpiredHeight() + 1); height <= lastHeight; ) {
                 SegmentRange range = catalog.findSealedCeiling(height);
@@ -248,6 +252,9 @@ public final class HistoryMaintenance {
                     IndexFile.open(path, catalog.getOrigin(), range).end();
             return new Bounds(SegmentStart.read(path).snapshot(), last);
         } catch (IndexFile.DamagedIndexException e) {
+            if (Files.exists(catalog.getLayout().getPruneMarker(range))) {
+                throw new IOException("the segment that was copied back is incomplete or damaged, and has no index", e);
+            }
             // This throws if the index only failed to open, as it does without a free file descriptor.
             try (ReadableFile input = catalog.getDisk().openZeroFilling(path)) {
                 input.read(0, 1);
@@ -275,9 +282,14 @@ public final class HistoryMaintenance {
     /** Makes the next {@link #pollGapsChanged} return true. */
     public void noteGap() {
         gapsChanged.set(true);
+segmentsChanged.set(true);
     }
 
-    void noteSnapshot(long height) {
+    void noteSeal() {
+segmentsChanged.set(true);
+}
+
+void noteSnapshot(long height) {
         snapshotHeight = height;
         noteGap();
     }

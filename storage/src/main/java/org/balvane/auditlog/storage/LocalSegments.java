@@ -11,6 +11,16 @@ final class LocalSegments implements SegmentAccess {
     private final LogWriter writer;
     private final HistoryMaintenance maintenance;
 
+    /** Ends a query that would wait for the log writer, which may wait for a sealer that the query's lock blocks. */
+    private static final class UnwrittenRecordException extends IOException {
+        private static final long serialVersionUID = 1;
+        private final transient LogPosition position;
+
+        UnwrittenRecordException(LogPosition position) {
+            this.position = position;
+        }
+    }
+
     LocalSegments(SegmentCatalog catalog, LogWriter writer, HistoryMaintenance maintenance) {
         this.catalog = catalog;
         this.writer = writer;
@@ -60,8 +70,9 @@ final class LocalSegments implements SegmentAccess {
 
     @Override
     public <T> T readFile(SegmentCatalog.Segment segment, long lastOffset, FileQuery<T> query) throws IOException {
-        if (segment.openIndex() != null) {
-            writer.awaitWritten(new LogPosition(segment.range().firstHeight() - 1, lastOffset));
+        LogPosition position = new LogPosition(segment.range().firstHeight() - 1, lastOffset);
+        if (segment.openIndex() != null && !writer.getSyncedPosition().isAfter(position)) {
+            throw new UnwrittenRecordException(position);
         }
         try (ReadableFile input = ReadableFile.open(catalog.getPath(segment))) {
             return query.run(input);
@@ -75,6 +86,9 @@ final class LocalSegments implements SegmentAccess {
                 SegmentCatalog.Segment segment = findSegment(height);
                 return query.run(segment, catalog.getIndex(segment));
             });
+        } catch (UnwrittenRecordException e) {
+            writer.awaitWritten(e.position);
+            return runQuery(height, query);
         } catch (IOException | IndexFile.DamagedIndexException e) {
             if (catalog.reloadExpiredHeight() > expiredHeight) {
                 return runQuery(height, query);

@@ -1,5 +1,9 @@
 package org.balvane.auditlog.storage;
 
+import org.balvane.auditlog.format.merkle.MerkleHashes;
+import java.util.concurrent.ConcurrentHashMap;
+import org.balvane.auditlog.format.merkle.MerkleProofs;
+import org.balvane.auditlog.format.VerificationException;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -32,6 +36,11 @@ public final class LogHistory implements SubtreeSource {
 
     private final SegmentAccess segments;
     private final RecentBlocks recentBlocks;
+
+    /** Roots of subtrees that end in a gap, which the proofs of earlier leaves need. */
+    private final Map<Subtree, Hash> gapSubtreeRoots = new ConcurrentHashMap<>();
+
+    private record Subtree(int level, long index) {}
 
     /** The outcome of looking for a sequence number in one segment. */
     private record SequenceProbe(SegmentRange range, boolean hasEarlier, boolean hasLater, OptionalLong leafIndex) {}
@@ -138,7 +147,20 @@ public final class LogHistory implements SubtreeSource {
                         segments.readFile(segment, 0, SegmentStart::read).snapshot()));
     }
 
-    /** Works for pruned segments too. Of a gap, only the subtrees in the frontier after it are available. */
+    /** Verifies the inclusion proof of the leaf before a gap that ends at the trusted {@code last}, and keeps its hashes in memory. */
+    public void addGapProof(long leafIndex, Hash leafHash, List<Hash> proof, BlockHeader last) throws VerificationException {
+        MerkleProofs.verifyInclusion(leafHash, leafIndex, last.treeSize(), proof, last.summary().treeRoot());
+        Hash root = leafHash;
+        long index = leafIndex;
+        for (int level = 0; ((index | 1) + 1) << level <= last.treeSize(); level++, index /= 2) {
+            Hash sibling = proof.get(level);
+            root = index % 2 == 0 ? MerkleHashes.hashChildren(root, sibling) : MerkleHashes.hashChildren(sibling, root);
+            gapSubtreeRoots.put(new Subtree(level, index ^ 1), sibling);
+            gapSubtreeRoots.put(new Subtree(level + 1, index / 2), root);
+        }
+    }
+
+    /** Works for pruned segments too. Of a gap, only the subtrees in the frontier after it and those of {@link #addGapProof} are available. */
     @Override
     public Hash getSubtreeRoot(int level, long index) {
         long lastLeaf = ((index + 1) << level) - 1;
@@ -152,7 +174,7 @@ public final class LogHistory implements SubtreeSource {
         return root.orElseGet(() -> segments.queryCeiling(
                 findSegmentOfLeaf(lastLeaf),
                 (segment, segmentIndex) ->
-                        segmentIndex.findSubtreeRoot(level, index).orElseThrow(() -> createGapException(lastLeaf))));
+                        segmentIndex.findSubtreeRoot(level, index).or(() -> Optional.ofNullable(gapSubtreeRoots.get(new Subtree(level, index)))).orElseThrow(() -> createGapException(lastLeaf))));
     }
 
     /** Returns the position of a producer's entry, or empty if it is not in the log. */

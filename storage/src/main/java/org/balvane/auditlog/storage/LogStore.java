@@ -305,8 +305,10 @@ public final class LogStore implements Closeable {
         publishIndex();
         logWriter.startSegment(start.getHeight(), records, () -> {
             catalog.seal(previousStart, previousIndex, keptLength);
-            // Sealing can retain a file, or make a retained one redundant.
-            maintenance.noteGap();
+            maintenance.noteSeal();
+if (previousStart.getHeight() < initialSealedHeight) {
+maintenance.noteGap();
+}
         });
         // Nodes seal at different heights, so that a quorum never pauses for it at once.
         sealLength = segmentBytes - ThreadLocalRandom.current().nextLong(segmentBytes / 8);

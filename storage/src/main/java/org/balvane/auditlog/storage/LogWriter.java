@@ -30,6 +30,7 @@ final class LogWriter {
     private boolean stopped;
     private long startHeight;
     private FileAppender output;
+private FileIdentity outputIdentity;
     private @Nullable Thread sealer;
     private volatile LogPosition syncedPosition;
 
@@ -38,7 +39,8 @@ final class LogWriter {
         this.health = health;
         startHeight = position.startHeight();
         syncedPosition = position;
-        output =
+outputIdentity = FileIdentity.read(catalog.getLayout().getOpenSegment(startHeight));
+output =
                 new FileAppender(catalog.getDisk(), catalog.getLayout().getOpenSegment(startHeight), position.offset());
         thread = health.startThread("log-writer", Thread.MAX_PRIORITY, this::writeBatches);
     }
@@ -89,7 +91,8 @@ final class LogWriter {
             if (!health.hasFailed()) {
                 output.close();
                 output = createSegment(catalog, newStartHeight, records);
-                startHeight = newStartHeight;
+                outputIdentity = FileIdentity.read(catalog.getLayout().getOpenSegment(newStartHeight));
+startHeight = newStartHeight;
                 publishPosition();
                 sealer = health.startThread("segment-sealer", Thread.NORM_PRIORITY, seal);
             }
@@ -178,7 +181,8 @@ final class LogWriter {
     private void syncOutput() throws IOException {
         if (output.getLength() != syncedPosition.offset()) {
             output.sync();
-            publishPosition();
+outputIdentity.checkUnchanged();
+publishPosition();
         }
         unsyncedCallbacks.forEach(health::acknowledge);
         unsyncedCallbacks.clear();

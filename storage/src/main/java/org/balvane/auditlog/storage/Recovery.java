@@ -109,9 +109,9 @@ final class Recovery {
         if (slot == null) {
             SegmentRange first = catalog.findSealedCeiling(1);
             if (first != null && !catalog.isPruned(first)) {
-                try {
-                    Path path = layout.getSegment(first);
-                    SegmentStart.read(path).checkOrigin(path, catalog.getOrigin());
+                Path path = layout.getSegment(first);
+try (ReadableFile input = disk.openZeroFilling(path)) {
+SegmentStart.read(input).checkOrigin(path, catalog.getOrigin());
                 } catch (FormatException | NoSuchFileException e) {
                     listener.onDamage("the segment of " + first + " is unreadable: " + e.getMessage());
                 }

@@ -28,7 +28,8 @@ final class VoteFile implements Closeable {
     private static final int SLOT_BYTES = 136 * 1024;
 
     private final Disk disk;
-    private final FileChannel channel;
+    private final FileIdentity identity;
+private final FileChannel channel;
     private ByteBuffer buffer = Disk.allocateAligned(Disk.PAGE_BYTES);
     private int nextSlotIndex;
     private long nextSequence = 2;
@@ -52,7 +53,8 @@ final class VoteFile implements Closeable {
     /** Continues the file that {@link #create} just wrote. */
     VoteFile(Disk disk, DataLayout layout) throws IOException {
         this.disk = disk;
-        channel = disk.openDirect(layout.getVoteFile());
+        identity = FileIdentity.read(layout.getVoteFile());
+channel = disk.openDirect(layout.getVoteFile());
     }
 
     /** Atomically creates or replaces the file, with {@code slot} in both slots. */
@@ -109,7 +111,8 @@ final class VoteFile implements Closeable {
         encodeSectors(data, nextSequence++, buffer.slice(0, length));
         disk.write(channel, buffer.slice(0, length), (long) nextSlotIndex * SLOT_BYTES);
         disk.sync(channel);
-        nextSlotIndex = 1 - nextSlotIndex;
+        identity.checkUnchanged();
+nextSlotIndex = 1 - nextSlotIndex;
     }
 
     @Override

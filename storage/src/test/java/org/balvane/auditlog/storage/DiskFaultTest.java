@@ -1,5 +1,12 @@
 package org.balvane.auditlog.storage;
 
+import java.util.concurrent.TimeUnit;
+import org.balvane.auditlog.format.Snapshot;
+import org.balvane.auditlog.format.Block;
+import java.util.concurrent.Semaphore;
+import java.util.Arrays;
+import org.junit.jupiter.params.provider.ValueSource;
+import java.util.concurrent.FutureTask;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -15,7 +22,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** A full disk and failing reads, during recovery and scrubbing. */
+/** A full or slow disk, failing reads, and files that change beside a running store. */
 class DiskFaultTest {
     private final TestChain chain = TestChain.createMixed(60);
 
@@ -136,6 +143,92 @@ class DiskFaultTest {
             }
             test.assertBlocks(1, 20);
             assertThat(test.history.readCheckpoint(7)).isEqualTo(chain.certify(7));
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"000000000001.open", "votes"})
+    void acknowledgesNoWriteToADeletedFile(String fileName) throws IOException {
+        try (TestStore test = TestStore.create(root, chain)) {
+            Files.delete(root.resolve(fileName));
+
+            assertThatThrownBy(() -> {
+                        test.appendTo(1);
+                        test.writeVoteState(Bytes.fromUtf8("lock"));
+                    })
+                    .hasMessageContaining(fileName + " was deleted");
+        }
+    }
+
+    @Test
+    void noticesASegmentThatIsCopiedIntoAGap() throws Exception {
+        SegmentFile archived = TestStore.writeAll(root.resolve("archive"), chain).getFirst();
+        DataLayout layout = new DataLayout(root.resolve("data"));
+        try (TestStore test = TestStore.open(layout.directory(), chain)) {
+            test.installSnapshot(archived.range().lastHeight());
+            assertThat(test.maintenance.findGaps()).hasSize(1);
+
+            Files.createDirectories(layout.getSegment(archived.range()).getParent());
+            Files.copy(archived.path(), layout.getSegment(archived.range()));
+
+            assertThat(test.maintenance.findGaps()).isEmpty();
+            test.assertBlocks(1, archived.range().lastHeight());
+        }
+    }
+
+    @Test
+    void keepsAPrunedSegmentThatIsBeingCopiedBack() throws Exception {
+        SegmentFile file = TestStore.writeAll(root, chain).getFirst();
+        byte[] content = Files.readAllBytes(file.path());
+        Files.createFile(new DataLayout(root).getPruneMarker(file.range()));
+        Files.write(new DataLayout(root).getIndex(file.range()), new byte[9]);
+        Files.write(file.path(), Arrays.copyOf(content, 5000));
+
+        try (TestStore test = TestStore.open(root, chain)) {
+            assertThat(test.maintenance.scrub(file.range(), _ -> {})).isFalse();
+            assertThatThrownBy(() -> test.maintenance.prepareRepair(file.range())).hasMessageContaining("copied back");
+            Files.write(file.path(), content);
+            assertThat(test.maintenance.scrub(file.range(), _ -> {})).isTrue();
+        }
+    }
+
+    @Test
+    void readOfAnUnwrittenSegmentDoesNotBlockSealing() throws Exception {
+        Semaphore renameStarts = new Semaphore(0);
+        Semaphore renamePermits = new Semaphore(0);
+        Disk disk = new CachedDisk() {
+            @Override
+            void rename(Path source, Path target) throws IOException {
+                if (target.toString().endsWith(".segment")) {
+                    renameStarts.release();
+                    renamePermits.acquireUninterruptibly();
+                }
+                super.rename(source, target);
+            }
+        };
+        try (TestStore test = openStore(disk, root)) {
+            // The first seal holds the catalog's lock, and the log writer waits for it before the other three.
+            for (long height = 1; height <= 4; height++) {
+                Snapshot snapshot = chain.getSnapshot(height);
+                test.store.writeBlock(chain.getBlock(height), () -> {});
+                test.store.commit(snapshot.certified(), () -> snapshot);
+                Files.createFile(new DataLayout(root).getSealRequestFile());
+                test.maintenance.pollSealRequest();
+            }
+            renameStarts.acquire();
+            FutureTask<Block> read = new FutureTask<>(() -> test.history.readBlock(4));
+            Thread reader = Thread.ofPlatform().start(read);
+            while (reader.getState() == Thread.State.RUNNABLE) {
+                Thread.sleep(1);
+            }
+
+            renamePermits.release(4);
+
+            try {
+                assertThat(read.get(20, TimeUnit.SECONDS)).isEqualTo(chain.getBlock(4));
+            } finally {
+                reader.interrupt();
+            }
         }
     }
 

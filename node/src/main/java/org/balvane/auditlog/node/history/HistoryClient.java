@@ -1,5 +1,6 @@
 package org.balvane.auditlog.node.history;
 
+import org.balvane.auditlog.format.Limits;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -22,14 +23,21 @@ import org.slf4j.LoggerFactory;
 /** Sends one history request at a time and waits for its response, which the waiting thread decodes. */
 final class HistoryClient {
     private static final Logger LOG = LoggerFactory.getLogger(HistoryClient.class);
-    private static final Duration TIMEOUT = Duration.ofSeconds(10);
+    static final Duration MIN_TIMEOUT = Duration.ofSeconds(10);
+private static final Duration MAX_TIMEOUT = Duration.ofMinutes(5);
 
     private final HistoryNetwork network;
+    private final Duration minTimeout;
+    /** How long each peer's last request for blocks took, or its last one that timed out. */
+    private final long[] responseNanos = new long[Limits.MAX_MEMBER_COUNT];
+
     private volatile @Nullable Call call;
 
     private record Call(int member, long id, BlockingQueue<Bytes> responses) {}
 
-    HistoryClient(HistoryNetwork network) {
+    /** A peer gets twice the time that it last needed, and at least {@code minTimeout}, so that a narrow link works too. */
+HistoryClient(HistoryNetwork network, Duration minTimeout) {
+this.minTimeout = minTimeout;
         this.network = network;
     }
 
@@ -38,7 +46,7 @@ final class HistoryClient {
         List<Integer> peers = new ArrayList<>();
         try {
             network.getConnectedPeers()
-                    .get(TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
+                    .get(MIN_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
                     .forEach(peers::add);
         } catch (ExecutionException | TimeoutException e) {
             return new ArrayDeque<>();
@@ -53,8 +61,14 @@ final class HistoryClient {
         Call current = new Call(member, ThreadLocalRandom.current().nextLong(), new ArrayBlockingQueue<>(1));
         call = current;
         try {
-            network.send(member, HistoryMessage.CODEC.encode(createRequest.apply(current.id())));
-            Bytes response = current.responses().poll(TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
+            HistoryMessage.Request request = createRequest.apply(current.id());
+            long startNanos = System.nanoTime();
+            network.send(member, HistoryMessage.CODEC.encode(request));
+            long timeoutNanos = Math.clamp(2 * responseNanos[member], minTimeout.toNanos(), MAX_TIMEOUT.toNanos());
+            Bytes response = current.responses().poll(timeoutNanos, TimeUnit.NANOSECONDS);
+            if (response == null || request instanceof HistoryMessage.GetBlocks) {
+                responseNanos[member] = System.nanoTime() - startNanos;
+            }
             return response == null ? null : HistoryMessage.CODEC.decode(response);
         } catch (FormatException e) {
             LOG.warn("Member {} sent a malformed history response", member);

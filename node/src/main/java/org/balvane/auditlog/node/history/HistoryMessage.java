@@ -1,5 +1,7 @@
 package org.balvane.auditlog.node.history;
 
+import org.balvane.auditlog.format.merkle.MerkleProofs;
+import org.balvane.auditlog.format.Hash;
 import java.util.List;
 import org.balvane.auditlog.format.Block;
 import org.balvane.auditlog.format.Bytes;
@@ -16,14 +18,14 @@ import org.jspecify.annotations.Nullable;
 
 /** The messages with which nodes fetch old history from each other. A response repeats its request's id. */
 sealed interface HistoryMessage extends Encodable {
-    /** Covers every type but {@link Start} and {@link Blocks}. */
+    /** Covers every type but {@link Start}, {@link Blocks} and {@link Proof}. */
     int BASE_LENGTH = 64;
 
     /** A full batch, one more block, and their headers and checkpoints. */
     int MAX_BLOCKS_LENGTH = Limits.MAX_PAYLOAD_BYTES + 4 * 1024 * 1024;
 
     TaggedCodec<HistoryMessage> CODEC = new TaggedCodec<HistoryMessage>("history message", BASE_LENGTH)
-            .register(0, GetStart.class, decoder -> new GetStart(decoder.readI64(), decoder.readU64()))
+            .register(0, GetStart.class, decoder -> new GetStart(decoder.readI64(), decoder.readU64(), decoder.readU64(), decoder.readU64()))
             .register(
                     1,
                     Start.class,
@@ -34,7 +36,8 @@ sealed interface HistoryMessage extends Encodable {
                     GetBlocks.class,
                     decoder -> new GetBlocks(decoder.readI64(), decoder.readU64(), decoder.readU64()))
             .register(3, Blocks.class, Blocks::readFrom, MAX_BLOCKS_LENGTH)
-            .register(4, Unavailable.class, decoder -> new Unavailable(decoder.readI64()));
+            .register(4, Unavailable.class, decoder -> new Unavailable(decoder.readI64()))
+.register(5, Proof.class, Proof::readFrom, BASE_LENGTH + MerkleProofs.MAX_PROOF_LENGTH * Hash.LENGTH);
 
     int MAX_BLOCK_COUNT = 1024;
     int CHECKPOINT_SPACING_BLOCKS = 32;
@@ -53,11 +56,11 @@ sealed interface HistoryMessage extends Encodable {
 
     sealed interface Request extends HistoryMessage {}
 
-    /** Asks for the snapshot before the peer's segment that holds {@code height}. */
-    record GetStart(long id, long height) implements Request {
+    /** Asks for the snapshot before the peer's segment that holds {@code height}, which ends the requester's gap. The gap's leaves run from {@code firstIndex} to {@code endIndex}, exclusive. */
+    record GetStart(long id, long height, long firstIndex, long endIndex) implements Request {
         @Override
         public void writeTo(Encoder encoder) {
-            encoder.writeI64(id).writeI64(height);
+            encoder.writeI64(id).writeI64(height).writeI64(firstIndex).writeI64(endIndex);
         }
     }
 
@@ -111,6 +114,18 @@ sealed interface HistoryMessage extends Encodable {
         @Override
         public void writeTo(Encoder encoder) {
             encoder.writeI64(id);
+        }
+    }
+
+    /** Answers {@link GetStart} for a pruned segment: the inclusion proof of the leaf before the gap, in the tree at the gap's end. */
+    record Proof(long id, Hash leafHash, List<Hash> proof) implements HistoryMessage {
+        static Proof readFrom(Decoder decoder) {
+            return new Proof(decoder.readI64(), decoder.readHash(), decoder.readList("proof hash", MerkleProofs.MAX_PROOF_LENGTH, Decoder::readHash));
+        }
+
+        @Override
+        public void writeTo(Encoder encoder) {
+            encoder.writeI64(id).write(leafHash).writeList(proof);
         }
     }
 }

@@ -1,5 +1,6 @@
 package org.balvane.auditlog.node.history;
 
+import org.balvane.auditlog.format.merkle.MerkleProofs;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -72,12 +73,23 @@ final class HistoryServer {
         try {
             return switch (request) {
                 case HistoryMessage.GetStart get ->
-                    new HistoryMessage.Start(
-                            get.id(), history.readSegmentStart(get.height()).orElse(null));
+                    readStart(get);
                 case HistoryMessage.GetBlocks get -> readBlocks(get);
             };
         } catch (HistoryUnavailableException e) {
             return new HistoryMessage.Unavailable(request.id());
+        }
+    }
+
+    private HistoryMessage readStart(HistoryMessage.GetStart request) {
+        try {
+            return new HistoryMessage.Start(request.id(), history.readSegmentStart(request.height()).orElse(null));
+        } catch (HistoryUnavailableException e) {
+            long index = request.firstIndex() - 1;
+            if (index < 0 || index >= request.endIndex() || request.endIndex() > history.getTreeSize()) {
+                throw e;
+            }
+            return new HistoryMessage.Proof(request.id(), history.getSubtreeRoot(0, index), MerkleProofs.buildInclusionProof(history, index, request.endIndex()));
         }
     }
 

@@ -43,7 +43,7 @@ public final class HistoryService implements AutoCloseable {
             HistoryNetwork network,
             long scrubBytesPerSecond) {
         server = new HistoryServer(store.getHistory(), network);
-        client = new HistoryClient(network);
+        client = new HistoryClient(network, HistoryClient.MIN_TIMEOUT);
         maintenance = store.getMaintenance();
         PeerScheduler scheduler = new PeerScheduler(System::nanoTime);
         Repairer repairer = new Repairer(

@@ -1,5 +1,6 @@
 package org.balvane.auditlog.node.history;
 
+import org.balvane.auditlog.storage.SegmentRange;
 import java.io.IOException;
 import java.util.function.Supplier;
 import org.balvane.auditlog.format.CertifiedHeader;
@@ -69,6 +70,8 @@ final class SegmentFetcher {
                 return true;
             }
         }
+        SegmentRange previous = store.getMaintenance().findSealed(gap.firstHeight() - 1);
+        long firstIndex = previous != null && previous.lastHeight() < gap.firstHeight() ? previous.endIndex() : 0;
         for (MemberSet askedPeers = MemberSet.EMPTY; ; ) {
             Integer peer = scheduler.selectPeer(askedPeers).orElse(null);
             if (peer == null) {
@@ -76,7 +79,7 @@ final class SegmentFetcher {
             }
             askedPeers = askedPeers.with(peer);
             long requestNanos = scheduler.getTimeNanos();
-            HistoryMessage response = client.request(peer, id -> new HistoryMessage.GetStart(id, lastHeight));
+            HistoryMessage response = client.request(peer, id -> new HistoryMessage.GetStart(id, lastHeight, firstIndex, gap.last().header().treeSize()));
             scheduler.chargePeer(peer, requestNanos);
             if (response instanceof HistoryMessage.Start start) {
                 long transferNanos = scheduler.getTimeNanos();
@@ -85,6 +88,12 @@ final class SegmentFetcher {
                 }
                 // The peer claimed to hold all of these blocks.
                 scheduler.chargePeer(peer, transferNanos);
+            } else if (response instanceof HistoryMessage.Proof proof) {
+                try {
+                    store.getHistory().addGapProof(firstIndex - 1, proof.leafHash(), proof.proof(), gap.last().header());
+                } catch (VerificationException e) {
+                    LOG.warn("Rejected a proof from member {}: {}", peer, e.getMessage());
+                }
             }
         }
     }

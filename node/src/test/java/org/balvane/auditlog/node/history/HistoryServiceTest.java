@@ -1,5 +1,7 @@
 package org.balvane.auditlog.node.history;
 
+import java.time.Duration;
+import org.balvane.auditlog.format.merkle.MerkleProofs;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -219,7 +221,7 @@ class HistoryServiceTest {
             askedPeers.add(peer);
             clockNanos.addAndGet(peer.equals(askedPeers.getFirst()) ? TimeUnit.SECONDS.toNanos(7) : 0);
             server.onRequest(peer, (HistoryMessage.Request) HistoryMessage.CODEC.decode(request));
-        })));
+}), HistoryClient.MIN_TIMEOUT));
         SegmentFetcher fetcher = new SegmentFetcher(
                 store, 0, chain.getState()::getConfigurations, client.get(), new PeerScheduler(clockNanos::get));
 
@@ -301,6 +303,50 @@ class HistoryServiceTest {
         assertThat(store.getHistory().readBlock(31)).isEqualTo(chain.getBlock(31));
         waitUntil(() ->
                 services.get(0).getStatus().prunedHeight() == sealed.getFirst().firstHeight() - 1);
+    }
+
+    @Test
+    void provesTheEntriesBeforeAGapThatPeersHavePruned() throws Exception {
+        commitBlocks(openStore(1), 1, chain.getHeight());
+        stores.get(1).close();
+        DataDirectory peerDirectory = DataDirectory.open(getDirectory(1));
+        for (SegmentFile file : peerDirectory.listSealedSegments()) {
+            peerDirectory.prune(file.range(), "archive");
+        }
+        AtomicReference<HistoryClient> client = new AtomicReference<>();
+        HistoryServer server = new HistoryServer(
+                openStore(1).getHistory(), createNetwork((peer, response) -> client.get().onResponse(peer, response)));
+        client.set(new HistoryClient(
+                createNetwork((peer, request) -> server.onRequest(peer, (HistoryMessage.Request) HistoryMessage.CODEC.decode(request))),
+                HistoryClient.MIN_TIMEOUT));
+        openWithGap(17, 110).close();
+        LogStore store = openStore(0);
+
+        new SegmentFetcher(store, 0, chain.getState()::getConfigurations, client.get(), new PeerScheduler(System::nanoTime))
+                .shrinkGap(store.getMaintenance().findGaps().getFirst());
+
+        server.stop();
+        long treeSize = store.getHistory().getTreeSize();
+        for (long index = 0; index < chain.getBlock(17).header().treeSize(); index++) {
+            assertThat(MerkleProofs.buildInclusionProof(store.getHistory(), index, treeSize))
+                    .isEqualTo(MerkleProofs.buildInclusionProof(stores.get(1).getHistory(), index, treeSize));
+        }
+    }
+
+    @Test
+    void timeoutGrowsUntilASlowResponseArrives() throws Exception {
+        AtomicReference<HistoryClient> client = new AtomicReference<>();
+        client.set(new HistoryClient(
+                createNetwork((peer, request) -> CompletableFuture.delayedExecutor(200, TimeUnit.MILLISECONDS)
+                        .execute(() -> client.get().onResponse(peer, HistoryMessage.CODEC.encode(new HistoryMessage.Unavailable(HistoryMessage.readId(request)))))),
+                Duration.ofMillis(10)));
+
+        HistoryMessage response = null;
+        for (int attempt = 0; attempt < 12 && response == null; attempt++) {
+            response = client.get().request(1, id -> new HistoryMessage.GetBlocks(id, 1, 1));
+        }
+
+        assertThat(response).isNotNull();
     }
 
     @Test

@@ -142,6 +142,18 @@ final class ClientServiceTest implements ConnectionHandler {
     }
 
     @Test
+    void recoveringNodeAnswersOnlyAReadThatAReceiptBounds() throws Exception {
+        replica.recovered = false;
+
+        for (Freshness freshness : List.of(new Freshness(0, false), new Freshness(256, true), new Freshness(257, false))) {
+            sendRequest(new Request.Read(freshness, 0, 1, false));
+            assertThat(((Response.Refusal) TestNetwork.takeNext(responses).message()).reason()).isEqualTo(RefusalReason.RECOVERING);
+        }
+        sendRequest(new Request.Read(new Freshness(256, false), 0, 1, false));
+        assertThat(TestNetwork.takeNext(responses).message()).isInstanceOf(Response.Page.class);
+    }
+
+    @Test
     void readerIsPacedOnlyWhileTheShardIsCongested() throws Exception {
         replica.congested = true;
         long startNanos = System.nanoTime();

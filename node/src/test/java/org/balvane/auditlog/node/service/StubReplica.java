@@ -22,6 +22,7 @@ final class StubReplica implements ServedReplica {
     final BlockingQueue<Bundle> submittedBundles = new LinkedBlockingQueue<>();
     final BlockingQueue<ControlRecord> submittedRecords = new LinkedBlockingQueue<>();
     volatile boolean congested;
+volatile boolean recovered = true;
 
     private final TestChain chain;
 
@@ -41,7 +42,7 @@ final class StubReplica implements ServedReplica {
 
     @Override
     public boolean isRecovered() {
-        return true;
+return recovered;
     }
 
     @Override

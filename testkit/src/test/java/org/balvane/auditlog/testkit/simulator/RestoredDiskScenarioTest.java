@@ -1,0 +1,25 @@
+package org.balvane.auditlog.testkit.simulator;
+
+import org.balvane.auditlog.format.MemberSet;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.balvane.auditlog.format.ExpectedFailure;
+
+/** See journal/restored-disk-and-liar-fork-the-log.md. */
+class RestoredDiskScenarioTest {
+    /** Member 1 is restored. Member 2 is the liar, whose only lie is to present its earlier state. */
+    @Test
+    @ExpectedFailure(message = "zzz")
+    void restoredNodeAndOneLiarDoNotForkTheLog() {
+        Scenario scenario = Scenario.start(4);
+        scenario.shard.crash(3);
+        List<DiskImage> backups = List.of(scenario.shard.getDisk(1).copy(), scenario.shard.getDisk(2).copy());
+        scenario.runFor(5000);
+
+        scenario.shard.crash(0);
+        scenario.shard.replaceDisk(1, backups.getFirst());
+        scenario.shard.replaceDisk(2, backups.getLast());
+        MemberSet.of(1, 2, 3).forEach(scenario.shard::start);
+        scenario.runFor(10_000);
+    }
+}
