@@ -9,7 +9,7 @@ import org.balvane.auditlog.format.ExpectedFailure;
 class RestoredDiskScenarioTest {
     /** Member 1 is restored. Member 2 is the liar, whose only lie is to present its earlier state. */
     @Test
-    @ExpectedFailure(message = "zzz")
+    @ExpectedFailure(message = "PRIVATE_RECEIPTS: .* certify both")
     void restoredNodeAndOneLiarDoNotForkTheLog() {
         Scenario scenario = Scenario.start(4);
         scenario.shard.crash(3);

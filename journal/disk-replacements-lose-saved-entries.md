@@ -1,0 +1,18 @@
+# A node without its history counted as healthy
+
+**Found by.** An independent tester (a model), on real processes.
+
+**Symptom.** Three disks were replaced in turn, each when `status` tolerated a failure, while a liar slowed the backfill. Most
+saved entries were then on no honest disk.
+
+**Cause.** No client could see a node's gaps, and a slow peer kept the transfer for a whole segment.
+
+**Fix.** `status` asks each node for its highest missing height and its pruned height. A node that lacks history counts as failed,
+unless `f + 1` members have pruned that height. The store reports a gap as soon as it installs the snapshot. For the slow peer,
+see forged-history-holds-the-repair-thread.md.
+
+**Rejected.** New fields in `NodeStatus` would break older clients, which decode it while appending.
+
+**Test.** `HistoryStatusTest`.
+
+**Cost.** One more request per node for `status`. A node of an older release does not know it, and counts as complete.
