@@ -2,14 +2,16 @@ package org.balvane.auditlog.storage;
 
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
-import java.nio.file.NoSuchFileException;
+
 /** The file that {@code path} named when it was opened. Writes to a deleted or replaced file succeed, and are lost at the next start. */
 record FileIdentity(Path path, Object fileKey) {
     static FileIdentity read(Path path) throws IOException {
         try {
-            return new FileIdentity(path, Files.readAttributes(path, BasicFileAttributes.class).fileKey());
+            return new FileIdentity(
+                    path, Files.readAttributes(path, BasicFileAttributes.class).fileKey());
         } catch (NoSuchFileException e) {
             throw new IOException(path + " was deleted while the node was running", e);
         }

@@ -38,7 +38,7 @@ public final class HistoryMaintenance {
     private final Object rebuildLock = new Object();
     private final AtomicBoolean gapsChanged = new AtomicBoolean(true);
     private final AtomicBoolean segmentsChanged = new AtomicBoolean(true);
-private final SalvageFiles salvageFiles;
+    private final SalvageFiles salvageFiles;
     /** The height of the newest installed snapshot, or the start of the open segment at start-up. */
     private volatile long snapshotHeight;
 
@@ -223,9 +223,9 @@ private final SalvageFiles salvageFiles;
     /** Deletes each retained file whose heights are all expired, pruned, or in a sealed segment that passes a scrub. */
     public void deleteRedundantFiles() throws IOException, InterruptedException {
         if (!segmentsChanged.getAndSet(false)) {
-return;
-}
-salvageFiles.deleteRetainedFiles((firstHeight, lastHeight) -> {
+            return;
+        }
+        salvageFiles.deleteRetainedFiles((firstHeight, lastHeight) -> {
             List<SegmentRange> ranges = new ArrayList<>();
             for (long height = Math.max(firstHeight, catalog.getExpiredHeight() + 1); height <= lastHeight; ) {
                 SegmentRange range = catalog.findSealedCeiling(height);
@@ -282,14 +282,14 @@ salvageFiles.deleteRetainedFiles((firstHeight, lastHeight) -> {
     /** Makes the next {@link #pollGapsChanged} return true. */
     public void noteGap() {
         gapsChanged.set(true);
-segmentsChanged.set(true);
+        segmentsChanged.set(true);
     }
 
     void noteSeal() {
-segmentsChanged.set(true);
-}
+        segmentsChanged.set(true);
+    }
 
-void noteSnapshot(long height) {
+    void noteSnapshot(long height) {
         snapshotHeight = height;
         noteGap();
     }

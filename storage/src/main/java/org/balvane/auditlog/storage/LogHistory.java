@@ -1,9 +1,5 @@
 package org.balvane.auditlog.storage;
 
-import org.balvane.auditlog.format.merkle.MerkleHashes;
-import java.util.concurrent.ConcurrentHashMap;
-import org.balvane.auditlog.format.merkle.MerkleProofs;
-import org.balvane.auditlog.format.VerificationException;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -11,6 +7,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.IntFunction;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
@@ -22,6 +19,9 @@ import org.balvane.auditlog.format.CertifiedRange;
 import org.balvane.auditlog.format.Hash;
 import org.balvane.auditlog.format.ProducerId;
 import org.balvane.auditlog.format.Snapshot;
+import org.balvane.auditlog.format.VerificationException;
+import org.balvane.auditlog.format.merkle.MerkleHashes;
+import org.balvane.auditlog.format.merkle.MerkleProofs;
 import org.balvane.auditlog.format.merkle.SubtreeSource;
 import org.balvane.auditlog.storage.HistoryUnavailableException.Reason;
 import org.jspecify.annotations.Nullable;
@@ -148,8 +148,10 @@ public final class LogHistory implements SubtreeSource {
     }
 
     /** Verifies the inclusion proof of the leaf before a gap that ends at the trusted {@code last}, and keeps its hashes in memory. */
-    public void addGapProof(long leafIndex, Hash leafHash, List<Hash> proof, BlockHeader last) throws VerificationException {
-        MerkleProofs.verifyInclusion(leafHash, leafIndex, last.treeSize(), proof, last.summary().treeRoot());
+    public void addGapProof(long leafIndex, Hash leafHash, List<Hash> proof, BlockHeader last)
+            throws VerificationException {
+        MerkleProofs.verifyInclusion(
+                leafHash, leafIndex, last.treeSize(), proof, last.summary().treeRoot());
         Hash root = leafHash;
         long index = leafIndex;
         for (int level = 0; ((index | 1) + 1) << level <= last.treeSize(); level++, index /= 2) {
@@ -173,8 +175,10 @@ public final class LogHistory implements SubtreeSource {
                 : newest.findSubtreeRoot(level, index);
         return root.orElseGet(() -> segments.queryCeiling(
                 findSegmentOfLeaf(lastLeaf),
-                (segment, segmentIndex) ->
-                        segmentIndex.findSubtreeRoot(level, index).or(() -> Optional.ofNullable(gapSubtreeRoots.get(new Subtree(level, index)))).orElseThrow(() -> createGapException(lastLeaf))));
+                (segment, segmentIndex) -> segmentIndex
+                        .findSubtreeRoot(level, index)
+                        .or(() -> Optional.ofNullable(gapSubtreeRoots.get(new Subtree(level, index))))
+                        .orElseThrow(() -> createGapException(lastLeaf))));
     }
 
     /** Returns the position of a producer's entry, or empty if it is not in the log. */

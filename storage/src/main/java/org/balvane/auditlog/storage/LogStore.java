@@ -306,9 +306,9 @@ public final class LogStore implements Closeable {
         logWriter.startSegment(start.getHeight(), records, () -> {
             catalog.seal(previousStart, previousIndex, keptLength);
             maintenance.noteSeal();
-if (previousStart.getHeight() < initialSealedHeight) {
-maintenance.noteGap();
-}
+            if (previousStart.getHeight() < initialSealedHeight) {
+                maintenance.noteGap();
+            }
         });
         // Nodes seal at different heights, so that a quorum never pauses for it at once.
         sealLength = segmentBytes - ThreadLocalRandom.current().nextLong(segmentBytes / 8);

@@ -30,7 +30,7 @@ final class LogWriter {
     private boolean stopped;
     private long startHeight;
     private FileAppender output;
-private FileIdentity outputIdentity;
+    private FileIdentity outputIdentity;
     private @Nullable Thread sealer;
     private volatile LogPosition syncedPosition;
 
@@ -39,8 +39,8 @@ private FileIdentity outputIdentity;
         this.health = health;
         startHeight = position.startHeight();
         syncedPosition = position;
-outputIdentity = FileIdentity.read(catalog.getLayout().getOpenSegment(startHeight));
-output =
+        outputIdentity = FileIdentity.read(catalog.getLayout().getOpenSegment(startHeight));
+        output =
                 new FileAppender(catalog.getDisk(), catalog.getLayout().getOpenSegment(startHeight), position.offset());
         thread = health.startThread("log-writer", Thread.MAX_PRIORITY, this::writeBatches);
     }
@@ -92,7 +92,7 @@ output =
                 output.close();
                 output = createSegment(catalog, newStartHeight, records);
                 outputIdentity = FileIdentity.read(catalog.getLayout().getOpenSegment(newStartHeight));
-startHeight = newStartHeight;
+                startHeight = newStartHeight;
                 publishPosition();
                 sealer = health.startThread("segment-sealer", Thread.NORM_PRIORITY, seal);
             }
@@ -181,8 +181,8 @@ startHeight = newStartHeight;
     private void syncOutput() throws IOException {
         if (output.getLength() != syncedPosition.offset()) {
             output.sync();
-outputIdentity.checkUnchanged();
-publishPosition();
+            outputIdentity.checkUnchanged();
+            publishPosition();
         }
         unsyncedCallbacks.forEach(health::acknowledge);
         unsyncedCallbacks.clear();

@@ -110,8 +110,8 @@ final class Recovery {
             SegmentRange first = catalog.findSealedCeiling(1);
             if (first != null && !catalog.isPruned(first)) {
                 Path path = layout.getSegment(first);
-try (ReadableFile input = disk.openZeroFilling(path)) {
-SegmentStart.read(input).checkOrigin(path, catalog.getOrigin());
+                try (ReadableFile input = disk.openZeroFilling(path)) {
+                    SegmentStart.read(input).checkOrigin(path, catalog.getOrigin());
                 } catch (FormatException | NoSuchFileException e) {
                     listener.onDamage("the segment of " + first + " is unreadable: " + e.getMessage());
                 }

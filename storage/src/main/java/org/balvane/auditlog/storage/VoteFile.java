@@ -29,7 +29,7 @@ final class VoteFile implements Closeable {
 
     private final Disk disk;
     private final FileIdentity identity;
-private final FileChannel channel;
+    private final FileChannel channel;
     private ByteBuffer buffer = Disk.allocateAligned(Disk.PAGE_BYTES);
     private int nextSlotIndex;
     private long nextSequence = 2;
@@ -54,7 +54,7 @@ private final FileChannel channel;
     VoteFile(Disk disk, DataLayout layout) throws IOException {
         this.disk = disk;
         identity = FileIdentity.read(layout.getVoteFile());
-channel = disk.openDirect(layout.getVoteFile());
+        channel = disk.openDirect(layout.getVoteFile());
     }
 
     /** Atomically creates or replaces the file, with {@code slot} in both slots. */
@@ -112,7 +112,7 @@ channel = disk.openDirect(layout.getVoteFile());
         disk.write(channel, buffer.slice(0, length), (long) nextSlotIndex * SLOT_BYTES);
         disk.sync(channel);
         identity.checkUnchanged();
-nextSlotIndex = 1 - nextSlotIndex;
+        nextSlotIndex = 1 - nextSlotIndex;
     }
 
     @Override

@@ -1,12 +1,5 @@
 package org.balvane.auditlog.storage;
 
-import java.util.concurrent.TimeUnit;
-import org.balvane.auditlog.format.Snapshot;
-import org.balvane.auditlog.format.Block;
-import java.util.concurrent.Semaphore;
-import java.util.Arrays;
-import org.junit.jupiter.params.provider.ValueSource;
-import java.util.concurrent.FutureTask;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -15,12 +8,19 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import org.balvane.auditlog.format.Block;
 import org.balvane.auditlog.format.Bytes;
+import org.balvane.auditlog.format.Snapshot;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A full or slow disk, failing reads, and files that change beside a running store. */
 class DiskFaultTest {
@@ -162,7 +162,8 @@ class DiskFaultTest {
 
     @Test
     void noticesASegmentThatIsCopiedIntoAGap() throws Exception {
-        SegmentFile archived = TestStore.writeAll(root.resolve("archive"), chain).getFirst();
+        SegmentFile archived =
+                TestStore.writeAll(root.resolve("archive"), chain).getFirst();
         DataLayout layout = new DataLayout(root.resolve("data"));
         try (TestStore test = TestStore.open(layout.directory(), chain)) {
             test.installSnapshot(archived.range().lastHeight());
@@ -186,7 +187,8 @@ class DiskFaultTest {
 
         try (TestStore test = TestStore.open(root, chain)) {
             assertThat(test.maintenance.scrub(file.range(), _ -> {})).isFalse();
-            assertThatThrownBy(() -> test.maintenance.prepareRepair(file.range())).hasMessageContaining("copied back");
+            assertThatThrownBy(() -> test.maintenance.prepareRepair(file.range()))
+                    .hasMessageContaining("copied back");
             Files.write(file.path(), content);
             assertThat(test.maintenance.scrub(file.range(), _ -> {})).isTrue();
         }

@@ -114,7 +114,7 @@ final class BlockTransfer {
                 height += batch.blocks().size();
             }
         } catch (VerificationException | RuntimeException e) {
-// Whatever a false block causes must end only its source's run.
+            // Whatever a false block causes must end only its source's run.
             LOG.warn("Rejected history from {}: {}", sourceName, e.getMessage());
         }
         sink.discardUncertifiedBlocks();

@@ -1,6 +1,5 @@
 package org.balvane.auditlog.node.history;
 
-import org.balvane.auditlog.format.Limits;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -16,6 +15,7 @@ import java.util.concurrent.TimeoutException;
 import java.util.function.LongFunction;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.FormatException;
+import org.balvane.auditlog.format.Limits;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -24,7 +24,7 @@ import org.slf4j.LoggerFactory;
 final class HistoryClient {
     private static final Logger LOG = LoggerFactory.getLogger(HistoryClient.class);
     static final Duration MIN_TIMEOUT = Duration.ofSeconds(10);
-private static final Duration MAX_TIMEOUT = Duration.ofMinutes(5);
+    private static final Duration MAX_TIMEOUT = Duration.ofMinutes(5);
 
     private final HistoryNetwork network;
     private final Duration minTimeout;
@@ -36,8 +36,8 @@ private static final Duration MAX_TIMEOUT = Duration.ofMinutes(5);
     private record Call(int member, long id, BlockingQueue<Bytes> responses) {}
 
     /** A peer gets twice the time that it last needed, and at least {@code minTimeout}, so that a narrow link works too. */
-HistoryClient(HistoryNetwork network, Duration minTimeout) {
-this.minTimeout = minTimeout;
+    HistoryClient(HistoryNetwork network, Duration minTimeout) {
+        this.minTimeout = minTimeout;
         this.network = network;
     }
 

@@ -1,7 +1,5 @@
 package org.balvane.auditlog.node.history;
 
-import org.balvane.auditlog.format.merkle.MerkleProofs;
-import org.balvane.auditlog.format.Hash;
 import java.util.List;
 import org.balvane.auditlog.format.Block;
 import org.balvane.auditlog.format.Bytes;
@@ -10,9 +8,11 @@ import org.balvane.auditlog.format.Decoder;
 import org.balvane.auditlog.format.Encodable;
 import org.balvane.auditlog.format.Encoder;
 import org.balvane.auditlog.format.FormatException;
+import org.balvane.auditlog.format.Hash;
 import org.balvane.auditlog.format.Limits;
 import org.balvane.auditlog.format.Snapshot;
 import org.balvane.auditlog.format.TaggedCodec;
+import org.balvane.auditlog.format.merkle.MerkleProofs;
 import org.balvane.auditlog.transport.Connection;
 import org.jspecify.annotations.Nullable;
 
@@ -25,7 +25,10 @@ sealed interface HistoryMessage extends Encodable {
     int MAX_BLOCKS_LENGTH = Limits.MAX_PAYLOAD_BYTES + 4 * 1024 * 1024;
 
     TaggedCodec<HistoryMessage> CODEC = new TaggedCodec<HistoryMessage>("history message", BASE_LENGTH)
-            .register(0, GetStart.class, decoder -> new GetStart(decoder.readI64(), decoder.readU64(), decoder.readU64(), decoder.readU64()))
+            .register(
+                    0,
+                    GetStart.class,
+                    decoder -> new GetStart(decoder.readI64(), decoder.readU64(), decoder.readU64(), decoder.readU64()))
             .register(
                     1,
                     Start.class,
@@ -37,7 +40,7 @@ sealed interface HistoryMessage extends Encodable {
                     decoder -> new GetBlocks(decoder.readI64(), decoder.readU64(), decoder.readU64()))
             .register(3, Blocks.class, Blocks::readFrom, MAX_BLOCKS_LENGTH)
             .register(4, Unavailable.class, decoder -> new Unavailable(decoder.readI64()))
-.register(5, Proof.class, Proof::readFrom, BASE_LENGTH + MerkleProofs.MAX_PROOF_LENGTH * Hash.LENGTH);
+            .register(5, Proof.class, Proof::readFrom, BASE_LENGTH + MerkleProofs.MAX_PROOF_LENGTH * Hash.LENGTH);
 
     int MAX_BLOCK_COUNT = 1024;
     int CHECKPOINT_SPACING_BLOCKS = 32;
@@ -120,7 +123,10 @@ sealed interface HistoryMessage extends Encodable {
     /** Answers {@link GetStart} for a pruned segment: the inclusion proof of the leaf before the gap, in the tree at the gap's end. */
     record Proof(long id, Hash leafHash, List<Hash> proof) implements HistoryMessage {
         static Proof readFrom(Decoder decoder) {
-            return new Proof(decoder.readI64(), decoder.readHash(), decoder.readList("proof hash", MerkleProofs.MAX_PROOF_LENGTH, Decoder::readHash));
+            return new Proof(
+                    decoder.readI64(),
+                    decoder.readHash(),
+                    decoder.readList("proof hash", MerkleProofs.MAX_PROOF_LENGTH, Decoder::readHash));
         }
 
         @Override

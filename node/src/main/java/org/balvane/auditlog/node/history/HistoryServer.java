@@ -1,6 +1,5 @@
 package org.balvane.auditlog.node.history;
 
-import org.balvane.auditlog.format.merkle.MerkleProofs;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -13,6 +12,7 @@ import org.balvane.auditlog.format.Block;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.CertifiedHeader;
 import org.balvane.auditlog.format.Handover;
+import org.balvane.auditlog.format.merkle.MerkleProofs;
 import org.balvane.auditlog.storage.HistoryUnavailableException;
 import org.balvane.auditlog.storage.LogHistory;
 
@@ -72,8 +72,7 @@ final class HistoryServer {
     private HistoryMessage answer(HistoryMessage.Request request) {
         try {
             return switch (request) {
-                case HistoryMessage.GetStart get ->
-                    readStart(get);
+                case HistoryMessage.GetStart get -> readStart(get);
                 case HistoryMessage.GetBlocks get -> readBlocks(get);
             };
         } catch (HistoryUnavailableException e) {
@@ -83,13 +82,17 @@ final class HistoryServer {
 
     private HistoryMessage readStart(HistoryMessage.GetStart request) {
         try {
-            return new HistoryMessage.Start(request.id(), history.readSegmentStart(request.height()).orElse(null));
+            return new HistoryMessage.Start(
+                    request.id(), history.readSegmentStart(request.height()).orElse(null));
         } catch (HistoryUnavailableException e) {
             long index = request.firstIndex() - 1;
             if (index < 0 || index >= request.endIndex() || request.endIndex() > history.getTreeSize()) {
                 throw e;
             }
-            return new HistoryMessage.Proof(request.id(), history.getSubtreeRoot(0, index), MerkleProofs.buildInclusionProof(history, index, request.endIndex()));
+            return new HistoryMessage.Proof(
+                    request.id(),
+                    history.getSubtreeRoot(0, index),
+                    MerkleProofs.buildInclusionProof(history, index, request.endIndex()));
         }
     }
 

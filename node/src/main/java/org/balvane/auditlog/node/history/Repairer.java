@@ -51,8 +51,8 @@ final class Repairer {
                 maintenance.noteGap();
                 throw e;
             }
-            }
-maintenance.deleteRedundantFiles();
+        }
+        maintenance.deleteRedundantFiles();
         List<SegmentRange> suspects = maintenance.findSuspects();
         if (gaps.isEmpty() && suspects.isEmpty()) {
             scheduler.clearUsage();

@@ -1,6 +1,5 @@
 package org.balvane.auditlog.node.history;
 
-import org.balvane.auditlog.storage.SegmentRange;
 import java.io.IOException;
 import java.util.function.Supplier;
 import org.balvane.auditlog.format.CertifiedHeader;
@@ -13,6 +12,7 @@ import org.balvane.auditlog.storage.BlockSink;
 import org.balvane.auditlog.storage.HistoryMaintenance;
 import org.balvane.auditlog.storage.LogStore;
 import org.balvane.auditlog.storage.SegmentImport;
+import org.balvane.auditlog.storage.SegmentRange;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -79,7 +79,10 @@ final class SegmentFetcher {
             }
             askedPeers = askedPeers.with(peer);
             long requestNanos = scheduler.getTimeNanos();
-            HistoryMessage response = client.request(peer, id -> new HistoryMessage.GetStart(id, lastHeight, firstIndex, gap.last().header().treeSize()));
+            HistoryMessage response = client.request(
+                    peer,
+                    id -> new HistoryMessage.GetStart(
+                            id, lastHeight, firstIndex, gap.last().header().treeSize()));
             scheduler.chargePeer(peer, requestNanos);
             if (response instanceof HistoryMessage.Start start) {
                 long transferNanos = scheduler.getTimeNanos();
@@ -90,7 +93,12 @@ final class SegmentFetcher {
                 scheduler.chargePeer(peer, transferNanos);
             } else if (response instanceof HistoryMessage.Proof proof) {
                 try {
-                    store.getHistory().addGapProof(firstIndex - 1, proof.leafHash(), proof.proof(), gap.last().header());
+                    store.getHistory()
+                            .addGapProof(
+                                    firstIndex - 1,
+                                    proof.leafHash(),
+                                    proof.proof(),
+                                    gap.last().header());
                 } catch (VerificationException e) {
                     LOG.warn("Rejected a proof from member {}: {}", peer, e.getMessage());
                 }

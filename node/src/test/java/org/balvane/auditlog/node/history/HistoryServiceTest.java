@@ -1,12 +1,11 @@
 package org.balvane.auditlog.node.history;
 
-import java.time.Duration;
-import org.balvane.auditlog.format.merkle.MerkleProofs;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -33,6 +32,7 @@ import org.balvane.auditlog.format.Mutations;
 import org.balvane.auditlog.format.SignedHeader;
 import org.balvane.auditlog.format.Snapshot;
 import org.balvane.auditlog.format.TestCluster;
+import org.balvane.auditlog.format.merkle.MerkleProofs;
 import org.balvane.auditlog.ledger.TestChain;
 import org.balvane.auditlog.storage.DataDirectory;
 import org.balvane.auditlog.storage.Expiry;
@@ -217,11 +217,13 @@ class HistoryServiceTest {
         HistoryServer server = new HistoryServer(
                 stores.get(1).getHistory(),
                 createNetwork((peer, response) -> client.get().onResponse(peer, response)));
-        client.set(new HistoryClient(createNetwork((peer, request) -> {
-            askedPeers.add(peer);
-            clockNanos.addAndGet(peer.equals(askedPeers.getFirst()) ? TimeUnit.SECONDS.toNanos(7) : 0);
-            server.onRequest(peer, (HistoryMessage.Request) HistoryMessage.CODEC.decode(request));
-}), HistoryClient.MIN_TIMEOUT));
+        client.set(new HistoryClient(
+                createNetwork((peer, request) -> {
+                    askedPeers.add(peer);
+                    clockNanos.addAndGet(peer.equals(askedPeers.getFirst()) ? TimeUnit.SECONDS.toNanos(7) : 0);
+                    server.onRequest(peer, (HistoryMessage.Request) HistoryMessage.CODEC.decode(request));
+                }),
+                HistoryClient.MIN_TIMEOUT));
         SegmentFetcher fetcher = new SegmentFetcher(
                 store, 0, chain.getState()::getConfigurations, client.get(), new PeerScheduler(clockNanos::get));
 
@@ -315,14 +317,21 @@ class HistoryServiceTest {
         }
         AtomicReference<HistoryClient> client = new AtomicReference<>();
         HistoryServer server = new HistoryServer(
-                openStore(1).getHistory(), createNetwork((peer, response) -> client.get().onResponse(peer, response)));
+                openStore(1).getHistory(),
+                createNetwork((peer, response) -> client.get().onResponse(peer, response)));
         client.set(new HistoryClient(
-                createNetwork((peer, request) -> server.onRequest(peer, (HistoryMessage.Request) HistoryMessage.CODEC.decode(request))),
+                createNetwork((peer, request) ->
+                        server.onRequest(peer, (HistoryMessage.Request) HistoryMessage.CODEC.decode(request))),
                 HistoryClient.MIN_TIMEOUT));
         openWithGap(17, 110).close();
         LogStore store = openStore(0);
 
-        new SegmentFetcher(store, 0, chain.getState()::getConfigurations, client.get(), new PeerScheduler(System::nanoTime))
+        new SegmentFetcher(
+                        store,
+                        0,
+                        chain.getState()::getConfigurations,
+                        client.get(),
+                        new PeerScheduler(System::nanoTime))
                 .shrinkGap(store.getMaintenance().findGaps().getFirst());
 
         server.stop();
@@ -338,7 +347,11 @@ class HistoryServiceTest {
         AtomicReference<HistoryClient> client = new AtomicReference<>();
         client.set(new HistoryClient(
                 createNetwork((peer, request) -> CompletableFuture.delayedExecutor(200, TimeUnit.MILLISECONDS)
-                        .execute(() -> client.get().onResponse(peer, HistoryMessage.CODEC.encode(new HistoryMessage.Unavailable(HistoryMessage.readId(request)))))),
+                        .execute(() -> client.get()
+                                .onResponse(
+                                        peer,
+                                        HistoryMessage.CODEC.encode(
+                                                new HistoryMessage.Unavailable(HistoryMessage.readId(request)))))),
                 Duration.ofMillis(10)));
 
         HistoryMessage response = null;

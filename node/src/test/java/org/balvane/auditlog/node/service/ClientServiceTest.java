@@ -145,9 +145,11 @@ final class ClientServiceTest implements ConnectionHandler {
     void recoveringNodeAnswersOnlyAReadThatAReceiptBounds() throws Exception {
         replica.recovered = false;
 
-        for (Freshness freshness : List.of(new Freshness(0, false), new Freshness(256, true), new Freshness(257, false))) {
+        for (Freshness freshness :
+                List.of(new Freshness(0, false), new Freshness(256, true), new Freshness(257, false))) {
             sendRequest(new Request.Read(freshness, 0, 1, false));
-            assertThat(((Response.Refusal) TestNetwork.takeNext(responses).message()).reason()).isEqualTo(RefusalReason.RECOVERING);
+            assertThat(((Response.Refusal) TestNetwork.takeNext(responses).message()).reason())
+                    .isEqualTo(RefusalReason.RECOVERING);
         }
         sendRequest(new Request.Read(new Freshness(256, false), 0, 1, false));
         assertThat(TestNetwork.takeNext(responses).message()).isInstanceOf(Response.Page.class);

@@ -22,7 +22,7 @@ final class StubReplica implements ServedReplica {
     final BlockingQueue<Bundle> submittedBundles = new LinkedBlockingQueue<>();
     final BlockingQueue<ControlRecord> submittedRecords = new LinkedBlockingQueue<>();
     volatile boolean congested;
-volatile boolean recovered = true;
+    volatile boolean recovered = true;
 
     private final TestChain chain;
 
@@ -42,7 +42,7 @@ volatile boolean recovered = true;
 
     @Override
     public boolean isRecovered() {
-return recovered;
+        return recovered;
     }
 
     @Override

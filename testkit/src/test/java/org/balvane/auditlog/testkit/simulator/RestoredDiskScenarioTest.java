@@ -1,9 +1,9 @@
 package org.balvane.auditlog.testkit.simulator;
 
-import org.balvane.auditlog.format.MemberSet;
 import java.util.List;
-import org.junit.jupiter.api.Test;
 import org.balvane.auditlog.format.ExpectedFailure;
+import org.balvane.auditlog.format.MemberSet;
+import org.junit.jupiter.api.Test;
 
 /** See journal/restored-disk-and-liar-fork-the-log.md. */
 class RestoredDiskScenarioTest {
@@ -13,7 +13,8 @@ class RestoredDiskScenarioTest {
     void restoredNodeAndOneLiarDoNotForkTheLog() {
         Scenario scenario = Scenario.start(4);
         scenario.shard.crash(3);
-        List<DiskImage> backups = List.of(scenario.shard.getDisk(1).copy(), scenario.shard.getDisk(2).copy());
+        List<DiskImage> backups = List.of(
+                scenario.shard.getDisk(1).copy(), scenario.shard.getDisk(2).copy());
         scenario.runFor(5000);
 
         scenario.shard.crash(0);
