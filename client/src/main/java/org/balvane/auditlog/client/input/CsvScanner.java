@@ -41,6 +41,10 @@ final class CsvScanner {
         return state == State.QUOTED;
     }
 
+    boolean isMalformed() {
+        return state == State.MALFORMED;
+    }
+
     /** Ends the record, and returns why it is malformed, or null. */
     @Nullable
     String finishRecord() {

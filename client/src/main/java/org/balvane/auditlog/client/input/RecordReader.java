@@ -1,5 +1,6 @@
 package org.balvane.auditlog.client.input;
 
+import java.util.function.ToIntFunction;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.Arrays;
@@ -24,6 +25,10 @@ public final class RecordReader {
     private final boolean isWhole;
     private final long maxSkippedBytes;
     private final @Nullable CsvScanner csv;
+    private ToIntFunction<Bytes> findLastStart = _ -> 0;
+    /** Why the current record was malformed before the scan of its quotes was restarted. */
+    private @Nullable String problemBeforeRestart;
+
     private byte[] buffer = new byte[INITIAL_BUFFER_BYTES];
     // The buffer holds the current record from start; it is scanned up to position, and filled up to limit.
     private int start;
@@ -51,6 +56,16 @@ public final class RecordReader {
         this.csv = format == RecordFormat.CSV ? new CsvScanner() : null;
         this.offset = offset;
         this.line = line;
+    }
+
+    /**
+     * Makes a malformed CSV record end where the last record that starts inside it does.
+     *
+     * @param findLastStart returns the index of that start in the record's bytes so far, or 0 if there is none
+     */
+    public RecordReader setStartFinder(ToIntFunction<Bytes> findLastStart) {
+        this.findLastStart = findLastStart;
+        return this;
     }
 
     /** Returns the position after the last record or empty line that was consumed. */
@@ -87,6 +102,13 @@ public final class RecordReader {
                 continue;
             }
             position++;
+            if (csv != null && csv.isMalformed() && discardedLength == 0) {
+                int lastStart = findLastStart.applyAsInt(Bytes.wrap(buffer, start, newline - start));
+                if (lastStart > 0) {
+                    problemBeforeRestart = csv.finishRecord();
+                    csv.scan(buffer, start + lastStart, newline);
+                }
+            }
             if (csv != null && csv.isInsideQuotes()) {
                 innerNewlineCount++;
                 continue;
@@ -107,6 +129,10 @@ public final class RecordReader {
         }
         long length = discardedLength + end - start;
         String problem = csv == null ? null : csv.finishRecord();
+        if (problem == null) {
+            problem = problemBeforeRestart;
+        }
+        problemBeforeRestart = null;
         if (!isWhole && offset == 0 && discardedLength == 0) {
             problem = UnsplittableInputs.findProblem(Bytes.wrap(buffer, start, limit - start))
                     .orElse(problem);

@@ -1,5 +1,7 @@
 package org.balvane.auditlog.gateway.source;
 
+import java.util.Optional;
+import org.balvane.auditlog.client.input.UnsplittableInputs;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -26,9 +28,7 @@ import org.jspecify.annotations.Nullable;
 final class FileContent implements AutoCloseable {
     static final int SAMPLE_LENGTH = 4096;
 
-    /** In hexadecimal, how gzip, zstd, xz, bzip2, LZ4 and ZIP files start. */
-    private static final Pattern COMPRESSED_START =
-            Pattern.compile("1f8b|28b52ffd|fd377a585a00|425a683.314159|04224d18|504b0304");
+    private static final int ENCODING_SAMPLE_LENGTH = 16 * 1024;
 
     private final FileChannel channel;
     private final FileListing.Identity identity;
@@ -75,9 +75,12 @@ final class FileContent implements AutoCloseable {
         return channel.size();
     }
 
-    void requireUncompressed() throws IOException {
-        if (COMPRESSED_START.matcher(readRange(0, 8).toHex()).lookingAt()) {
-            throw new IOException("it is compressed; decompress it, or exclude it from files.pattern");
+    /** Throws if the file is compressed, UTF-16 or UTF-32. The zero bytes of a hole are no sign of an encoding. */
+    void requireSplittable() throws IOException {
+        Bytes sample = readRange(0, ENCODING_SAMPLE_LENGTH);
+        Optional<String> problem = UnsplittableInputs.findProblem(sample.slice(0, TornRecords.findHole(sample)));
+        if (problem.isPresent()) {
+            throw new IOException(problem.get() + ", or exclude it from files.pattern");
         }
     }
 
@@ -107,7 +110,13 @@ final class FileContent implements AutoCloseable {
         return new BoundedStream(openRange(record.offset(), Long.MAX_VALUE), record.length());
     }
 
+    /** Returns a reader for which a torn CSV record and all lines of its successor are one record. */
     RecordReader openRecords(long offset, long line, long end) {
+        return openUnjoinedRecords(offset, line, end).setStartFinder(TornRecords::findLastCsvStart);
+    }
+
+    /** Returns a reader that ends a torn CSV record at the next newline, as earlier releases did for their fingerprints. */
+    RecordReader openUnjoinedRecords(long offset, long line, long end) {
         return new RecordReader(
                 openRange(offset, end),
                 format == LogFormat.CSVLOG ? RecordFormat.CSV : RecordFormat.LINES,

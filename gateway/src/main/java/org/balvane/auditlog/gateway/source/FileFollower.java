@@ -274,8 +274,8 @@ final class FileFollower {
 
     private void readFile(FollowedFile file) throws IOException, InterruptedException {
         RecordSpooler spooler = file.getSpooler();
-        if (spooler.hasBacklog() && file.getCursor().headFingerprints.isEmpty()) {
-            file.openContent().requireUncompressed();
+        if (spooler.hasBacklog()) {
+            file.openContent().requireSplittable();
         }
         if (spooler.hasBacklog() && !copyDetector.tryInherit(file, files)) {
             return;

@@ -84,8 +84,8 @@ final class Fingerprints {
     private Match compareRecords(
             FileContent content, long size, long start, long length, long shift, LongPredicate isFirst)
             throws IOException {
-        RecordReader reader = content.openRecords(start, 1, size);
         var comparison = new BiPredicate<Bytes, Bytes>() {
+            RecordReader reader = content.openRecords(start, 1, size);
             Outcome outcome = Outcome.EQUAL;
             long end = start;
             long recordCount;
@@ -103,6 +103,10 @@ final class Fingerprints {
                 }
             }
 
+            private boolean hasFingerprint(@Nullable InputRecord record, long stored) throws IOException {
+                return record != null && content.computeFingerprint(record) + shift == stored;
+            }
+
             private boolean compareRow(Decoder row) throws IOException {
                 while (row.getRemainingLength() > 0) {
                     long stored = row.readI64();
@@ -110,9 +114,12 @@ final class Fingerprints {
                         continue;
                     }
                     InputRecord record = reader.readTerminated();
-                    if (record == null || content.computeFingerprint(record) + shift != stored) {
-                        outcome = record == null ? Outcome.SHORTER : Outcome.DIFFERENT;
-                        return false;
+                    if (!hasFingerprint(record, stored)) {
+                        reader = content.openUnjoinedRecords(end, 1, size);
+                        if (!hasFingerprint(reader.readTerminated(), stored)) {
+                            outcome = record == null ? Outcome.SHORTER : Outcome.DIFFERENT;
+                            return false;
+                        }
                     }
                     end = reader.getOffset();
                     recordCount++;

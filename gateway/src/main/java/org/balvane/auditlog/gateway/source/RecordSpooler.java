@@ -23,6 +23,8 @@ final class RecordSpooler {
     private static final int MAX_BATCH_BYTES = 1 << 20;
     /** Stands for the envelope, which dominates the size of a short record. */
     private static final int RECORD_OVERHEAD_BYTES = 2048;
+    /** The parts of one record enter the spool together, so they must fit one batch. */
+    private static final int MAX_PART_COUNT = MAX_BATCH_BYTES / RECORD_OVERHEAD_BYTES;
     /** A whole JSON object cannot continue, so it waits only this long for its newline. */
     private static final Duration JSON_OBJECT_TIMEOUT = Duration.ofSeconds(3);
 
@@ -37,6 +39,8 @@ final class RecordSpooler {
     private long scannedSize;
     /** The unterminated record that ends at {@code scannedSize}, until it is in the spool. */
     private @Nullable InputRecord tail;
+    /** {@code tail} without the zero bytes of a preallocated file, or null if it has no others. */
+    private @Nullable InputRecord writtenTail;
     /** For a preallocated file, the hash of the cursor's offset and of the bytes after it, from before they were last scanned. */
     private @Nullable Hash tailSampleHash;
     /** Whether {@code tail} waits beyond its timeout. */
@@ -90,7 +94,7 @@ final class RecordSpooler {
     /** Returns why the last bytes of the file yield no record, or null. */
     @Nullable
     String findLastingProblem() {
-        if (tail != null && tail.data() == null) {
+        if (tail != null && writtenTail != null && writtenTail.data() == null) {
             return describeLocation(tail) + ": no record ends within " + Limits.MAX_ENTRY_BYTES
                     + " bytes; expected LF or CRLF outside CSV quotes";
         }
@@ -118,8 +122,10 @@ final class RecordSpooler {
         FileContent content = file.openContent();
         SourceBatch batch = file.createBatch();
         CopyDetector.TailState state = CopyDetector.classifyTail(file, record, others);
-        if (state != CopyDetector.TailState.SAVED) {
-            boolean isIncomplete = record.data() != null && findProblem(record) != null;
+        Bytes data = record.data();
+        boolean isPadding = writtenTail == null && data != null && !TornRecords.hasHole(data);
+        if (state != CopyDetector.TailState.SAVED && !isPadding) {
+            boolean isIncomplete = writtenTail != null && writtenTail.data() != null && findProblem(writtenTail) != null;
             isTailDeferred = isIncomplete && file.isListed() && others.stream().noneMatch(file::isSupersededBy);
             if (isTailDeferred) {
                 return;
@@ -167,6 +173,7 @@ final class RecordSpooler {
         InputRecord last = isAtEnd ? reader.readNext() : null;
         boolean isLastSaved =
                 last == null || isInherited(last) || content.computeFingerprint(last) == unterminatedFingerprint;
+        InputRecord writtenLast = last == null ? null : removeTrailingZeros(content, last);
         if (!file.tryAdvance(offset, cursor.size)) {
             return false;
         }
@@ -180,6 +187,7 @@ final class RecordSpooler {
         cursor.unterminatedFingerprint = unterminatedFingerprint;
         scannedSize = isAtEnd ? cursor.size : offset;
         tail = isLastSaved ? null : last;
+        writtenTail = writtenLast;
         isTailDeferred = false;
         if (!fingerprints.isEmpty()) {
             int headCount =
@@ -191,6 +199,18 @@ final class RecordSpooler {
         return true;
     }
 
+    /** Reads at most one byte more than an entry holds. Returns null if all of those are zero. */
+    private static @Nullable InputRecord removeTrailingZeros(FileContent content, InputRecord record) throws IOException {
+        Bytes start = content.readRange(record.offset(), record.offset() + Math.min(record.length(), Limits.MAX_ENTRY_BYTES + 1L));
+        int length = start.length();
+        while (length > 0 && start.array()[start.offset() + length - 1] == 0) {
+            length--;
+        }
+        return length == start.length()
+                ? record
+                : content.openRecords(record.offset(), record.line(), record.offset() + length).readNext();
+    }
+
     /** Returns the number of entries. A malformed record is still evidence, so it is reported and kept. */
     private int addRecord(
             SourceBatch batch, FileContent content, InputRecord record, boolean isStartSaved, boolean isIncomplete)
@@ -200,15 +220,22 @@ final class RecordSpooler {
         }
         Bytes data = record.data();
         List<Bytes> parts;
+        boolean isTorn = isIncomplete;
         if (data == null || TornRecords.hasHole(data)) {
             parts = TornRecords.splitAtHoles(content.openRecord(record));
         } else {
-            parts = splitMalformed(record, data);
+            boolean isMalformed = reportMalformed(record);
+            parts = TornRecords.splitAtRecordStarts(data, source.format(), isMalformed);
+            isTorn |= isMalformed && source.format() == LogFormat.JSONLOG && TornJson.isUnclosed(data);
+        }
+        if (parts != null && parts.size() > MAX_PART_COUNT) {
+            parts = data == null ? null : List.of(data);
+            isTorn = true;
         }
         if (parts == null) {
             parts = List.of(
                     context.replaceOversize(source.name(), describeLocation(record), content.openRecord(record)));
-        } else if (isIncomplete || parts.size() != 1 || parts.getFirst().length() != record.length()) {
+        } else if (isTorn || parts.size() != 1 || parts.getFirst().length() != record.length()) {
             file.addGap(batch, Cause.RECORD_TORN, "line " + record.line());
         }
         Bytes key = Bytes.fromUtf8(source.name());
@@ -218,13 +245,14 @@ final class RecordSpooler {
         return parts.size();
     }
 
-    private List<Bytes> splitMalformed(InputRecord record, Bytes data) {
+    /** Returns whether {@code record} is malformed. */
+    private boolean reportMalformed(InputRecord record) {
         String problem = findProblem(record);
         if (problem != null) {
             context.reportProblem(
                     source.name(), describeLocation(record) + ": " + problem + "; all its bytes are appended");
         }
-        return TornRecords.splitAtRecordStarts(data, source.format(), problem != null);
+        return problem != null;
     }
 
     private boolean isInherited(InputRecord record) {

@@ -50,7 +50,7 @@ public final class SourceDirectory {
         List<String> problems = new ArrayList<>(scan.problemsByName().values());
         for (FileListing listing : scan.files()) {
             try (FileContent content = new FileContent(listing, source.format())) {
-                content.requireUncompressed();
+                content.requireSplittable();
             } catch (NoSuchFileException _) {
                 // It was rotated since the scan.
             } catch (IOException e) {

@@ -1,5 +1,10 @@
 package org.balvane.auditlog.gateway.source;
 
+import org.balvane.auditlog.client.input.RecordReader;
+import org.balvane.auditlog.client.input.RecordFormat;
+import org.balvane.auditlog.client.input.InputRecord;
+import java.io.UncheckedIOException;
+import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -20,8 +25,6 @@ import org.jspecify.annotations.Nullable;
 final class TornRecords {
     /** A shorter run of zero bytes is data. */
     private static final int MIN_HOLE_LENGTH = 64;
-    /** How PostgreSQL starts a record. A JSON string cannot hold this, because its quotes are escaped. */
-    private static final String JSONLOG_START = "{\"timestamp\":\"";
     /** The time, user, database, process, host and session. Inside a CSV field, the quotes would be doubled. */
     private static final Pattern CSVLOG_START = Pattern.compile(
             "\\d{4}-\\d\\d-\\d\\d \\d\\d:\\d\\d:\\d\\d\\.\\d{3} [^ ,]{1,16},Q,Q,\\d{1,10},Q,[0-9a-f]{1,16}\\.[0-9a-f]{1,8},"
@@ -30,11 +33,19 @@ final class TornRecords {
     private TornRecords() {}
 
     static boolean hasHole(Bytes record) {
+        return findHole(record) < record.length();
+    }
+
+    /** Returns the index of the first hole in {@code bytes}, or their length if they have none. */
+    static int findHole(Bytes bytes) {
         int zeroCount = 0;
-        for (int i = 0; i < record.length() && zeroCount < MIN_HOLE_LENGTH; i++) {
-            zeroCount = record.array()[record.offset() + i] == 0 ? zeroCount + 1 : 0;
+        for (int i = 0; i < bytes.length(); i++) {
+            zeroCount = bytes.array()[bytes.offset() + i] == 0 ? zeroCount + 1 : 0;
+            if (zeroCount == MIN_HOLE_LENGTH) {
+                return i + 1 - zeroCount;
+            }
         }
-        return zeroCount == MIN_HOLE_LENGTH;
+        return bytes.length();
     }
 
     /** Returns the parts of {@code record} around its holes, or null if together they are over the entry limit. */
@@ -68,33 +79,54 @@ final class TornRecords {
         return parts;
     }
 
-    /**
-     * Splits {@code record} before each start of a PostgreSQL record inside it. No byte is dropped. A CSV record that was torn
-     * outside quotes is still well-formed together with its successor. Text inside the quotes of such a record is data.
-     */
+    /** Splits {@code record} before each start of another record inside it. No byte is dropped. */
     static List<Bytes> splitAtRecordStarts(Bytes record, LogFormat format, boolean isMalformed) {
-        if (format == LogFormat.LINES || (format == LogFormat.JSONLOG && !isMalformed)) {
-            return List.of(record);
-        }
+        return switch (format) {
+            case LINES -> List.of(record);
+            case JSONLOG -> isMalformed ? TornJson.splitLine(record) : List.of(record);
+            case CSVLOG -> splitCsv(record);
+        };
+    }
+
+    /** Returns the index of the last start of a PostgreSQL record inside {@code record}, or 0. */
+    static int findLastCsvStart(Bytes record) {
+        return record.length() - splitCsv(record).getLast().length();
+    }
+
+    /**
+     * A record that was torn outside quotes is still well-formed together with its successor. Text inside the quotes of a
+     * well-formed record is data.
+     */
+    private static List<Bytes> splitCsv(Bytes record) {
         String text = new String(record.array(), record.offset(), record.length(), StandardCharsets.ISO_8859_1);
         Matcher csvStart = CSVLOG_START.matcher(text);
         List<Bytes> parts = new ArrayList<>();
-        int partStart = 0;
+        Bytes rest = record;
         boolean isInsideQuotes = text.startsWith("\"");
+        boolean isRestWellFormed = false;
         for (int i = 1; i < text.length(); i++) {
-            boolean isStart = format == LogFormat.JSONLOG
-                    ? text.startsWith(JSONLOG_START, i)
-                    : (!isInsideQuotes || (isMalformed && parts.isEmpty()))
-                            && text.startsWith("-", i + "YYYY".length())
-                            && csvStart.region(i, text.length()).lookingAt();
+            boolean isStart = text.startsWith("-", i + "YYYY".length()) && csvStart.region(i, text.length()).lookingAt();
+            if (isStart && isInsideQuotes) {
+                isRestWellFormed = isRestWellFormed || !isMalformedCsv(rest);
+                isStart = !isRestWellFormed;
+            }
             if (isStart) {
-                parts.add(record.slice(partStart, i - partStart));
-                partStart = i;
+                parts.add(rest.slice(0, rest.length() - (text.length() - i)));
+                rest = record.slice(i, text.length() - i);
                 isInsideQuotes = false;
             }
             isInsideQuotes ^= text.charAt(i) == '"';
         }
-        parts.add(record.slice(partStart, record.length() - partStart));
+        parts.add(rest);
         return parts;
+    }
+
+    private static boolean isMalformedCsv(Bytes text) {
+        try {
+            InputRecord record = new RecordReader(new ByteArrayInputStream(text.array(), text.offset(), text.length()), RecordFormat.CSV).readNext();
+            return record != null && record.problem() != null;
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 }

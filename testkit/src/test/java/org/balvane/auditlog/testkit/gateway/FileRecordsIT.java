@@ -1,5 +1,7 @@
 package org.balvane.auditlog.testkit.gateway;
 
+import java.nio.charset.StandardCharsets;
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.balvane.auditlog.testkit.gateway.FollowedSource.concatenateLists;
 import static org.balvane.auditlog.testkit.gateway.FollowedSource.createRecords;
 import static org.balvane.auditlog.testkit.gateway.GatewayProcess.waitUntil;
@@ -90,6 +92,52 @@ class FileRecordsIT {
             }
 
             second.expectSource(source, concatenateLists(backlog, List.of("deleted")));
+        }
+    }
+
+    @Test
+    void reportsATornJsonRecordThatItCannotSplit() throws Exception {
+        FollowedSource source = pool.takeSource("jsonlog");
+        List<String> records = List.of("{\"a\":{\"b\":1}", "{}");
+
+        source.appendLines("a.log", records);
+
+        gateway.expectSource(source, records, "record_torn");
+    }
+
+    @Test
+    void keepsARecordWithManyHolesInOnePiece() throws Exception {
+        FollowedSource source = pool.takeSource("lines");
+        String slot = "x" + "\0".repeat(64);
+
+        source.appendLines("a.log", List.of(slot.repeat(1000), slot.repeat(100_000), "last"));
+
+        waitUntil("the last record", () -> gateway.readOwnEntries(source.name()).contains("last"));
+        List<String> entries = gateway.readOwnEntries(source.name());
+        assertThat(entries).hasSize(3).startsWith(slot.repeat(1000));
+        assertThat(entries.get(1)).contains("record_too_large");
+    }
+
+    @Test
+    void takesPreallocatedBytesForNoRecordAndNoProblem() throws Exception {
+        FollowedSource source = pool.takeSource("jsonlog");
+        source.appendText("a.log", "{\"a\":1}\n" + "\0".repeat(10));
+        gateway.expectSource(source, List.of("{\"a\":1}"));
+
+        source.appendText("b.log", "{\"b\":1}\n" + "\0".repeat(1 << 20));
+
+        gateway.expectSource(source, List.of("{\"a\":1}", "{\"b\":1}"), "record_torn");
+        assertThat(gateway.readMetric("source_problems_total{source=\"" + source.name() + "\"}")).isZero();
+    }
+
+    @Test
+    void keepsAPlaintextRecordWithTheSealedPrefixReadable() throws Exception {
+        FollowedSource source = SourcePool.createSource(root, "plaintext", "lines");
+        Files.writeString(source.getFile("a.log"), "¥SEAL text\nlast\n", StandardCharsets.ISO_8859_1);
+        try (GatewayProcess own = new GatewayProcess(cluster, 2, FollowedSource.formatSettings(List.of(source)), "plaintext = true").start()) {
+            waitUntil("the last record", () -> own.readOwnEntries(source.name()).contains("last"));
+
+            assertThat(own.readOwnEntries(source.name())).hasSize(3).endsWith("SEAL text", "last");
         }
     }
 
