@@ -1,9 +1,9 @@
 package org.balvane.auditlog.client.input;
 
-import java.util.function.ToIntFunction;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.Arrays;
+import java.util.function.ToIntFunction;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.FormatException;
 import org.balvane.auditlog.format.Limits;

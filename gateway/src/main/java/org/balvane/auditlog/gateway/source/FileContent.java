@@ -1,7 +1,5 @@
 package org.balvane.auditlog.gateway.source;
 
-import java.util.Optional;
-import org.balvane.auditlog.client.input.UnsplittableInputs;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -14,10 +12,11 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.security.DigestOutputStream;
 import java.security.MessageDigest;
-import java.util.regex.Pattern;
+import java.util.Optional;
 import org.balvane.auditlog.client.input.InputRecord;
 import org.balvane.auditlog.client.input.RecordFormat;
 import org.balvane.auditlog.client.input.RecordReader;
+import org.balvane.auditlog.client.input.UnsplittableInputs;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.Encoder;
 import org.balvane.auditlog.format.Hash;

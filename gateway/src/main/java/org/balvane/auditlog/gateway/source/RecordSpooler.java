@@ -125,7 +125,8 @@ final class RecordSpooler {
         Bytes data = record.data();
         boolean isPadding = writtenTail == null && data != null && !TornRecords.hasHole(data);
         if (state != CopyDetector.TailState.SAVED && !isPadding) {
-            boolean isIncomplete = writtenTail != null && writtenTail.data() != null && findProblem(writtenTail) != null;
+            boolean isIncomplete =
+                    writtenTail != null && writtenTail.data() != null && findProblem(writtenTail) != null;
             isTailDeferred = isIncomplete && file.isListed() && others.stream().noneMatch(file::isSupersededBy);
             if (isTailDeferred) {
                 return;
@@ -200,15 +201,18 @@ final class RecordSpooler {
     }
 
     /** Reads at most one byte more than an entry holds. Returns null if all of those are zero. */
-    private static @Nullable InputRecord removeTrailingZeros(FileContent content, InputRecord record) throws IOException {
-        Bytes start = content.readRange(record.offset(), record.offset() + Math.min(record.length(), Limits.MAX_ENTRY_BYTES + 1L));
+    private static @Nullable InputRecord removeTrailingZeros(FileContent content, InputRecord record)
+            throws IOException {
+        Bytes start = content.readRange(
+                record.offset(), record.offset() + Math.min(record.length(), Limits.MAX_ENTRY_BYTES + 1L));
         int length = start.length();
         while (length > 0 && start.array()[start.offset() + length - 1] == 0) {
             length--;
         }
         return length == start.length()
                 ? record
-                : content.openRecords(record.offset(), record.line(), record.offset() + length).readNext();
+                : content.openRecords(record.offset(), record.line(), record.offset() + length)
+                        .readNext();
     }
 
     /** Returns the number of entries. A malformed record is still evidence, so it is reported and kept. */

@@ -23,7 +23,9 @@ final class TornJson {
             } else if (!Character.isWhitespace(next)) {
                 int depth = openBrackets.length();
                 isInString = next == '"';
-                expectsValue = next == ':' || next == '[' || (next == ',' && depth > 0 && openBrackets.charAt(depth - 1) == '[');
+                expectsValue = next == ':'
+                        || next == '['
+                        || (next == ',' && depth > 0 && openBrackets.charAt(depth - 1) == '[');
                 if (next == '{' || next == '[') {
                     openBrackets.append(next);
                 } else if ((next == '}' || next == ']') && depth > 0) {

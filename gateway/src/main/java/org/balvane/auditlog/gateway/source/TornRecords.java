@@ -1,18 +1,18 @@
 package org.balvane.auditlog.gateway.source;
 
-import org.balvane.auditlog.client.input.RecordReader;
-import org.balvane.auditlog.client.input.RecordFormat;
-import org.balvane.auditlog.client.input.InputRecord;
-import java.io.UncheckedIOException;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.balvane.auditlog.client.input.InputRecord;
+import org.balvane.auditlog.client.input.RecordFormat;
+import org.balvane.auditlog.client.input.RecordReader;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.Limits;
 import org.balvane.auditlog.gateway.GatewaySettings.LogFormat;
@@ -105,7 +105,8 @@ final class TornRecords {
         boolean isInsideQuotes = text.startsWith("\"");
         boolean isRestWellFormed = false;
         for (int i = 1; i < text.length(); i++) {
-            boolean isStart = text.startsWith("-", i + "YYYY".length()) && csvStart.region(i, text.length()).lookingAt();
+            boolean isStart = text.startsWith("-", i + "YYYY".length())
+                    && csvStart.region(i, text.length()).lookingAt();
             if (isStart && isInsideQuotes) {
                 isRestWellFormed = isRestWellFormed || !isMalformedCsv(rest);
                 isStart = !isRestWellFormed;
@@ -123,7 +124,9 @@ final class TornRecords {
 
     private static boolean isMalformedCsv(Bytes text) {
         try {
-            InputRecord record = new RecordReader(new ByteArrayInputStream(text.array(), text.offset(), text.length()), RecordFormat.CSV).readNext();
+            InputRecord record = new RecordReader(
+                            new ByteArrayInputStream(text.array(), text.offset(), text.length()), RecordFormat.CSV)
+                    .readNext();
             return record != null && record.problem() != null;
         } catch (IOException e) {
             throw new UncheckedIOException(e);

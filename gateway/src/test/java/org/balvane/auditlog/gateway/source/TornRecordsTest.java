@@ -28,11 +28,13 @@ final class TornRecordsTest {
 
     @Test
     void separatesACsvRecordWithNewlinesFromOneTornAtAnyByte() throws IOException {
-        String record = "2027-01-09 10:00:00.123 UTC,\"ann\",\"db\",12,\"[local]\",6a.c,1,\"a \"\"b\nc\n\nd\"\",e\n\",,\"psql\",0";
+        String record =
+                "2027-01-09 10:00:00.123 UTC,\"ann\",\"db\",12,\"[local]\",6a.c,1,\"a \"\"b\nc\n\nd\"\",e\n\",,\"psql\",0";
         for (int length = 1; length <= record.length(); length++) {
             String torn = record.substring(0, length);
 
-            assertThat(splitFile(torn + record + "\n" + record + "\n", LogFormat.CSVLOG)).containsExactly(torn, record, record);
+            assertThat(splitFile(torn + record + "\n" + record + "\n", LogFormat.CSVLOG))
+                    .containsExactly(torn, record, record);
         }
     }
 
@@ -47,7 +49,12 @@ final class TornRecordsTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"{\"user\":\"Müller\",\"event\":{\"timestamp\":\"1\"}}", "{\"denied\":{\"timestamp\":\"1\"}", "INFO {\"timestamp\":\"1\"}"})
+    @ValueSource(
+            strings = {
+                "{\"user\":\"Müller\",\"event\":{\"timestamp\":\"1\"}}",
+                "{\"denied\":{\"timestamp\":\"1\"}",
+                "INFO {\"timestamp\":\"1\"}"
+            })
     void keepsANestedObjectInItsMalformedRecord(String record) throws IOException {
         assertThat(splitFile(record + "\n", LogFormat.JSONLOG)).containsExactly(record);
     }
@@ -55,7 +62,8 @@ final class TornRecordsTest {
     @ParameterizedTest
     @ValueSource(strings = {"UTF-16", "UTF-16LE", "UTF-16BE", "UTF-32LE", "UTF-32BE"})
     void refusesAWideEncodingButNoHole(String encoding) throws IOException {
-        SourceDirectory source = new SourceDirectory(directory.resolve("gateway.toml"), new FileSource("test", ".", "*.log", LogFormat.LINES));
+        SourceDirectory source = new SourceDirectory(
+                directory.resolve("gateway.toml"), new FileSource("test", ".", "*.log", LogFormat.LINES));
         Files.writeString(directory.resolve("hole.log"), "\0".repeat(100) + "text\n" + "\0".repeat(100));
         assertThat(source.checkFiles()).isOne();
 
@@ -67,11 +75,13 @@ final class TornRecordsTest {
     private List<String> splitFile(String text, LogFormat format) throws IOException {
         Path file = Files.writeString(directory.resolve("a.log"), text, StandardCharsets.ISO_8859_1);
         List<String> parts = new ArrayList<>();
-        try (FileContent content = new FileContent(Objects.requireNonNull(SourceDirectory.findListing(file, false, 0)), format)) {
+        try (FileContent content =
+                new FileContent(Objects.requireNonNull(SourceDirectory.findListing(file, false, 0)), format)) {
             RecordReader reader = content.openRecords(0, 1, text.length());
             for (InputRecord record; (record = reader.readTerminated()) != null; ) {
                 boolean isMalformed = format == LogFormat.JSONLOG || record.problem() != null;
-                for (Bytes part : TornRecords.splitAtRecordStarts(Objects.requireNonNull(record.data()), format, isMalformed)) {
+                for (Bytes part :
+                        TornRecords.splitAtRecordStarts(Objects.requireNonNull(record.data()), format, isMalformed)) {
                     parts.add(new String(part.toByteArray(), StandardCharsets.ISO_8859_1));
                 }
             }

@@ -1,11 +1,11 @@
 package org.balvane.auditlog.testkit.gateway;
 
-import java.nio.charset.StandardCharsets;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.balvane.auditlog.testkit.gateway.FollowedSource.concatenateLists;
 import static org.balvane.auditlog.testkit.gateway.FollowedSource.createRecords;
 import static org.balvane.auditlog.testkit.gateway.GatewayProcess.waitUntil;
 
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
@@ -127,14 +127,17 @@ class FileRecordsIT {
         source.appendText("b.log", "{\"b\":1}\n" + "\0".repeat(1 << 20));
 
         gateway.expectSource(source, List.of("{\"a\":1}", "{\"b\":1}"), "record_torn");
-        assertThat(gateway.readMetric("source_problems_total{source=\"" + source.name() + "\"}")).isZero();
+        assertThat(gateway.readMetric("source_problems_total{source=\"" + source.name() + "\"}"))
+                .isZero();
     }
 
     @Test
     void keepsAPlaintextRecordWithTheSealedPrefixReadable() throws Exception {
         FollowedSource source = SourcePool.createSource(root, "plaintext", "lines");
         Files.writeString(source.getFile("a.log"), "¥SEAL text\nlast\n", StandardCharsets.ISO_8859_1);
-        try (GatewayProcess own = new GatewayProcess(cluster, 2, FollowedSource.formatSettings(List.of(source)), "plaintext = true").start()) {
+        try (GatewayProcess own = new GatewayProcess(
+                        cluster, 2, FollowedSource.formatSettings(List.of(source)), "plaintext = true")
+                .start()) {
             waitUntil("the last record", () -> own.readOwnEntries(source.name()).contains("last"));
 
             assertThat(own.readOwnEntries(source.name())).hasSize(3).endsWith("SEAL text", "last");
