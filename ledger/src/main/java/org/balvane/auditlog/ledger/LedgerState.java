@@ -167,7 +167,6 @@ public final class LedgerState {
         return contents.clients().findViolation(producer, certificate, contents.version());
     }
 
-    /** Returns whether the log holds a revocation of {@code client} that its member signed. */
     /** Returns whether {@code producer}'s client is revoked, or has appended under an admin key or member that is now retired. */
     public boolean hasCredentialEnded(ProducerId producer) {
         ClientId client = producer.getClientId();
@@ -176,6 +175,7 @@ public final class LedgerState {
                 || (findClientKey(client) == null && getProducerState(producer).nextSequence() > 0);
     }
 
+    /** Returns whether the log holds a revocation of {@code client} that its member signed. */
     public boolean isRevokedByMember(ClientId client) {
         return contents.clients().isRevokedByMember(client);
     }
