@@ -121,10 +121,11 @@ class DiskFaultTest {
         Path directory = writeKilledDirectory(chain);
 
         try (TestStore test = TestStore.open(directory, chain)) {
-            test.store.commit(chain.certify(chain.getHeight()), () -> chain.getSnapshot(chain.getHeight()));
+            Snapshot snapshot = chain.getSnapshot(test.history.getHeight());
+test.store.commit(snapshot.certified(), () -> snapshot);
         }
 
-        assertThat(new DataLayout(directory).listOpenSegments()).containsOnlyKeys((long) chain.getHeight());
+        assertThat(DataDirectory.open(directory).listSealedSegments()).hasSize(1);
     }
 
     @Test

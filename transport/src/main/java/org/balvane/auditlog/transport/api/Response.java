@@ -220,7 +220,9 @@ public sealed interface Response extends Encodable
     }
 
     /**
-     * @param missingHeight the highest height that is in a gap or a damaged segment of the node, or 0
+     * Which old blocks a node lacks.
+ *
+ * @param missingHeight the highest height that is in a gap or a damaged segment of the node, or 0
      * @param prunedHeight the height up to which the node's member has archived and pruned the log, or expired it
      */
     record HistoryStatus(long missingHeight, long prunedHeight) implements Response {

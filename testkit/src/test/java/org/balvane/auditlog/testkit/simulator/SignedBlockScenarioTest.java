@@ -1,0 +1,30 @@
+package org.balvane.auditlog.testkit.simulator;
+
+import org.balvane.auditlog.format.BlockHeader;
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+/** The durability checker counts a receipted block's holders when a snapshot is installed. */
+class SignedBlockScenarioTest {
+    @Test
+    void snapshotKeepsABlockThatWasCommittedWithoutItsSignersKnowledge() {
+        Settings settings = Scenario.createSettings(4);
+        settings.retainedBlockCount = 8;
+        Scenario scenario = new Scenario(settings);
+        int[] followers = scenario.getFollowers(2).toArray();
+        int signer = followers[0];
+        scenario.shard.crash(followers[1]);
+        scenario.runFor(20_000);
+        scenario.network.setFilter((_, recipient, message) -> recipient != signer || !Scenario.isCommitVote(message, scenario.getTerm()));
+        scenario.waitUntil(() -> scenario.shard.getNewestHeader().treeSize() > scenario.shard.getNode(signer).getCheckpointedHeader().treeSize());
+        BlockHeader signed = scenario.shard.getNewestHeader();
+        scenario.shard.crash(signer);
+        scenario.network.setFilter(null);
+        scenario.shard.start(followers[1]);
+        scenario.runFor(20_000);
+
+        scenario.shard.start(signer);
+
+        scenario.waitUntil(() -> scenario.getStatus(signer).recovered());
+        assertThat(scenario.shard.getDisk(signer).holdsBlock(signed)).isTrue();
+    }
+}
