@@ -122,7 +122,7 @@ class DiskFaultTest {
 
         try (TestStore test = TestStore.open(directory, chain)) {
             Snapshot snapshot = chain.getSnapshot(test.history.getHeight());
-test.store.commit(snapshot.certified(), () -> snapshot);
+            test.store.commit(snapshot.certified(), () -> snapshot);
         }
 
         assertThat(DataDirectory.open(directory).listSealedSegments()).hasSize(1);

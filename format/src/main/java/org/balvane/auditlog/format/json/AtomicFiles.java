@@ -101,10 +101,10 @@ public final class AtomicFiles {
                 channel.write(content);
             }
             channel.force(true);
-Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
-} finally {
-Files.deleteIfExists(temporaryFile);
-}
+            Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
+        } finally {
+            Files.deleteIfExists(temporaryFile);
+        }
         syncDirectory(file.toAbsolutePath().resolveSibling("."));
     }
 }

@@ -1,8 +1,10 @@
 package org.balvane.auditlog.testkit.simulator;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import org.balvane.auditlog.format.BlockHeader;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
+
 /** The durability checker counts a receipted block's holders when a snapshot is installed. */
 class SignedBlockScenarioTest {
     @Test
@@ -14,8 +16,10 @@ class SignedBlockScenarioTest {
         int signer = followers[0];
         scenario.shard.crash(followers[1]);
         scenario.runFor(20_000);
-        scenario.network.setFilter((_, recipient, message) -> recipient != signer || !Scenario.isCommitVote(message, scenario.getTerm()));
-        scenario.waitUntil(() -> scenario.shard.getNewestHeader().treeSize() > scenario.shard.getNode(signer).getCheckpointedHeader().treeSize());
+        scenario.network.setFilter(
+                (_, recipient, message) -> recipient != signer || !Scenario.isCommitVote(message, scenario.getTerm()));
+        scenario.waitUntil(() -> scenario.shard.getNewestHeader().treeSize()
+                > scenario.shard.getNode(signer).getCheckpointedHeader().treeSize());
         BlockHeader signed = scenario.shard.getNewestHeader();
         scenario.shard.crash(signer);
         scenario.network.setFilter(null);

@@ -221,8 +221,8 @@ public sealed interface Response extends Encodable
 
     /**
      * Which old blocks a node lacks.
- *
- * @param missingHeight the highest height that is in a gap or a damaged segment of the node, or 0
+     *
+     * @param missingHeight the highest height that is in a gap or a damaged segment of the node, or 0
      * @param prunedHeight the height up to which the node's member has archived and pruned the log, or expired it
      */
     record HistoryStatus(long missingHeight, long prunedHeight) implements Response {
