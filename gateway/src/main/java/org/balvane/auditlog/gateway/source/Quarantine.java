@@ -1,5 +1,7 @@
 package org.balvane.auditlog.gateway.source;
 
+import org.jspecify.annotations.Nullable;
+import java.io.OutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.channels.Channels;
@@ -28,6 +30,10 @@ public final class Quarantine {
 
     private final Path directory;
     private final long maxBytes;
+    /** The size of the finished files, which is measured again for each record because an operator removes them. */
+    private long keptBytes;
+    /** The size of the temporary files. */
+    private long reservedBytes;
 
     public Quarantine(Path directory, long maxBytes) throws IOException {
         this.directory = directory;
@@ -44,45 +50,106 @@ public final class Quarantine {
         return directory.resolve(sha256);
     }
 
+    /** Throws only if {@code record} does. If the directory cannot take the record, the notice can still be appended. */
     Notice store(String location, InputStream record) throws IOException {
-        long freeBytes = maxBytes - measureUsedBytes();
         DigestInputStream input = new DigestInputStream(record, Hash.createDigest());
-        Path temporaryFile = Files.createTempFile(directory, "record", ".tmp");
-        try (FileChannel output = FileChannel.open(temporaryFile, StandardOpenOption.WRITE)) {
+        try (RecordWriter writer = new RecordWriter()) {
             // FileChannel.transferFrom would report an error after the first bytes as the end of the record.
             byte[] buffer = new byte[BUFFER_BYTES];
             long length = 0;
-            boolean isKept = true;
             for (int count = input.read(buffer); count >= 0; count = input.read(buffer)) {
                 length += count;
-                isKept = isKept && length <= freeBytes && tryWrite(output, buffer, count);
+                writer.writeBytes(buffer, count);
             }
             String sha256 = Bytes.wrap(input.getMessageDigest().digest()).toHex();
-            if (isKept) {
-                output.force(true);
-                Files.move(temporaryFile, getFile(sha256), StandardCopyOption.ATOMIC_MOVE);
-                AtomicFiles.syncDirectory(directory);
-            }
-            return new Notice(Domain.FORMAT_VERSION, "record_too_large", location, length, sha256, isKept);
-        } finally {
-            Files.deleteIfExists(temporaryFile);
+            return new Notice(Domain.FORMAT_VERSION, "record_too_large", location, length, sha256, writer.tryCommit(sha256));
         }
     }
 
-    /** Returns false if the write fails, as on a full disk: the notice can still be appended. */
-    private boolean tryWrite(FileChannel output, byte[] buffer, int length) {
-        try {
-            Channels.newOutputStream(output).write(buffer, 0, length);
-            return true;
-        } catch (IOException e) {
-            LOG.error("Cannot write to {}: {}", directory, e.getMessage());
-            return false;
-        }
-    }
-
-    private long measureUsedBytes() throws IOException {
+    private synchronized void measureKeptBytes() throws IOException {
         try (Stream<Path> files = Files.list(directory)) {
-            return files.mapToLong(file -> file.toFile().length()).sum();
+            keptBytes = files.filter(file -> !file.toString().endsWith(".tmp"))
+                    .mapToLong(file -> file.toFile().length())
+                    .sum();
+        }
+    }
+
+    /** Writes one record to a temporary file. At the bound or an error it discards the file, and ignores the rest. */
+    private final class RecordWriter implements AutoCloseable {
+        private @Nullable Path temporaryFile;
+        private long length;
+
+        RecordWriter() {
+            try {
+                AtomicFiles.createDirectories(directory);
+                measureKeptBytes();
+                temporaryFile = Files.createTempFile(directory, "record", ".tmp");
+            } catch (IOException e) {
+                logError(e);
+            }
+        }
+
+        void writeBytes(byte[] buffer, int count) {
+            if (temporaryFile == null || !tryReserveBytes(count)) {
+                close();
+                return;
+            }
+            try (OutputStream output = Files.newOutputStream(temporaryFile, StandardOpenOption.APPEND)) {
+                output.write(buffer, 0, count);
+            } catch (IOException e) {
+                logError(e);
+                close();
+            }
+        }
+
+        boolean tryCommit(String sha256) {
+            if (temporaryFile == null) {
+                return false;
+            }
+            try (FileChannel output = FileChannel.open(temporaryFile, StandardOpenOption.WRITE)) {
+                output.force(true);
+                synchronized (Quarantine.this) {
+                    Files.move(temporaryFile, getFile(sha256), StandardCopyOption.ATOMIC_MOVE);
+                    keptBytes += length;
+                    close();
+                }
+                AtomicFiles.syncDirectory(directory);
+                return true;
+            } catch (IOException e) {
+                logError(e);
+                return false;
+            }
+        }
+
+        @Override
+        public void close() {
+            if (temporaryFile == null) {
+                return;
+            }
+            try {
+                Files.deleteIfExists(temporaryFile);
+            } catch (IOException e) {
+                logError(e);
+            }
+            temporaryFile = null;
+            synchronized (Quarantine.this) {
+                reservedBytes -= length;
+            }
+        }
+
+        private boolean tryReserveBytes(int count) {
+            synchronized (Quarantine.this) {
+                if (keptBytes + reservedBytes + count > maxBytes) {
+                    return false;
+                }
+                reservedBytes += count;
+                length += count;
+                return true;
+            }
+        }
+
+        private void logError(IOException error) {
+            LOG.error("Cannot write to {}: {}", directory, error.toString());
         }
     }
 }

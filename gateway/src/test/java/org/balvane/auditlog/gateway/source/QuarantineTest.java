@@ -3,6 +3,8 @@ package org.balvane.auditlog.gateway.source;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.SequenceInputStream;
+import java.nio.file.Files;
 import java.io.ByteArrayInputStream;
 import java.io.FilterInputStream;
 import java.io.IOException;
@@ -33,6 +35,37 @@ class QuarantineTest {
             assertThat(quarantine.getFile(sha256).toFile().exists()).isEqualTo(fits);
         }
         assertThat(directory.resolve(sha256)).hasBinaryContent(record);
+    }
+
+    @Test
+    void createsARemovedDirectoryAndDescribesTheRecordIfItCannot(@TempDir Path parent) throws IOException {
+        Path directory = parent.resolve("rejected");
+        Quarantine quarantine = new Quarantine(directory, record.length);
+        Files.delete(directory);
+        Files.createFile(directory);
+        assertThat(quarantine.store("test", new ByteArrayInputStream(record)).kept()).isFalse();
+
+        Files.delete(directory);
+        assertThat(quarantine.store("test", new ByteArrayInputStream(record)).kept()).isTrue();
+    }
+
+    @Test
+    void overlappingRecordsShareTheBound(@TempDir Path directory) throws IOException {
+        Quarantine quarantine = new Quarantine(directory, record.length);
+        InputStream overlappingEnd = new InputStream() {
+            @Override
+            public int read() throws IOException {
+                assertThat(quarantine.store("second", new ByteArrayInputStream(new byte[1])).kept()).isFalse();
+                return -1;
+            }
+
+            @Override
+            public int read(byte[] array, int offset, int length) throws IOException {
+                return read();
+            }
+        };
+
+        assertThat(quarantine.store("first", new SequenceInputStream(new ByteArrayInputStream(record), overlappingEnd)).kept()).isTrue();
     }
 
     @Test
