@@ -50,6 +50,12 @@ paths:
             A JSON Pointer to each JSON record's unique id. A record that the caller has sent before, byte for byte,
             gets its original receipt. It cannot be combined with Idempotency-Key.
           schema: {type: string, example: /id}
+        - name: record_pointer
+          in: query
+          description: >-
+            A JSON Pointer to a string that holds JSON text, for a shipper that wraps each line. key_pointer and the
+            search for patients then apply to that text. The whole record is saved.
+          schema: {type: string, example: /line}
         - name: on_invalid
           in: query
           description: >-

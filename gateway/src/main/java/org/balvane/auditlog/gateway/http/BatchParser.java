@@ -1,6 +1,8 @@
 package org.balvane.auditlog.gateway.http;
 
 import io.netty.handler.codec.http.HttpResponseStatus;
+import tools.jackson.databind.node.MissingNode;
+import java.util.Arrays;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -52,6 +54,7 @@ final class BatchParser {
     private final Call call;
     private final @Nullable JsonPointer keyPointer;
     private final @Nullable JsonPointer idPointer;
+    private final @Nullable JsonPointer recordPointer;
     private final @Nullable Bytes headerKey;
     private final Bytes defaultKey;
     private final boolean savesInvalid;
@@ -75,6 +78,7 @@ final class BatchParser {
         this.call = call;
         this.keyPointer = findPointer(call, "key_pointer");
         this.idPointer = findPointer(call, "id_pointer");
+        this.recordPointer = findPointer(call, "record_pointer");
         this.headerKey = call.findRoutingKey();
         this.defaultKey = call.getDefaultKey();
         String action = Objects.requireNonNullElse(call.findParameter("on_invalid"), "refuse");
@@ -266,16 +270,35 @@ final class BatchParser {
         return true;
     }
 
-    /** Only one tree is alive at a time. */
-    private void reserveTree(Bytes data) {
-        long tokenCount = JsonRecords.countTokens(data);
+    /** Only the trees of one record are alive at a time. */
+    private void reserveTree(Bytes... texts) {
+        long tokenCount = Arrays.stream(texts).mapToLong(JsonRecords::countTokens).sum();
         FormatException.checkRange("token count", tokenCount, 0, MAX_TOKEN_COUNT);
         long addedBytes = Math.max(0, tokenCount * TREE_BYTES_PER_TOKEN - reservedTreeBytes);
         call.reservation().add(addedBytes);
         reservedTreeBytes += addedBytes;
     }
 
-    private void addParsed(Bytes data, JsonNode value) {
+    /** Returns the value whose JSON text is the string at {@code record_pointer}, or a missing node if there is none. */
+    private JsonNode parseWrappedRecord(Bytes data, JsonNode text) {
+        if (!text.isString()) {
+            reportMissingKey("record_pointer " + recordPointer + " selects no string");
+            return MissingNode.getInstance();
+        }
+        try {
+            Bytes record = JsonRecords.encodeKey(text.asString());
+            if (data.length() > Limits.MAX_ENTRY_BYTES) {
+                reserveTree(data, record);
+            }
+            return JsonRecords.parse(record);
+        } catch (FormatException e) {
+            reportMissingKey("the string at record_pointer " + recordPointer + ": " + e.getMessage());
+            return MissingNode.getInstance();
+        }
+    }
+
+    private void addParsed(Bytes data, JsonNode root) {
+        JsonNode value = recordPointer == null ? root : parseWrappedRecord(data, root.at(recordPointer));
         List<Bytes> keys = selectKeys(value);
         Bytes hashedKey = keys.isEmpty() ? defaultKey : keys.getFirst();
         if (keys.isEmpty() && headerKey != null) {
@@ -289,7 +312,7 @@ final class BatchParser {
             reportProblem("key_pointer " + keyPointer
                     + " selects no key; correct it, or send Routing-Key for records without one");
         }
-        addRecord(data, limitKeys(data, keys.stream().distinct().toList()), hashedKey, identifyParsed(data, value));
+        addRecord(data, limitKeys(data, keys.stream().distinct().toList()), hashedKey, identifyParsed(data, root));
     }
 
     private List<Bytes> selectKeys(JsonNode value) {

@@ -70,6 +70,22 @@ final class BatchParserTest {
     }
 
     @Test
+    void selectsTheKeysOfAWrappedLineOrReportsItAsUnkeyed() {
+        BatchParser.Batch batch = parseBatch(
+                SAVING_QUERY + "&record_pointer=/line",
+                Reply.NDJSON,
+                String.join(
+                        "\n",
+                        "{'id':1,'line':'\\ufeff{\\'p\\':[\\'a\\',20270109000000000017]}'}",
+                        "{'id':2,'line':'{\\'p\\':\\'cut'}",
+                        "{'id':3}"));
+
+        assertThat(listKeys(batch)).containsExactly("a", "20270109000000000017", "caller", "caller");
+        assertThat(batch.unkeyedRecords()).isEqualTo(batch.records().subList(1, 3));
+        assertThat(batch.records()).map(KeyedRecord::identity).doesNotContainNull();
+    }
+
+    @Test
     void identifiesLeadingRecordsByTheFirstId() {
         List<KeyedRecord> first =
                 parseBatch(SAVING_QUERY, Reply.NDJSON, "x\nx\n{'id':1}").records();

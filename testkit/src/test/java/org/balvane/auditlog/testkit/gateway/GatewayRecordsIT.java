@@ -413,8 +413,6 @@ class GatewayRecordsIT {
 
     @Test
     void documentedShipperNeitherRepeatsNorBlocks() throws Exception {
-        ExternalPrograms.requireCondition(
-                ExternalPrograms.isOnPath("syslog-ng"), "syslog-ng is not on PATH (.ci/install-syslog-ng)");
         List<String> lines = IntStream.range(0, 300)
                 .mapToObj(number -> "{\"patient\":\"shipped\",\"n\":" + number / 2 + (number == 5 ? "" : "}"))
                 .toList();
@@ -457,9 +455,12 @@ class GatewayRecordsIT {
         }
     }
 
-    private static Process startShipper(GatewayProcess target, Path input) throws IOException {
+    static Process startShipper(GatewayProcess target, Path input) throws IOException {
+        ExternalPrograms.requireCondition(
+                ExternalPrograms.isOnPath("syslog-ng"), "syslog-ng is not on PATH (.ci/install-syslog-ng)");
+        ExternalPrograms.requireProgram("python3", "python3");
         Path settings = Files.writeString(
-                root.resolve("syslog-ng.conf"),
+                input.resolveSibling("syslog-ng.conf"),
                 Documentation.readCodeBlock("gateway.md", "use-uniqid")
                         .replace("/var/log/ehr/audit.jsonl", input.toString())
                         .replace(
@@ -469,7 +470,7 @@ class GatewayRecordsIT {
                         .replace(
                                 "/etc/syslog-ng/authority.crt",
                                 target.getFile("authority.crt").toString())
-                        .replace("/var/lib/syslog-ng", root.toString())
+                        .replace("/var/lib/syslog-ng", input.getParent().toString())
                         .replace("TOKEN", target.readToken("shipper")));
         ProcessBuilder builder = new ProcessBuilder(
                         "syslog-ng",
@@ -477,16 +478,16 @@ class GatewayRecordsIT {
                         "--stderr",
                         "--no-caps",
                         "--cfgfile=" + settings,
-                        "--persist-file=" + root.resolve("persist"),
-                        "--pidfile=" + root.resolve("pid"),
-                        "--control=" + root.resolve("control"))
+                        "--persist-file=" + input.resolveSibling("persist"),
+                        "--pidfile=" + input.resolveSibling("pid"),
+                        "--control=" + input.resolveSibling("control"))
                 .redirectErrorStream(true)
-                .redirectOutput(root.resolve("shipper.log").toFile());
+                .redirectOutput(input.resolveSibling("shipper.log").toFile());
         builder.environment().put("no_proxy", "127.0.0.1");
         return builder.start();
     }
 
-    private static List<String> readShippedLines(GatewayProcess target, String key) throws Exception {
+    static List<String> readShippedLines(GatewayProcess target, String key) throws Exception {
         return target.readOwnEntries(key).stream()
                 .map(record -> JSON.readTree(record).get("line").asString())
                 .toList();
