@@ -35,7 +35,7 @@ public final class ServerTls {
 
     private record Contents(Bytes certificates, Bytes key, Bytes authorities) {}
 
-    private record Loaded(Contents contents, SslContext context, Instant expiry, List<X509Certificate> authorities) {}
+    private record Loaded(Contents contents, SslContext context, Instant notBefore, Instant expiry, List<X509Certificate> authorities) {}
 
     private final Path certificateFile;
     private final Path keyFile;
@@ -66,6 +66,12 @@ public final class ServerTls {
     /** Returns when the certificate in use expires. */
     public Instant getExpiry() {
         return loaded.expiry();
+    }
+
+    /** Returns whether {@code time} is in the validity period of the certificate in use. */
+    public boolean isValidAt(Instant time) {
+        Loaded current = loaded;
+        return !time.isBefore(current.notBefore()) && time.isBefore(current.expiry());
     }
 
     /** Returns the subject of {@code path} if its signatures lead to a sender authority, whatever its dates; else null. */
@@ -111,7 +117,7 @@ public final class ServerTls {
                 builder.sslProvider(SslProvider.JDK).trustManager(authorities);
             }
             return new Loaded(
-                    contents, builder.build(), chain.getFirst().getNotAfter().toInstant(), authorities);
+                    contents, builder.build(), chain.getFirst().getNotBefore().toInstant(), chain.getFirst().getNotAfter().toInstant(), authorities);
         } catch (IOException | GeneralSecurityException | IllegalArgumentException e) {
             throw new FormatException(
                     "cannot load the TLS certificate " + certificateFile + " with the key " + keyFile + ": "

@@ -31,8 +31,8 @@ public record GapNotice(
         RECORD_TOO_LARGE("only the hash of a record over the entry limit was saved"),
         ASSUMED_DUPLICATE("records that equal saved ones were not saved again"),
         POSSIBLE_DUPLICATE("records that may be copies of saved ones were saved again"),
-        CONNECTION_BROKEN("a connection without acknowledgements or message ids broke"),
-        SENDER_REFUSED("a sender's certificate was outside its validity period"),
+        CONNECTION_BROKEN("a connection broke, and its sender may not have sent each message once"),
+        SENDER_REFUSED("a sender's TLS handshake was refused"),
         STORE_LOST("the gateway's data directory does not continue its entries in the log");
 
         private final String description;

@@ -20,7 +20,11 @@ enum CursorKind {
     /** See {@link ExcerptDetector}. */
     RECORD_HASH,
     /** See {@link ContinuityCheck}. */
-    CONTINUITY;
+    CONTINUITY,
+    /** See {@link SyslogSessions}. */
+    SYSLOG_SESSION,
+    /** See {@link PendingGaps}. */
+    PENDING_GAP;
 
     /** Starts the name of a row of {@code owner}: a source or a sender. */
     Encoder startName(String owner) {

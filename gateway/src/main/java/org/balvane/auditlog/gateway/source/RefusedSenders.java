@@ -1,5 +1,6 @@
 package org.balvane.auditlog.gateway.source;
 
+import java.net.SocketTimeoutException;
 import java.io.EOFException;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -19,7 +20,6 @@ final class RefusedSenders {
     /** Longer than the longest interval at which rsyslog retries by default. */
     private static final Duration LIFETIME = Duration.ofMinutes(35);
 
-    private static final Duration GAP_INTERVAL = Duration.ofMinutes(15);
     private static final int MAX_UNKNOWN_SENDER_COUNT = 256;
     private static final int MAX_REASON_LENGTH = 200;
 
@@ -29,8 +29,6 @@ final class RefusedSenders {
     private static final class Refusal {
         final String problem;
         long lastMillis;
-        /** The end of the last gap entry, or 0. */
-        long gapMillis;
 
         Refusal(String problem) {
             this.problem = problem;
@@ -46,77 +44,64 @@ final class RefusedSenders {
         this.context = context;
     }
 
-    /** Ignores a peer that only connects and leaves, as a load balancer's probe does. */
-    void recordFailure(InetAddress address, IOException error) {
+    /** Returns the subject of the certificate that caused {@code error} if a trusted authority issued it, or else an empty string. */
+    String findSubject(IOException error) {
         String subject = "";
-        Throwable rootCause = error;
         for (Throwable cause = error; cause != null; cause = cause.getCause()) {
-            rootCause = cause;
             if (cause instanceof CertPathValidatorException invalid && invalid.getCertPath() != null) {
                 subject = Objects.requireNonNullElse(tls.findCertifiedSubject(invalid.getCertPath()), "");
             }
         }
-        if (error instanceof SSLException
-                && !(rootCause instanceof EOFException || rootCause instanceof SocketException)) {
-            addRefusal(
-                    new Sender(address, subject),
-                    String.valueOf(rootCause.getMessage()).replaceAll("\\p{Cntrl}", " "));
-        }
+        return subject;
     }
 
-    void recordSuccess(InetAddress address, String subject) throws InterruptedException {
-        SourceBatch batch = new SourceBatch(context, SyslogListener.SOURCE);
-        synchronized (this) {
-            refusals.remove(new Sender(address, ""));
-            Refusal refusal = refusals.remove(new Sender(address, subject));
-            if (refusal != null) {
-                addGap(batch, refusal);
-            }
+    /** Returns whether {@code error} is a refusal. It is none if the peer left or timed out, as a load balancer's probe does. */
+    boolean recordFailure(InetAddress address, String subject, IOException error) {
+        Throwable rootCause = error;
+        for (Throwable cause = error; cause != null; cause = cause.getCause()) {
+            rootCause = cause;
         }
-        batch.submit();
+        if (!(error instanceof SSLException)
+                || rootCause instanceof EOFException
+                || rootCause instanceof SocketException
+                || rootCause instanceof SocketTimeoutException) {
+            return false;
+        }
+        String reason = String.valueOf(rootCause.getMessage()).replaceAll("\\p{Cntrl}", " ");
+        addRefusal(
+                new Sender(address, subject),
+                "refused the connection from " + address.getHostAddress()
+                        + (subject.isEmpty() ? "" : " with the invalid certificate of " + subject) + ": "
+                        + reason.substring(0, Math.min(reason.length(), MAX_REASON_LENGTH)));
+        return true;
     }
 
-    /**
-     * Publishes the problems, and appends the gap entries that are due. In TLS 1.3 a sender writes before it learns of its
-     * refusal, so those messages are lost. Only the holder of a genuine certificate causes a gap entry.
-     */
-    void reportRefusals() throws InterruptedException {
-        SourceBatch batch = new SourceBatch(context, SyslogListener.SOURCE);
-        synchronized (this) {
-            long nowMillis = System.currentTimeMillis();
-            refusals.forEach((sender, refusal) -> {
-                if (!sender.subject().isEmpty() && nowMillis - refusal.gapMillis > GAP_INTERVAL.toMillis()) {
-                    addGap(batch, refusal);
-                }
-            });
-            refusals.values().removeIf(refusal -> nowMillis - refusal.lastMillis > LIFETIME.toMillis());
-            context.problems()
-                    .setProblems(
-                            SyslogListener.SOURCE,
-                            SyslogListener.SOURCE,
-                            refusals.values().stream()
-                                    .map(refusal -> refusal.problem)
-                                    .collect(Collectors.toSet()));
-        }
-        batch.submit();
+    /** Records a sender that has aborted its connection right after the handshake. */
+    void recordAbort(InetAddress address, String subject) {
+        addRefusal(
+                new Sender(address, subject),
+                subject + " at " + address.getHostAddress() + " aborted its connection after the TLS handshake. If it is an"
+                        + " rsyslog that rejects the gateway's certificate, it discards messages until it is restarted");
     }
 
-    private synchronized void addRefusal(Sender sender, String reason) {
+    /** A refusal without a certified subject remains, because nothing shows that this is the same sender. */
+    synchronized void recordSuccess(InetAddress address, String subject) {
+        refusals.remove(new Sender(address, subject));
+    }
+
+    synchronized void reportRefusals() {
+        long nowMillis = System.currentTimeMillis();
+        refusals.values().removeIf(refusal -> nowMillis - refusal.lastMillis > LIFETIME.toMillis());
+        context.problems()
+                .setProblems(
+                        SyslogListener.SOURCE,
+                        SyslogListener.SOURCE,
+                        refusals.values().stream().map(refusal -> refusal.problem).collect(Collectors.toSet()));
+    }
+
+    private synchronized void addRefusal(Sender sender, String problem) {
         if (!sender.subject().isEmpty() || refusals.containsKey(sender) || refusals.size() < MAX_UNKNOWN_SENDER_COUNT) {
-            String problem = "refused the connection from " + sender.address().getHostAddress()
-                    + (sender.subject().isEmpty() ? "" : " with the invalid certificate of " + sender.subject()) + ": "
-                    + reason.substring(0, Math.min(reason.length(), MAX_REASON_LENGTH));
             refusals.computeIfAbsent(sender, _ -> new Refusal(problem)).lastMillis = System.currentTimeMillis();
-        }
-    }
-
-    private static void addGap(SourceBatch batch, Refusal refusal) {
-        if (refusal.lastMillis > refusal.gapMillis) {
-            batch.addGap(
-                    Cause.SENDER_REFUSED,
-                    refusal.gapMillis == 0 ? refusal.lastMillis : refusal.gapMillis,
-                    refusal.problem);
-            refusal.gapMillis = System.currentTimeMillis();
         }
     }
 }

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * once it has a receipt.
  *
  * <p>Transaction numbers start again in each session, so they cannot identify a repeated message. A message whose data starts
- * with {@code id=ID} and a space is saved once, without that prefix. See journal/source-losses.md.
+ * with {@code id=ID} and a space is saved once, without that prefix. {@code process=ID} and a space may precede it; see {@link SyslogSession.State} and journal/source-losses.md.
  */
 final class RelpReceiver {
     private static final int MAX_DIGIT_COUNT = 9;
@@ -29,13 +29,14 @@ final class RelpReceiver {
     private static final Pattern HEADER = Pattern.compile("(\\d{1,9}) ([a-zA-Z]{1,32}) (\\d{1,9})");
     private static final Pattern SESSION_START = Pattern.compile("\\d{1,9} open \\d");
     private static final Pattern ID_PREFIX = Pattern.compile("id=[!-~]{1,128} ");
+    private static final String PROCESS_FIELD = "process=";
+    private static final Pattern PROCESS_PREFIX = Pattern.compile(PROCESS_FIELD + "[!-~]{0,64} ");
     private static final int MAX_OFFER_BYTES = 8 * 1024;
     private static final String SUCCESS = "200 OK";
 
     private final SyslogConnection connection;
     private final InputStream input;
     private final SourceContext context;
-    private boolean hasMessageWithoutId;
 
     RelpReceiver(SyslogConnection connection, SourceContext context) {
         this.connection = connection;
@@ -48,25 +49,16 @@ final class RelpReceiver {
         return SyslogFrames.matchPrefix(input, SESSION_START) > 0;
     }
 
-    void receiveMessages() throws InterruptedException {
-        String problem = connection.getSubject() + " ended its RELP session without a close command";
+    /** Returns whether the sender has closed the session, and every message was acknowledged. */
+    boolean receiveMessages() throws IOException, InterruptedException {
         try (RelpResponder responder = new RelpResponder(connection, context.spool())) {
             for (Matcher header = readHeader(); header != null; header = readHeader()) {
                 if (handleFrame(responder, header.group(1), header.group(2), Integer.parseInt(header.group(3)))) {
                     waitUntilClosed();
-                    if (responder.hasAcknowledgedAll()) {
-                        return;
-                    }
-                    problem = connection.getSubject() + " closed its RELP session with unacknowledged messages";
-                    break;
+                    return responder.hasAcknowledgedAll();
                 }
             }
-        } catch (IOException e) {
-            problem = connection.reportError(e);
-        }
-        // The sender repeats what was not acknowledged, which is harmless only for messages with an id.
-        if (hasMessageWithoutId) {
-            connection.submitGap(problem);
+            return false;
         }
     }
 
@@ -81,13 +73,20 @@ final class RelpReceiver {
     /** Returns the message's position in the spool, or null for an empty message. */
     private @Nullable CompletableFuture<Position> receiveMessage(InputStream data)
             throws IOException, InterruptedException {
+        String processPrefix = new String(data.readNBytes(SyslogFrames.matchPrefix(data, PROCESS_PREFIX)), StandardCharsets.US_ASCII);
         Bytes id = Bytes.wrap(data.readNBytes(SyslogFrames.matchPrefix(data, ID_PREFIX)));
         SyslogConnection.Message message = connection.readMessage(data);
         readTrailer();
         if (message.data().length() == 0) {
             return null;
         }
-        hasMessageWithoutId |= id.length() == 0;
+        if (id.length() == 0) {
+            connection.recordMessage(SyslogSession.State.UNRELIABLE, "");
+        } else if (processPrefix.isEmpty()) {
+            connection.recordMessage(SyslogSession.State.RELIABLE, "");
+        } else {
+            connection.recordMessage(SyslogSession.State.RESUMABLE, processPrefix.substring(PROCESS_FIELD.length()).strip());
+        }
         Bytes identity = new Encoder().write(id).write(message.hash()).toBytes();
         CompletableFuture<Position> position = context.spool()
                 .putOnce(

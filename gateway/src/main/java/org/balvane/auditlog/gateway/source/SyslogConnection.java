@@ -1,5 +1,6 @@
 package org.balvane.auditlog.gateway.source;
 
+import org.jspecify.annotations.Nullable;
 import java.io.BufferedInputStream;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -25,15 +26,21 @@ final class SyslogConnection {
     private final InputStream input;
     private final String subject;
     private final Bytes key;
-    private final long startMillis = System.currentTimeMillis();
+    private final SyslogSessions sessions;
+    private final SyslogSession session;
+    private boolean hasData;
+    private SyslogSession.@Nullable State lastState;
+    private String lastProcessId = "";
     private long messageNumber = 1;
 
-    SyslogConnection(Socket transport, SSLSocket socket, SourceContext context) throws IOException {
+    SyslogConnection(Socket transport, SSLSocket socket, SourceContext context, SyslogSessions sessions, SyslogSession session) throws IOException {
+        this.sessions = sessions;
+        this.session = session;
         this.transport = transport;
         this.socket = socket;
         this.context = context;
         input = new BufferedInputStream(socket.getInputStream(), 16 * 1024);
-        subject = socket.getSession().getPeerPrincipal().getName();
+        subject = session.subject;
         Bytes encoded = Bytes.fromUtf8(subject);
         key = encoded.slice(0, Math.min(encoded.length(), Limits.MAX_KEY_BYTES));
     }
@@ -51,8 +58,25 @@ final class SyslogConnection {
         return key;
     }
 
-    boolean hasMessages() {
-        return messageNumber > 1;
+    /** Blocks until the first byte or the end of the connection, and returns {@link #hasData}. */
+    boolean waitForData() throws IOException {
+        input.mark(1);
+        hasData = input.read() >= 0;
+        input.reset();
+        return hasData;
+    }
+
+    boolean hasData() {
+        return hasData;
+    }
+
+    /** See {@link SyslogSessions#recordMessage}. Only a change takes its lock. */
+    void recordMessage(SyslogSession.State state, String processId) throws InterruptedException {
+        if (state != lastState || !processId.equals(lastProcessId)) {
+            lastState = state;
+            lastProcessId = processId;
+            sessions.recordMessage(session, state, processId);
+        }
     }
 
     /** Sends close_notify, and ends a read that another thread has in progress. */
@@ -84,15 +108,9 @@ final class SyslogConnection {
     }
 
     void submitMessage(Message message) throws InterruptedException {
+        recordMessage(SyslogSession.State.UNRELIABLE, "");
         new SourceBatch(context, SyslogListener.SOURCE)
                 .addRecord(key, message.data())
-                .submit();
-    }
-
-    /** Messages may wait in socket buffers for any time, so the period of the gap starts with the connection. */
-    void submitGap(String detail) throws InterruptedException {
-        new SourceBatch(context, SyslogListener.SOURCE)
-                .addGap(Cause.CONNECTION_BROKEN, startMillis, detail)
                 .submit();
     }
 

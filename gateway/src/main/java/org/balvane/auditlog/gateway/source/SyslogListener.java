@@ -30,13 +30,11 @@ final class SyslogListener {
 
     private static final Logger LOG = LoggerFactory.getLogger(SyslogListener.class);
     private static final int MAX_CONNECTION_COUNT = 2048;
-    private static final int HANDSHAKE_TIMEOUT_MILLIS = 10_000;
     private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(3);
     private static final Duration ACCEPT_RETRY_DELAY = Duration.ofSeconds(1);
     private static final Duration REPORT_INTERVAL = Duration.ofMillis(500);
 
     private final ServerSocket server = new ServerSocket();
-    private final ServerTls tls;
     private final SourceContext context;
     private final Semaphore connectionSlots = new Semaphore(MAX_CONNECTION_COUNT);
     private final Set<SSLSocket> senders = ConcurrentHashMap.newKeySet();
@@ -44,6 +42,10 @@ final class SyslogListener {
     private final SourceWatch watch;
     private final ContinuityCheck continuity;
     private final RefusedSenders refusedSenders;
+    private final PendingGaps pendingGaps;
+    private final SyslogSessions sessions;
+    private final SyslogHandshakes handshakes;
+    private volatile boolean isWaitingForSlot;
 
     SyslogListener(
             GatewaySettings.Syslog settings,
@@ -51,12 +53,14 @@ final class SyslogListener {
             SourceContext context,
             ContinuityCheck continuity,
             Supervisor supervisor)
-            throws IOException {
-        this.tls = tls;
+            throws IOException, InterruptedException {
         this.context = context;
         this.continuity = continuity;
         watch = new SourceWatch(context, SOURCE, SOURCE);
         refusedSenders = new RefusedSenders(tls, context);
+        pendingGaps = new PendingGaps(context);
+        sessions = new SyslogSessions(context, pendingGaps);
+        handshakes = new SyslogHandshakes(tls, refusedSenders, sessions);
         try {
             server.bind(new InetSocketAddress(settings.host(), settings.port()), MAX_CONNECTION_COUNT);
         } catch (IOException e) {
@@ -69,6 +73,7 @@ final class SyslogListener {
                         "sender_tls_expiry_timestamp_seconds",
                         "The earliest expiry among the newest certificates of the senders seen since the start",
                         () -> expirySecondsBySubject.values().stream().reduce(Long.MAX_VALUE, Math::min));
+        supervisor.start("syslog-gaps", this::submitGapsForever);
         supervisor.start("syslog-report", this::reportForever);
         supervisor.start("syslog-accept", this::acceptSenders);
     }
@@ -88,18 +93,27 @@ final class SyslogListener {
         }
     }
 
-    private void reportForever() throws InterruptedException {
+    private void submitGapsForever() throws InterruptedException {
         while (!server.isClosed()) {
             // A listener that never had a sender has no gaps.
             if (watch.getFirstMillis() != 0) {
                 watch.recordWatching();
             }
+            sessions.expireSuspendedSessions();
+            pendingGaps.submitDueGaps();
+            Thread.sleep(REPORT_INTERVAL);
+        }
+    }
+
+    private void reportForever() throws InterruptedException {
+        while (!server.isClosed()) {
             refusedSenders.reportRefusals();
+            context.problems().setProblems(SOURCE, "certificate", handshakes.findCertificateProblem().map(Set::of).orElse(Set.of()));
             context.problems()
                     .setProblems(
                             SOURCE,
                             "connections",
-                            connectionSlots.hasQueuedThreads() && !server.isClosed()
+                            isWaitingForSlot && !server.isClosed()
                                     ? Set.of("all " + MAX_CONNECTION_COUNT
                                             + " connections are in use, so further senders wait")
                                     : Set.of());
@@ -109,12 +123,11 @@ final class SyslogListener {
 
     private void acceptSenders() throws InterruptedException {
         while (!server.isClosed()) {
-            connectionSlots.acquire();
             try {
                 Socket socket = server.accept();
+                acquireSlot();
                 Thread.startVirtualThread(() -> serveSender(socket));
             } catch (IOException e) {
-                connectionSlots.release();
                 if (!server.isClosed()) {
                     context.reportProblem(SOURCE, "cannot accept a connection: " + e.getMessage());
                     Thread.sleep(ACCEPT_RETRY_DELAY);
@@ -123,13 +136,23 @@ final class SyslogListener {
         }
     }
 
+    private void acquireSlot() throws InterruptedException {
+        boolean hasSlot = connectionSlots.tryAcquire();
+        while (!hasSlot) {
+            handshakes.evictHandshake();
+            hasSlot = connectionSlots.tryAcquire(REPORT_INTERVAL.toMillis(), TimeUnit.MILLISECONDS);
+            isWaitingForSlot = !hasSlot;
+        }
+    }
+
     private void serveSender(Socket socket) {
+        long startMillis = System.currentTimeMillis();
         try (socket;
                 TransportInput transportInput = new TransportInput(socket.getInputStream());
-                SSLSocket sender = startTls(socket, transportInput)) {
+                SSLSocket sender = handshakes.startTls(socket, transportInput, startMillis)) {
             senders.add(sender);
             try {
-                receiveMessages(socket, transportInput, sender);
+                receiveMessages(socket, transportInput, sender, startMillis);
             } finally {
                 senders.remove(sender);
             }
@@ -140,47 +163,48 @@ final class SyslogListener {
         }
     }
 
-    private SSLSocket startTls(Socket socket, TransportInput transportInput) throws IOException {
-        socket.setKeepAlive(true);
-        socket.setSoTimeout(HANDSHAKE_TIMEOUT_MILLIS);
-        SSLSocket sender = (SSLSocket) ((JdkSslContext) tls.getContext())
-                .context()
-                .getSocketFactory()
-                .createSocket(socket, transportInput, true);
-        sender.setNeedClientAuth(true);
+    private void receiveMessages(Socket socket, TransportInput transportInput, SSLSocket sender, long startMillis)
+            throws IOException, InterruptedException {
+        X509Certificate certificate = (X509Certificate) sender.getSession().getPeerCertificates()[0];
+        String subject = certificate.getSubjectX500Principal().getName();
+        SyslogSession session = sessions.openSession(socket.getInetAddress(), subject, startMillis);
+        expirySecondsBySubject.merge(subject, certificate.getNotAfter().toInstant().getEpochSecond(), Math::max);
+        refusedSenders.recordSuccess(socket.getInetAddress(), subject);
+        SyslogConnection connection = null;
         try {
-            sender.startHandshake();
+            connection = new SyslogConnection(socket, sender, context, sessions, session);
+            socket.setKeepAlive(true);
+            watch.recordWatching();
+            continuity.addKey(SOURCE, connection.getKey());
+            if (connection.waitForData() && RelpReceiver.isSessionStart(connection.getInput())) {
+                sessions.recordRelpStart(session);
+                if (!new RelpReceiver(connection, context).receiveMessages()) {
+                    sessions.recordUncleanEnd(session, subject + " ended its RELP session without an acknowledged close command");
+                    return;
+                }
+            } else {
+                receivePlainMessages(socket, transportInput, connection);
+            }
+            sessions.recordCleanEnd(session);
         } catch (IOException e) {
-            refusedSenders.recordFailure(socket.getInetAddress(), e);
-            throw e;
+            sessions.recordUncleanEnd(session, connection == null ? e.toString() : connection.reportError(e));
+            if (connection != null && !connection.hasData() && System.currentTimeMillis() - startMillis < SyslogHandshakes.TIMEOUT.toMillis()) {
+                refusedSenders.recordAbort(socket.getInetAddress(), subject);
+            }
         }
-        socket.setSoTimeout(0);
-        return sender;
     }
 
-    private void receiveMessages(Socket socket, TransportInput transportInput, SSLSocket sender)
+    private static void receivePlainMessages(Socket socket, TransportInput transportInput, SyslogConnection connection)
             throws IOException, InterruptedException {
-        SyslogConnection connection = new SyslogConnection(socket, sender, context);
-        X509Certificate certificate = (X509Certificate) sender.getSession().getPeerCertificates()[0];
-        expirySecondsBySubject.merge(
-                connection.getSubject(), certificate.getNotAfter().toInstant().getEpochSecond(), Math::max);
-        refusedSenders.recordSuccess(socket.getInetAddress(), connection.getSubject());
-        watch.recordWatching();
-        continuity.addKey(SOURCE, connection.getKey());
-        try {
-            if (RelpReceiver.isSessionStart(connection.getInput())) {
-                new RelpReceiver(connection, context).receiveMessages();
-                return;
-            }
-            SyslogFrames frames = new SyslogFrames(connection.getInput());
-            for (InputStream frame = frames.openNext(); frame != null; frame = frames.openNext()) {
-                connection.submitMessage(connection.readMessage(frame));
-            }
-            if (transportInput.hasEnded() && connection.hasMessages()) {
-                throw new EOFException("the connection ended without a TLS close_notify alert");
-            }
-        } catch (IOException e) {
-            connection.submitGap(connection.reportError(e));
+        // After a FIN the sender's next write succeeds and is lost. After a reset it fails, also if the gateway is killed.
+        socket.setSoLinger(true, 0);
+        SyslogFrames frames = new SyslogFrames(connection.getInput());
+        for (InputStream frame = frames.openNext(); frame != null; frame = frames.openNext()) {
+            connection.submitMessage(connection.readMessage(frame));
         }
+        if (transportInput.hasEnded()) {
+            throw new EOFException("the connection ended without a TLS close_notify alert");
+        }
+        socket.setSoLinger(false, 0);
     }
 }

@@ -8,11 +8,20 @@ import java.io.InputStream;
  * only the alert shows that the sender itself ended the connection.
  */
 final class TransportInput extends BlockStream {
+    interface ReadListener {
+        void prepareRead() throws IOException;
+    }
+
     private final InputStream input;
+    private ReadListener readListener = () -> {};
     private boolean hasEnded;
 
     TransportInput(InputStream input) {
         this.input = input;
+    }
+
+    void setReadListener(ReadListener readListener) {
+        this.readListener = readListener;
     }
 
     /** Returns whether a read has met the end. TLS reads no further than a close_notify alert. */
@@ -27,6 +36,7 @@ final class TransportInput extends BlockStream {
 
     @Override
     public int read(byte[] array, int offset, int length) throws IOException {
+        readListener.prepareRead();
         int count = input.read(array, offset, length);
         hasEnded |= count < 0;
         return count;

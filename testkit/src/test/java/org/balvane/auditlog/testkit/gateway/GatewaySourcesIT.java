@@ -202,10 +202,10 @@ class GatewaySourcesIT {
     }
 
     @Test
-    void savesEachMessageOfRsyslogOnceThroughRestartsAndKills() throws Exception {
+    void savesEachMessageOfRsyslogOnceThroughRestartsAndKills(@TempDir(factory = Rsyslog.MemoryDirectoryFactory.class) Path queueDirectory) throws Exception {
         List<String> messages = FollowedSource.createRecords("relp", 15_000);
         try (GatewayProcess gateway = new GatewayProcess(cluster, 0, "files = []").start();
-                Rsyslog rsyslog = Rsyslog.startRelp(logs, gateway, issueSender(gateway, 4))) {
+                Rsyslog rsyslog = Rsyslog.startRelp(queueDirectory, gateway, issueSender(gateway, 4))) {
             for (int phase = 0; phase < 3; phase++) {
                 rsyslog.sendMessages(messages.subList(phase * 5000, phase * 5000 + 3000));
                 GatewayProcess.waitUntil(
@@ -396,7 +396,7 @@ class GatewaySourcesIT {
         return file;
     }
 
-    private static void expectRefusal(GatewayProcess gateway, Path credentials) {
+    static void expectRefusal(GatewayProcess gateway, Path credentials) {
         assertThatThrownBy(() -> {
                     try (SSLSocket socket = connectSyslog(gateway, credentials)) {
                         socket.getOutputStream().write(frame("<13>refused"));
@@ -406,14 +406,14 @@ class GatewaySourcesIT {
                 .isInstanceOf(IOException.class);
     }
 
-    private static SSLSocket openRelp(GatewayProcess gateway, Path credentials) throws IOException {
+    static SSLSocket openRelp(GatewayProcess gateway, Path credentials) throws IOException {
         SSLSocket socket = connectSyslog(gateway, credentials);
         sendRelp(socket, "open", "relp_version=0\ncommands=syslog");
         return socket;
     }
 
     /** Sends one frame for each of {@code payloads}, and expects it to be acknowledged. */
-    private static void sendRelp(SSLSocket socket, String command, String... payloads) throws IOException {
+    static void sendRelp(SSLSocket socket, String command, String... payloads) throws IOException {
         for (String payload : payloads) {
             socket.getOutputStream()
                     .write(("1 " + command + " " + (payload.length() + " " + payload).strip() + "\n")
@@ -433,11 +433,11 @@ class GatewaySourcesIT {
         Files.writeString(file, text, StandardOpenOption.CREATE, StandardOpenOption.APPEND);
     }
 
-    private static byte[] frame(String message) {
+    static byte[] frame(String message) {
         return (Bytes.fromUtf8(message).length() + " " + message).getBytes(StandardCharsets.UTF_8);
     }
 
-    private static SSLSocket connectSyslog(GatewayProcess gateway, Path credentials) throws IOException {
+    static SSLSocket connectSyslog(GatewayProcess gateway, Path credentials) throws IOException {
         return startTls(
                 gateway,
                 credentials,
@@ -447,7 +447,7 @@ class GatewaySourcesIT {
                 "TLSv1.3");
     }
 
-    private static SSLSocket startTls(
+    static SSLSocket startTls(
             GatewayProcess gateway, Path credentials, Socket connection, String protocol, String... suites)
             throws IOException {
         JdkSslContext context = (JdkSslContext) SslContextBuilder.forClient()

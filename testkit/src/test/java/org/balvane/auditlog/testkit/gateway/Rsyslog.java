@@ -1,5 +1,8 @@
 package org.balvane.auditlog.testkit.gateway;
 
+import org.junit.jupiter.api.io.TempDirFactory;
+import org.junit.jupiter.api.extension.AnnotatedElementContext;
+import org.junit.jupiter.api.extension.ExtensionContext;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -10,6 +13,15 @@ import org.balvane.auditlog.format.ExternalPrograms;
 
 /** A real rsyslogd that forwards the lines of a file to a gateway. */
 final class Rsyslog implements AutoCloseable {
+    /** For a long queue: the documented settings sync several times for each message. */
+    static final class MemoryDirectoryFactory implements TempDirFactory {
+        @Override
+        public Path createTempDirectory(AnnotatedElementContext element, ExtensionContext context) throws IOException {
+            Path memory = Path.of("/dev/shm");
+            return Files.isWritable(memory) ? Files.createTempDirectory(memory, "rsyslog") : Files.createTempDirectory("rsyslog");
+        }
+    }
+
     private static final Path PROGRAM = Path.of("/usr/sbin/rsyslogd");
 
     private final Path directory;
@@ -77,6 +89,11 @@ final class Rsyslog implements AutoCloseable {
                 String.join("\n", messages) + "\n",
                 StandardOpenOption.CREATE,
                 StandardOpenOption.APPEND);
+    }
+
+    void terminate() throws InterruptedException {
+        process.destroy();
+        process.waitFor();
     }
 
     @Override

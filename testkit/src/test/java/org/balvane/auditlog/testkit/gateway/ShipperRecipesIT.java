@@ -1,0 +1,131 @@
+package org.balvane.auditlog.testkit.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.balvane.auditlog.format.ExternalPrograms;
+import org.balvane.auditlog.launcher.LaunchHooks;
+import org.balvane.auditlog.launcher.LocalCluster;
+import org.balvane.auditlog.testkit.faults.disk.DiskImage;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The documented settings of rsyslog and syslog-ng, under faults on the sender's side. */
+class ShipperRecipesIT {
+    @TempDir
+    static Path root;
+
+    private static LocalCluster cluster;
+
+    @TempDir
+    Path directory;
+
+    @BeforeAll
+    static void startCluster() throws Exception {
+        cluster = LocalCluster.startNew(root.resolve("cluster"), 4, 1, LaunchHooks.NONE);
+    }
+
+    @AfterAll
+    static void stopCluster() throws IOException {
+        cluster.close();
+    }
+
+    @Test
+    void idleRsyslogKeepsSendingAndItsKillHasAGapEntry() throws Exception {
+        try (GatewayProcess gateway = new GatewayProcess(cluster, 0).start()) {
+            long connectedMillis;
+            try (Rsyslog _ = Rsyslog.startRelp(directory, gateway, gateway.getFile("sender.pem"))) {
+                // rsyslog notices a broken session only when it sends.
+                waitUntilSaved(gateway, "-- MARK --");
+                connectedMillis = System.currentTimeMillis();
+            }
+            try (Rsyslog rsyslog = Rsyslog.startRelp(directory, gateway, gateway.getFile("sender.pem"))) {
+                rsyslog.sendMessages(List.of("after the kill"));
+
+                SyslogGapsIT.waitUntilCovered(gateway, "connection_broken", connectedMillis);
+            }
+        }
+    }
+
+    @Test
+    void rsyslogKeepsItsQueueThroughAPowerLoss() throws Exception {
+        assumeTrue(Files.isWritable(Path.of("/dev/loop-control")), "needs loop devices");
+        ExternalPrograms.requireProgram("mkfs.ext4", "e2fsprogs");
+        List<String> messages = IntStream.range(0, 20).mapToObj(number -> "event=" + number + ";").toList();
+        DiskImage disk = new DiskImage(Files.createDirectory(directory.resolve("disk")));
+        disk.create(32);
+        try (GatewayProcess gateway = new GatewayProcess(cluster, 1)) {
+            try (Rsyslog rsyslog = Rsyslog.startRelp(disk.mountPoint(), gateway, gateway.getFile("sender.pem"))) {
+                rsyslog.sendMessages(messages);
+                Path queueFile = disk.mountPoint().resolve("auditlog.00000001");
+                GatewayProcess.waitUntil(
+                        "the queued messages", () -> Files.exists(queueFile) && Files.readString(queueFile).contains(messages.getLast()));
+                rsyslog.terminate();
+            }
+            disk.discardUnsyncedWrites();
+            disk.remount();
+            Files.deleteIfExists(disk.mountPoint().resolve("input"));
+
+            try (Rsyslog rsyslog = Rsyslog.startRelp(disk.mountPoint(), gateway.start(), gateway.getFile("sender.pem"))) {
+                GatewayProcess.waitUntil("a new message", () -> {
+                    rsyslog.sendMessages(List.of("after the power loss"));
+                    return readMessages(gateway).contains("after the power loss");
+                });
+                assertThat(readMessages(gateway)).containsSubsequence(messages);
+            }
+        } finally {
+            disk.convertToDirectory();
+        }
+    }
+
+    @Test
+    void syslogNgSavesEachLineOnceThroughRotationsAndALostState() throws Exception {
+        List<String> lines = IntStream.range(0, 5)
+                .mapToObj(number -> "{\"patient\":[\"a\",\"b\"],\"n\":" + number + ",\"note\":\"" + "x".repeat(70_000) + "\"}")
+                .toList();
+        Path input = Files.write(directory.resolve("audit.jsonl"), lines.subList(0, 1));
+        try (GatewayProcess gateway = new GatewayProcess(cluster, 2).start()) {
+            Process shipper = GatewayRecordsIT.startShipper(gateway, input);
+            try {
+                waitUntilShipped(gateway, lines.getFirst());
+                Files.write(directory.resolve("audit.jsonl.2"), lines.subList(0, 2));
+                Files.write(input, lines.subList(2, 3));
+                waitUntilShipped(gateway, lines.get(2));
+
+                shipper.destroyForcibly().waitFor();
+                Files.delete(directory.resolve("persist"));
+                Files.write(input, lines.subList(3, 4), StandardOpenOption.APPEND);
+                Files.move(input, directory.resolve("audit.jsonl.1"));
+                Files.write(input, lines.subList(4, 5));
+                shipper = GatewayRecordsIT.startShipper(gateway, input);
+                for (String line : lines) {
+                    waitUntilShipped(gateway, line);
+                }
+
+                assertThat(GatewayRecordsIT.readShippedLines(gateway, "b")).hasSameSizeAs(lines);
+            } finally {
+                shipper.destroyForcibly().waitFor();
+            }
+        }
+    }
+
+    private static void waitUntilShipped(GatewayProcess gateway, String line) throws Exception {
+        GatewayProcess.waitUntil(line.substring(0, 30), () -> GatewayRecordsIT.readShippedLines(gateway, "b").contains(line));
+    }
+
+    private static void waitUntilSaved(GatewayProcess gateway, String text) throws Exception {
+        GatewayProcess.waitUntil(text, () -> readMessages(gateway).contains(text));
+    }
+
+    private static String readMessages(GatewayProcess gateway) throws Exception {
+        return String.join("\n", gateway.readOwnEntries("CN=client-0,O=gateway"));
+    }
+}
