@@ -35,7 +35,12 @@ public final class ServerTls {
 
     private record Contents(Bytes certificates, Bytes key, Bytes authorities) {}
 
-    private record Loaded(Contents contents, SslContext context, Instant notBefore, Instant expiry, List<X509Certificate> authorities) {}
+    private record Loaded(
+            Contents contents,
+            SslContext context,
+            Instant notBefore,
+            Instant expiry,
+            List<X509Certificate> authorities) {}
 
     private final Path certificateFile;
     private final Path keyFile;
@@ -117,7 +122,11 @@ public final class ServerTls {
                 builder.sslProvider(SslProvider.JDK).trustManager(authorities);
             }
             return new Loaded(
-                    contents, builder.build(), chain.getFirst().getNotBefore().toInstant(), chain.getFirst().getNotAfter().toInstant(), authorities);
+                    contents,
+                    builder.build(),
+                    chain.getFirst().getNotBefore().toInstant(),
+                    chain.getFirst().getNotAfter().toInstant(),
+                    authorities);
         } catch (IOException | GeneralSecurityException | IllegalArgumentException e) {
             throw new FormatException(
                     "cannot load the TLS certificate " + certificateFile + " with the key " + keyFile + ": "

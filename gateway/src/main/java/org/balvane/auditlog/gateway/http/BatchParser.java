@@ -1,12 +1,11 @@
 package org.balvane.auditlog.gateway.http;
 
 import io.netty.handler.codec.http.HttpResponseStatus;
-import tools.jackson.databind.node.MissingNode;
-import java.util.Arrays;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
@@ -23,6 +22,7 @@ import org.balvane.auditlog.gateway.store.Idempotency;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonPointer;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.MissingNode;
 
 /** Splits the body of one batch into records, and finds the routing keys and the identity of each. */
 final class BatchParser {
@@ -272,7 +272,8 @@ final class BatchParser {
 
     /** Only the trees of one record are alive at a time. */
     private void reserveTree(Bytes... texts) {
-        long tokenCount = Arrays.stream(texts).mapToLong(JsonRecords::countTokens).sum();
+        long tokenCount =
+                Arrays.stream(texts).mapToLong(JsonRecords::countTokens).sum();
         FormatException.checkRange("token count", tokenCount, 0, MAX_TOKEN_COUNT);
         long addedBytes = Math.max(0, tokenCount * TREE_BYTES_PER_TOKEN - reservedTreeBytes);
         call.reservation().add(addedBytes);

@@ -50,7 +50,14 @@ public final class Router {
         Set<Permission> appendOrRead = EnumSet.of(Permission.APPEND, Permission.READ);
         Set<Permission> status = EnumSet.of(Permission.STATUS);
         addPostRoute("/v1/entries", append, appends::appendEntry);
-        addPostRoute("/v1/batches", append, appends::appendBatch, "key_pointer", "id_pointer", "record_pointer", "on_invalid");
+        addPostRoute(
+                "/v1/batches",
+                append,
+                appends::appendBatch,
+                "key_pointer",
+                "id_pointer",
+                "record_pointer",
+                "on_invalid");
         addPostRoute("/fhir/AuditEvent", append, appends::appendAuditEvent, "_format", "_pretty");
         addGetRoute("/fhir/AuditEvent/" + SHARD + "-" + INDEX, read, reads::readAuditEvent, "_format", "_pretty");
         addGetRoute(

@@ -94,11 +94,16 @@ final class PendingGaps {
         new SourceBatch(context, SyslogListener.SOURCE)
                 .putCursor(
                         createCursorName(cause),
-                        gap.fromMillis == NO_PERIOD ? Bytes.EMPTY : new Encoder().writeI64(gap.fromMillis).toBytes())
+                        gap.fromMillis == NO_PERIOD
+                                ? Bytes.EMPTY
+                                : new Encoder().writeI64(gap.fromMillis).toBytes())
                 .submit();
     }
 
     private static Bytes createCursorName(Cause cause) {
-        return CursorKind.PENDING_GAP.startName(SyslogListener.SOURCE).writeString(cause.getLabel()).toBytes();
+        return CursorKind.PENDING_GAP
+                .startName(SyslogListener.SOURCE)
+                .writeString(cause.getLabel())
+                .toBytes();
     }
 }

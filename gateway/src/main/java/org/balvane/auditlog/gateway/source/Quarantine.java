@@ -1,10 +1,8 @@
 package org.balvane.auditlog.gateway.source;
 
-import org.jspecify.annotations.Nullable;
-import java.io.OutputStream;
 import java.io.IOException;
 import java.io.InputStream;
-import java.nio.channels.Channels;
+import java.io.OutputStream;
 import java.nio.channels.FileChannel;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
@@ -17,6 +15,7 @@ import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.Domain;
 import org.balvane.auditlog.format.Hash;
 import org.balvane.auditlog.format.json.AtomicFiles;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -62,7 +61,8 @@ public final class Quarantine {
                 writer.writeBytes(buffer, count);
             }
             String sha256 = Bytes.wrap(input.getMessageDigest().digest()).toHex();
-            return new Notice(Domain.FORMAT_VERSION, "record_too_large", location, length, sha256, writer.tryCommit(sha256));
+            return new Notice(
+                    Domain.FORMAT_VERSION, "record_too_large", location, length, sha256, writer.tryCommit(sha256));
         }
     }
 

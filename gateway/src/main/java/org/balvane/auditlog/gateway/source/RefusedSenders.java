@@ -1,10 +1,10 @@
 package org.balvane.auditlog.gateway.source;
 
-import java.net.SocketTimeoutException;
 import java.io.EOFException;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.SocketException;
+import java.net.SocketTimeoutException;
 import java.security.cert.CertPathValidatorException;
 import java.time.Duration;
 import java.util.HashMap;
@@ -12,7 +12,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Collectors;
 import javax.net.ssl.SSLException;
-import org.balvane.auditlog.format.json.GapNotice.Cause;
 import org.balvane.auditlog.gateway.ServerTls;
 
 /** The syslog senders whose TLS handshakes fail. Each is a lasting problem until it succeeds or stops trying. Thread-safe. */
@@ -80,7 +79,8 @@ final class RefusedSenders {
     void recordAbort(InetAddress address, String subject) {
         addRefusal(
                 new Sender(address, subject),
-                subject + " at " + address.getHostAddress() + " aborted its connection after the TLS handshake. If it is an"
+                subject + " at " + address.getHostAddress()
+                        + " aborted its connection after the TLS handshake. If it is an"
                         + " rsyslog that rejects the gateway's certificate, it discards messages until it is restarted");
     }
 
@@ -96,7 +96,9 @@ final class RefusedSenders {
                 .setProblems(
                         SyslogListener.SOURCE,
                         SyslogListener.SOURCE,
-                        refusals.values().stream().map(refusal -> refusal.problem).collect(Collectors.toSet()));
+                        refusals.values().stream()
+                                .map(refusal -> refusal.problem)
+                                .collect(Collectors.toSet()));
     }
 
     private synchronized void addRefusal(Sender sender, String problem) {

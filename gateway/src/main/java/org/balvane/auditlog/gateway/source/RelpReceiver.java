@@ -73,7 +73,8 @@ final class RelpReceiver {
     /** Returns the message's position in the spool, or null for an empty message. */
     private @Nullable CompletableFuture<Position> receiveMessage(InputStream data)
             throws IOException, InterruptedException {
-        String processPrefix = new String(data.readNBytes(SyslogFrames.matchPrefix(data, PROCESS_PREFIX)), StandardCharsets.US_ASCII);
+        String processPrefix =
+                new String(data.readNBytes(SyslogFrames.matchPrefix(data, PROCESS_PREFIX)), StandardCharsets.US_ASCII);
         Bytes id = Bytes.wrap(data.readNBytes(SyslogFrames.matchPrefix(data, ID_PREFIX)));
         SyslogConnection.Message message = connection.readMessage(data);
         readTrailer();
@@ -85,7 +86,9 @@ final class RelpReceiver {
         } else if (processPrefix.isEmpty()) {
             connection.recordMessage(SyslogSession.State.RELIABLE, "");
         } else {
-            connection.recordMessage(SyslogSession.State.RESUMABLE, processPrefix.substring(PROCESS_FIELD.length()).strip());
+            connection.recordMessage(
+                    SyslogSession.State.RESUMABLE,
+                    processPrefix.substring(PROCESS_FIELD.length()).strip());
         }
         Bytes identity = new Encoder().write(id).write(message.hash()).toBytes();
         CompletableFuture<Position> position = context.spool()

@@ -1,6 +1,5 @@
 package org.balvane.auditlog.gateway.source;
 
-import org.jspecify.annotations.Nullable;
 import java.io.BufferedInputStream;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -13,7 +12,7 @@ import javax.net.ssl.SSLSocket;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.Hash;
 import org.balvane.auditlog.format.Limits;
-import org.balvane.auditlog.format.json.GapNotice.Cause;
+import org.jspecify.annotations.Nullable;
 
 /** One authenticated sender's connection, in either protocol. */
 final class SyslogConnection {
@@ -33,7 +32,9 @@ final class SyslogConnection {
     private String lastProcessId = "";
     private long messageNumber = 1;
 
-    SyslogConnection(Socket transport, SSLSocket socket, SourceContext context, SyslogSessions sessions, SyslogSession session) throws IOException {
+    SyslogConnection(
+            Socket transport, SSLSocket socket, SourceContext context, SyslogSessions sessions, SyslogSession session)
+            throws IOException {
         this.sessions = sessions;
         this.session = session;
         this.transport = transport;

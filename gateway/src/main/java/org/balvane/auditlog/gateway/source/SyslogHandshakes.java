@@ -44,7 +44,8 @@ final class SyslogHandshakes {
         Instant now = Instant.now();
         return tls.isValidAt(now) && tls.isValidAt(now.plus(TIMEOUT))
                 ? Optional.empty()
-                : Optional.of("the certificate in tls.certificate_file is outside its validity period, so new connections are closed; run auditlog renew");
+                : Optional.of(
+                        "the certificate in tls.certificate_file is outside its validity period, so new connections are closed; run auditlog renew");
     }
 
     SSLSocket startTls(Socket socket, TransportInput transportInput, long startMillis)
@@ -80,7 +81,10 @@ final class SyslogHandshakes {
             // Until then a peer has no keys, so it has sent no message.
             if (hasAnsweredHello.get()) {
                 sessions.recordFailedHandshake(
-                        socket.getInetAddress(), subject, isRefused ? Cause.SENDER_REFUSED : Cause.CONNECTION_BROKEN, startMillis);
+                        socket.getInetAddress(),
+                        subject,
+                        isRefused ? Cause.SENDER_REFUSED : Cause.CONNECTION_BROKEN,
+                        startMillis);
             }
             throw e;
         } finally {
@@ -105,7 +109,9 @@ final class SyslogHandshakes {
     }
 
     private synchronized void addSocket(Socket socket) {
-        socketsByAddress.computeIfAbsent(socket.getInetAddress(), _ -> new LinkedHashSet<>()).add(socket);
+        socketsByAddress
+                .computeIfAbsent(socket.getInetAddress(), _ -> new LinkedHashSet<>())
+                .add(socket);
     }
 
     private synchronized void removeSocket(Socket socket) {

@@ -1,6 +1,5 @@
 package org.balvane.auditlog.gateway.source;
 
-import io.netty.handler.ssl.JdkSslContext;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
@@ -108,7 +107,11 @@ final class SyslogListener {
     private void reportForever() throws InterruptedException {
         while (!server.isClosed()) {
             refusedSenders.reportRefusals();
-            context.problems().setProblems(SOURCE, "certificate", handshakes.findCertificateProblem().map(Set::of).orElse(Set.of()));
+            context.problems()
+                    .setProblems(
+                            SOURCE,
+                            "certificate",
+                            handshakes.findCertificateProblem().map(Set::of).orElse(Set.of()));
             context.problems()
                     .setProblems(
                             SOURCE,
@@ -168,7 +171,8 @@ final class SyslogListener {
         X509Certificate certificate = (X509Certificate) sender.getSession().getPeerCertificates()[0];
         String subject = certificate.getSubjectX500Principal().getName();
         SyslogSession session = sessions.openSession(socket.getInetAddress(), subject, startMillis);
-        expirySecondsBySubject.merge(subject, certificate.getNotAfter().toInstant().getEpochSecond(), Math::max);
+        expirySecondsBySubject.merge(
+                subject, certificate.getNotAfter().toInstant().getEpochSecond(), Math::max);
         refusedSenders.recordSuccess(socket.getInetAddress(), subject);
         SyslogConnection connection = null;
         try {
@@ -179,7 +183,8 @@ final class SyslogListener {
             if (connection.waitForData() && RelpReceiver.isSessionStart(connection.getInput())) {
                 sessions.recordRelpStart(session);
                 if (!new RelpReceiver(connection, context).receiveMessages()) {
-                    sessions.recordUncleanEnd(session, subject + " ended its RELP session without an acknowledged close command");
+                    sessions.recordUncleanEnd(
+                            session, subject + " ended its RELP session without an acknowledged close command");
                     return;
                 }
             } else {
@@ -188,7 +193,9 @@ final class SyslogListener {
             sessions.recordCleanEnd(session);
         } catch (IOException e) {
             sessions.recordUncleanEnd(session, connection == null ? e.toString() : connection.reportError(e));
-            if (connection != null && !connection.hasData() && System.currentTimeMillis() - startMillis < SyslogHandshakes.TIMEOUT.toMillis()) {
+            if (connection != null
+                    && !connection.hasData()
+                    && System.currentTimeMillis() - startMillis < SyslogHandshakes.TIMEOUT.toMillis()) {
                 refusedSenders.recordAbort(socket.getInetAddress(), subject);
             }
         }
@@ -196,7 +203,8 @@ final class SyslogListener {
 
     private static void receivePlainMessages(Socket socket, TransportInput transportInput, SyslogConnection connection)
             throws IOException, InterruptedException {
-        // After a FIN the sender's next write succeeds and is lost. After a reset it fails, also if the gateway is killed.
+        // After a FIN the sender's next write succeeds and is lost. After a reset it fails, also if the gateway is
+        // killed.
         socket.setSoLinger(true, 0);
         SyslogFrames frames = new SyslogFrames(connection.getInput());
         for (InputStream frame = frames.openNext(); frame != null; frame = frames.openNext()) {

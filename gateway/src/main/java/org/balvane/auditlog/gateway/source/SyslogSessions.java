@@ -37,7 +37,8 @@ final class SyslogSessions {
         nextNumber = sessions.isEmpty() ? 0 : sessions.lastKey() + 1;
         for (SyslogSession session : List.copyOf(sessions.values())) {
             if (session.state == State.UNRELIABLE) {
-                markBroken(session, Cause.NOT_WATCHING, "a restart ended the connection of " + session.describeSender());
+                markBroken(
+                        session, Cause.NOT_WATCHING, "a restart ended the connection of " + session.describeSender());
             } else if (session.state == State.RESUMABLE) {
                 session.state = State.SUSPENDED;
             }
@@ -103,7 +104,9 @@ final class SyslogSessions {
         SyslogSession session = earlier.isEmpty() ? attempt : earlier.getFirst();
         long nowMillis = System.currentTimeMillis();
         gaps.requestRateLimitedGap(
-                cause, Math.min(session.fromMillis, startMillis), "a TLS handshake of " + session.describeSender() + " failed");
+                cause,
+                Math.min(session.fromMillis, startMillis),
+                "a TLS handshake of " + session.describeSender() + " failed");
         session.fromMillis = nowMillis;
         if (earlier.isEmpty()) {
             storeEndedSession(session);
@@ -115,10 +118,13 @@ final class SyslogSessions {
         for (SyslogSession session : selectSessions(other -> other.state == State.SUSPENDED
                 && System.nanoTime() - other.suspensionNanos > RESUME_TIMEOUT.toNanos())) {
             // The process may have reconnected before the gateway saw the end of this session.
-            List<SyslogSession> successors =
-                    selectSessions(other -> other.state == State.RESUMABLE && other.number > session.number && other.hasSameProcess(session));
+            List<SyslogSession> successors = selectSessions(other ->
+                    other.state == State.RESUMABLE && other.number > session.number && other.hasSameProcess(session));
             if (successors.isEmpty()) {
-                markBroken(session, Cause.CONNECTION_BROKEN, session.describeSender() + " has not resumed its RELP session");
+                markBroken(
+                        session,
+                        Cause.CONNECTION_BROKEN,
+                        session.describeSender() + " has not resumed its RELP session");
             } else {
                 resumeSession(session, successors.getLast());
             }
@@ -153,7 +159,8 @@ final class SyslogSessions {
     }
 
     private void closePeriod(SyslogSession session) throws InterruptedException {
-        gaps.requestGap(session.cause, session.fromMillis, session.describeSender() + " has replaced a failed connection");
+        gaps.requestGap(
+                session.cause, session.fromMillis, session.describeSender() + " has replaced a failed connection");
         deleteSession(session);
     }
 
@@ -161,7 +168,8 @@ final class SyslogSessions {
         long nowMillis = System.currentTimeMillis();
         gaps.requestGap(cause, session.fromMillis, detail);
         if (!session.hasResolvedPredecessors
-                && !selectSessions(other -> other.state == State.BROKEN && other.hasSameSender(session)).isEmpty()) {
+                && !selectSessions(other -> other.state == State.BROKEN && other.hasSameSender(session))
+                        .isEmpty()) {
             // A failed attempt to replace a broken connection, whose period is still open.
             deleteSession(session);
             return;
@@ -197,7 +205,12 @@ final class SyslogSessions {
 
     private void writeCursor(SyslogSession session, Bytes value) throws InterruptedException {
         new SourceBatch(context, SyslogListener.SOURCE)
-                .putCursor(CursorKind.SYSLOG_SESSION.startName(SyslogListener.SOURCE).writeI64(session.number).toBytes(), value)
+                .putCursor(
+                        CursorKind.SYSLOG_SESSION
+                                .startName(SyslogListener.SOURCE)
+                                .writeI64(session.number)
+                                .toBytes(),
+                        value)
                 .submit();
     }
 }

@@ -3,12 +3,12 @@ package org.balvane.auditlog.gateway.source;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import java.io.SequenceInputStream;
-import java.nio.file.Files;
 import java.io.ByteArrayInputStream;
 import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.SequenceInputStream;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Random;
 import org.balvane.auditlog.format.Bytes;
@@ -43,10 +43,12 @@ class QuarantineTest {
         Quarantine quarantine = new Quarantine(directory, record.length);
         Files.delete(directory);
         Files.createFile(directory);
-        assertThat(quarantine.store("test", new ByteArrayInputStream(record)).kept()).isFalse();
+        assertThat(quarantine.store("test", new ByteArrayInputStream(record)).kept())
+                .isFalse();
 
         Files.delete(directory);
-        assertThat(quarantine.store("test", new ByteArrayInputStream(record)).kept()).isTrue();
+        assertThat(quarantine.store("test", new ByteArrayInputStream(record)).kept())
+                .isTrue();
     }
 
     @Test
@@ -55,7 +57,10 @@ class QuarantineTest {
         InputStream overlappingEnd = new InputStream() {
             @Override
             public int read() throws IOException {
-                assertThat(quarantine.store("second", new ByteArrayInputStream(new byte[1])).kept()).isFalse();
+                assertThat(quarantine
+                                .store("second", new ByteArrayInputStream(new byte[1]))
+                                .kept())
+                        .isFalse();
                 return -1;
             }
 
@@ -65,7 +70,10 @@ class QuarantineTest {
             }
         };
 
-        assertThat(quarantine.store("first", new SequenceInputStream(new ByteArrayInputStream(record), overlappingEnd)).kept()).isTrue();
+        assertThat(quarantine
+                        .store("first", new SequenceInputStream(new ByteArrayInputStream(record), overlappingEnd))
+                        .kept())
+                .isTrue();
     }
 
     @Test

@@ -202,7 +202,8 @@ class GatewaySourcesIT {
     }
 
     @Test
-    void savesEachMessageOfRsyslogOnceThroughRestartsAndKills(@TempDir(factory = Rsyslog.MemoryDirectoryFactory.class) Path queueDirectory) throws Exception {
+    void savesEachMessageOfRsyslogOnceThroughRestartsAndKills(
+            @TempDir(factory = Rsyslog.MemoryDirectoryFactory.class) Path queueDirectory) throws Exception {
         List<String> messages = FollowedSource.createRecords("relp", 15_000);
         try (GatewayProcess gateway = new GatewayProcess(cluster, 0, "files = []").start();
                 Rsyslog rsyslog = Rsyslog.startRelp(queueDirectory, gateway, issueSender(gateway, 4))) {

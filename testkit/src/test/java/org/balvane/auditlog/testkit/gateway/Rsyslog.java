@@ -1,8 +1,5 @@
 package org.balvane.auditlog.testkit.gateway;
 
-import org.junit.jupiter.api.io.TempDirFactory;
-import org.junit.jupiter.api.extension.AnnotatedElementContext;
-import org.junit.jupiter.api.extension.ExtensionContext;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -10,6 +7,9 @@ import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.stream.Stream;
 import org.balvane.auditlog.format.ExternalPrograms;
+import org.junit.jupiter.api.extension.AnnotatedElementContext;
+import org.junit.jupiter.api.extension.ExtensionContext;
+import org.junit.jupiter.api.io.TempDirFactory;
 
 /** A real rsyslogd that forwards the lines of a file to a gateway. */
 final class Rsyslog implements AutoCloseable {
@@ -18,7 +18,9 @@ final class Rsyslog implements AutoCloseable {
         @Override
         public Path createTempDirectory(AnnotatedElementContext element, ExtensionContext context) throws IOException {
             Path memory = Path.of("/dev/shm");
-            return Files.isWritable(memory) ? Files.createTempDirectory(memory, "rsyslog") : Files.createTempDirectory("rsyslog");
+            return Files.isWritable(memory)
+                    ? Files.createTempDirectory(memory, "rsyslog")
+                    : Files.createTempDirectory("rsyslog");
         }
     }
 

@@ -59,7 +59,9 @@ class ShipperRecipesIT {
     void rsyslogKeepsItsQueueThroughAPowerLoss() throws Exception {
         assumeTrue(Files.isWritable(Path.of("/dev/loop-control")), "needs loop devices");
         ExternalPrograms.requireProgram("mkfs.ext4", "e2fsprogs");
-        List<String> messages = IntStream.range(0, 20).mapToObj(number -> "event=" + number + ";").toList();
+        List<String> messages = IntStream.range(0, 20)
+                .mapToObj(number -> "event=" + number + ";")
+                .toList();
         DiskImage disk = new DiskImage(Files.createDirectory(directory.resolve("disk")));
         disk.create(32);
         try (GatewayProcess gateway = new GatewayProcess(cluster, 1)) {
@@ -67,14 +69,17 @@ class ShipperRecipesIT {
                 rsyslog.sendMessages(messages);
                 Path queueFile = disk.mountPoint().resolve("auditlog.00000001");
                 GatewayProcess.waitUntil(
-                        "the queued messages", () -> Files.exists(queueFile) && Files.readString(queueFile).contains(messages.getLast()));
+                        "the queued messages",
+                        () -> Files.exists(queueFile)
+                                && Files.readString(queueFile).contains(messages.getLast()));
                 rsyslog.terminate();
             }
             disk.discardUnsyncedWrites();
             disk.remount();
             Files.deleteIfExists(disk.mountPoint().resolve("input"));
 
-            try (Rsyslog rsyslog = Rsyslog.startRelp(disk.mountPoint(), gateway.start(), gateway.getFile("sender.pem"))) {
+            try (Rsyslog rsyslog =
+                    Rsyslog.startRelp(disk.mountPoint(), gateway.start(), gateway.getFile("sender.pem"))) {
                 GatewayProcess.waitUntil("a new message", () -> {
                     rsyslog.sendMessages(List.of("after the power loss"));
                     return readMessages(gateway).contains("after the power loss");
@@ -89,7 +94,8 @@ class ShipperRecipesIT {
     @Test
     void syslogNgSavesEachLineOnceThroughRotationsAndALostState() throws Exception {
         List<String> lines = IntStream.range(0, 5)
-                .mapToObj(number -> "{\"patient\":[\"a\",\"b\"],\"n\":" + number + ",\"note\":\"" + "x".repeat(70_000) + "\"}")
+                .mapToObj(number ->
+                        "{\"patient\":[\"a\",\"b\"],\"n\":" + number + ",\"note\":\"" + "x".repeat(70_000) + "\"}")
                 .toList();
         Path input = Files.write(directory.resolve("audit.jsonl"), lines.subList(0, 1));
         try (GatewayProcess gateway = new GatewayProcess(cluster, 2).start()) {
@@ -118,7 +124,9 @@ class ShipperRecipesIT {
     }
 
     private static void waitUntilShipped(GatewayProcess gateway, String line) throws Exception {
-        GatewayProcess.waitUntil(line.substring(0, 30), () -> GatewayRecordsIT.readShippedLines(gateway, "b").contains(line));
+        GatewayProcess.waitUntil(
+                line.substring(0, 30),
+                () -> GatewayRecordsIT.readShippedLines(gateway, "b").contains(line));
     }
 
     private static void waitUntilSaved(GatewayProcess gateway, String text) throws Exception {

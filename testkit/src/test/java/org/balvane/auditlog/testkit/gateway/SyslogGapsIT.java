@@ -58,7 +58,8 @@ class SyslogGapsIT {
             gateway.kill();
             gateway.start();
 
-            assertThatThrownBy(() -> socket.getOutputStream().write(frame("<13>second"))).isInstanceOf(IOException.class);
+            assertThatThrownBy(() -> socket.getOutputStream().write(frame("<13>second")))
+                    .isInstanceOf(IOException.class);
             waitUntilCovered(gateway, "not_watching", connectedMillis);
             long idleMillis = System.currentTimeMillis();
             sendMessage(gateway, 1);
@@ -106,7 +107,8 @@ class SyslogGapsIT {
             sendMessage(gateway, 3);
             gateway.expectEntries("CN=client-3,O=gateway", List.of("<13>message"));
             expectRefusal(gateway, issueSender(gateway, 4, -1));
-            GatewayProcess.waitUntil("the refusal", () -> gateway.readLog().contains("invalid certificate of CN=client-4"));
+            GatewayProcess.waitUntil(
+                    "the refusal", () -> gateway.readLog().contains("invalid certificate of CN=client-4"));
             GatewayProcess.waitUntil("both problems", () -> gateway.readMetric(PROBLEM_GAUGE) == 2);
             waitUntilCovered(gateway, "sender_refused", untrustedMillis);
 
@@ -122,8 +124,11 @@ class SyslogGapsIT {
     void coversWhatASenderWritesAfterAHandshakeThatOnlyItHasCompleted() throws Exception {
         try (GatewayProcess gateway = new GatewayProcess(cluster, 3).start()) {
             long sentMillis;
-            try (Socket transport = new HelloOnlySocket(gateway.readSettings().syslog().port())) {
-                startTls(gateway, issueSender(gateway, 5, 1), transport, "TLSv1.3").getOutputStream().write(frame("<13>lost"));
+            try (Socket transport =
+                    new HelloOnlySocket(gateway.readSettings().syslog().port())) {
+                startTls(gateway, issueSender(gateway, 5, 1), transport, "TLSv1.3")
+                        .getOutputStream()
+                        .write(frame("<13>lost"));
                 sentMillis = System.currentTimeMillis();
             }
 
@@ -136,7 +141,9 @@ class SyslogGapsIT {
         List<Socket> sockets = new ArrayList<>();
         try (GatewayProcess gateway = new GatewayProcess(cluster, 3).start()) {
             for (int i = 0; i < 2048; i++) {
-                sockets.add(new Socket(InetAddress.getLoopbackAddress(), gateway.readSettings().syslog().port()));
+                sockets.add(new Socket(
+                        InetAddress.getLoopbackAddress(),
+                        gateway.readSettings().syslog().port()));
                 sockets.getLast().getOutputStream().write(TLS_RECORD_HEADER);
             }
             sendMessage(gateway, 6);
@@ -176,7 +183,9 @@ class SyslogGapsIT {
             GatewayProcess.waitUntil("no problem", () -> gateway.readMetric(PROBLEM_GAUGE) == 0);
 
             // rsyslog rejects a certificate in this way.
-            try (Socket transport = new Socket(InetAddress.getLoopbackAddress(), gateway.readSettings().syslog().port())) {
+            try (Socket transport = new Socket(
+                    InetAddress.getLoopbackAddress(),
+                    gateway.readSettings().syslog().port())) {
                 startTls(gateway, issueSender(gateway, 7, 1), transport, "TLSv1.2");
             }
             GatewayProcess.waitUntil("the aborting sender", () -> gateway.readMetric(PROBLEM_GAUGE) == 1);
