@@ -58,6 +58,9 @@ func readGenesis(path string) configurationChain {
 
 // addSuccessorsFromJSON extends chain by the "configurations" of object.
 func (chain configurationChain) addSuccessorsFromJSON(object jsonObject) configurationChain {
+	if text, isText := object["configurations"].(string); isText {
+		return chain.addSuccessorsFromBase64(text)
+	}
 	for _, element := range getList[jsonObject](object, "configurations") {
 		next := signedConfiguration{parseConfiguration(element.getObject("configuration")), memberSignatures{}}
 		for _, signature := range getList[jsonObject](element, "signatures") {

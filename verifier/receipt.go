@@ -2,7 +2,6 @@ package main
 
 import (
 	"bytes"
-	"math"
 	"regexp"
 	"strings"
 )
@@ -66,12 +65,7 @@ func (chain configurationChain) addSuccessorsFromNote(note string) configuration
 		return chain
 	}
 	value, _, _ := strings.Cut(rest, "\n")
-	for _, next := range decodeAll(decodeBase64(value), func(d *decoder) []signedConfiguration {
-		return readList(d, math.MaxInt32, (*decoder).readSignedConfiguration)
-	}) {
-		chain = chain.mergeSuccessor(next)
-	}
-	return chain
+	return chain.addSuccessorsFromBase64(value)
 }
 
 func verifyEpochOrder(older, newer checkpoint) {

@@ -38,9 +38,7 @@ func createGenesisState(genesis configurationChain, shardOrigin origin) *shardSt
 func (s *shardState) restoreSnapshot(d *decoder) *shardState {
 	certified := d.readCertifiedHeader()
 	s.header, s.tree = certified.blockHeader, merkleTree{d.readU64(), readList(d, 62, (*decoder).readHash)}
-	for _, next := range readList(d, anyCount, (*decoder).readSignedConfiguration) {
-		s.chain = s.chain.addSuccessor(next)
-	}
+	s.chain = d.readSuccessors(s.chain, configurationChain.addSuccessor)
 	require(certified.origin == s.origin, "the snapshot is of %s, expected %s", certified.origin, s.origin)
 	s.chain.verifyCertifiedHeader(certified)
 	require(len(s.tree.frontier) == bits.OnesCount64(s.tree.size), "the frontier does not fit tree_size %d", s.tree.size)

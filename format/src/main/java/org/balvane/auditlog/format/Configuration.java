@@ -18,8 +18,8 @@ public record Configuration(
         List<Auditor> auditors,
         List<ClientId> revokedClients)
         implements Encodable {
-    private static final int MAX_AUDITOR_COUNT = 100;
-    private static final int MAX_REVOKED_CLIENT_COUNT = 65536;
+    static final int MAX_AUDITOR_COUNT = 100;
+    static final int MAX_REVOKED_CLIENT_COUNT = 65536;
 
     public Configuration {
         FormatException.checkRange("shard count", shardCount, 1, Limits.MAX_SHARD_COUNT);

@@ -6,17 +6,32 @@ import org.jspecify.annotations.Nullable;
 
 /** The verified configurations from genesis to some epoch: the root of trust of every verifier. Immutable. */
 public final class ConfigurationChain {
+    /** Successors that are longer in full are exported as deltas. */
+    private static final int MAX_FULL_BYTES = 1 << 20;
+
+    /** Leaves room for the ledger state in a message or record, and fits a JSON string in base64. */
+    private static final int MAX_DELTA_BYTES = 12 << 20;
+
     private final Configuration genesis;
     private final Hash genesisHash;
     private final List<SignedConfiguration> successors;
+    private final List<EncodedEpoch> encodedEpochs;
     private final Hash newestHash;
     private final SignatureVerifier verifier;
 
+    /** A successor's delta, and the full length of the successors up to it. */
+    private record EncodedEpoch(Bytes delta, long totalFullLength) {}
+
     private ConfigurationChain(
-            Configuration genesis, Hash genesisHash, List<SignedConfiguration> successors, SignatureVerifier verifier) {
+            Configuration genesis,
+            Hash genesisHash,
+            List<SignedConfiguration> successors,
+            List<EncodedEpoch> encodedEpochs,
+            SignatureVerifier verifier) {
         this.genesis = genesis;
         this.genesisHash = genesisHash;
         this.successors = successors;
+        this.encodedEpochs = encodedEpochs;
         this.newestHash = successors.isEmpty()
                 ? genesisHash
                 : successors.getLast().configuration().computeHash();
@@ -29,7 +44,7 @@ public final class ConfigurationChain {
 
     public static ConfigurationChain fromGenesis(Configuration genesis, SignatureVerifier verifier) {
         FormatException.checkRange("genesis epoch", genesis.epoch(), 0, 0);
-        return new ConfigurationChain(genesis, genesis.computeHash(), List.of(), verifier);
+        return new ConfigurationChain(genesis, genesis.computeHash(), List.of(), List.of(), verifier);
     }
 
     /** Returns why {@code next} cannot follow the newest epoch, signatures aside, or null. */
@@ -52,11 +67,49 @@ public final class ConfigurationChain {
             throw new VerificationException(violation);
         }
         successor.signatures().verifyQuorum(previous, Member::adminKey, next.getSignedMessage(), verifier);
+        Bytes delta = ConfigurationDelta.encode(previous, successor);
+        // The decoded copy shares the memory of everything that did not change.
+        SignedConfiguration shared = ConfigurationDelta.decode(new Decoder(delta), previous, newestHash);
+        EncodedEpoch encoded = new EncodedEpoch(
+                delta, getFullLength(getEpoch()) + successor.encode().length());
         return new ConfigurationChain(
                 genesis,
                 genesisHash,
-                Stream.concat(successors.stream(), Stream.of(successor)).toList(),
+                Stream.concat(successors.stream(), Stream.of(shared)).toList(),
+                Stream.concat(encodedEpochs.stream(), Stream.of(encoded)).toList(),
                 verifier);
+    }
+
+    /** Throws {@link FormatException} if the successor {@code next} would make the chain too long for a snapshot. It is no ledger rule. */
+    public void checkCapacity(Configuration next) {
+        long length = encodedEpochs.stream()
+                        .mapToLong(epoch -> epoch.delta().length())
+                        .sum()
+                + ConfigurationDelta.encode(getNewest(), new SignedConfiguration(next, MemberSignatures.EMPTY))
+                        .length();
+        FormatException.checkRange(
+                "the length in bytes of all configuration changes up to epoch " + next.epoch(),
+                length,
+                0,
+                MAX_DELTA_BYTES);
+    }
+
+    /** Returns the epochs from 1 to {@code lastEpoch} for a snapshot, proof or file. */
+    public Successors exportSuccessors(int lastEpoch) {
+        if (getFullLength(lastEpoch) <= MAX_FULL_BYTES) {
+            return new Successors.Full(successors.subList(0, lastEpoch));
+        }
+        Encoder deltas = new Encoder();
+        encodedEpochs.subList(0, lastEpoch).forEach(epoch -> deltas.writeRaw(epoch.delta()));
+        return new Successors.Deltas(lastEpoch, deltas.toBytes());
+    }
+
+    /** Like {@link #extendAll(List)}. */
+    public ConfigurationChain extendAll(Successors documents) throws VerificationException {
+        return switch (documents) {
+            case Successors.Full full -> extendAll(full.configurations());
+            case Successors.Deltas deltas -> applyDeltas(deltas);
+        };
     }
 
     /** Extends this chain by the later epochs in {@code documents}; epochs that it holds already must match. */
@@ -120,5 +173,27 @@ public final class ConfigurationChain {
                     + ". Later epochs are read from configurations.json beside the genesis file");
         }
         return new Committee(origin, getConfiguration(epoch), verifier);
+    }
+
+    private long getFullLength(int lastEpoch) {
+        return lastEpoch == 0 ? 0 : encodedEpochs.get(lastEpoch - 1).totalFullLength();
+    }
+
+    private ConfigurationChain applyDeltas(Successors.Deltas deltas) throws VerificationException {
+        ConfigurationChain chain = this;
+        Decoder decoder = new Decoder(deltas.encoded());
+        try {
+            for (int epoch = 0; epoch < deltas.count(); epoch++) {
+                Hash hash = epoch < chain.getEpoch()
+                        ? chain.getConfiguration(epoch + 1).previousHash()
+                        : chain.newestHash;
+                chain = chain.extendAll(
+                        List.of(ConfigurationDelta.decode(decoder, chain.getConfiguration(epoch), hash)));
+            }
+            FormatException.checkRange("trailing byte count", decoder.getRemainingLength(), 0, 0);
+        } catch (FormatException e) {
+            throw new VerificationException("a configuration delta is malformed: " + e.getMessage(), e);
+        }
+        return chain;
     }
 }

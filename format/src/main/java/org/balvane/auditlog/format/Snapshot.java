@@ -10,14 +10,18 @@ import org.balvane.auditlog.format.merkle.MerkleFrontier;
  * @param configurations the successors of genesis that the shard has activated
  * @param state the encoded ledger state, which only the ledger module interprets
  */
-public record Snapshot(
-        CertifiedHeader certified, MerkleFrontier frontier, List<SignedConfiguration> configurations, Bytes state)
+public record Snapshot(CertifiedHeader certified, MerkleFrontier frontier, Successors configurations, Bytes state)
         implements Encodable {
+    public Snapshot(
+            CertifiedHeader certified, MerkleFrontier frontier, List<SignedConfiguration> configurations, Bytes state) {
+        this(certified, frontier, new Successors.Full(configurations), state);
+    }
+
     public static Snapshot readFrom(Decoder decoder) {
         return new Snapshot(
                 CertifiedHeader.readFrom(decoder),
                 MerkleFrontier.readFrom(decoder),
-                decoder.readList("configuration", Integer.MAX_VALUE, SignedConfiguration::readFrom),
+                Successors.readFrom(decoder),
                 decoder.readBytes("ledger state", Integer.MAX_VALUE));
     }
 
@@ -27,6 +31,6 @@ public record Snapshot(
 
     @Override
     public void writeTo(Encoder encoder) {
-        encoder.write(certified).write(frontier).writeList(configurations).write(state);
+        encoder.write(certified).write(frontier).write(configurations).write(state);
     }
 }

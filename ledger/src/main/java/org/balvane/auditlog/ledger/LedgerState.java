@@ -23,7 +23,6 @@ import org.balvane.auditlog.format.PayloadDescriptor;
 import org.balvane.auditlog.format.ProducerId;
 import org.balvane.auditlog.format.ProducerState;
 import org.balvane.auditlog.format.PublicKey;
-import org.balvane.auditlog.format.SignedConfiguration;
 import org.balvane.auditlog.format.Snapshot;
 import org.balvane.auditlog.format.VerificationException;
 import org.balvane.auditlog.format.merkle.MerkleFrontier;
@@ -66,9 +65,9 @@ public final class LedgerState {
     /** Verifies every part of an untrusted {@code snapshot} against {@code genesis}, and returns its state. */
     public static LedgerState restore(ConfigurationChain genesis, int shard, Snapshot snapshot)
             throws VerificationException {
-        ConfigurationChain configurations = removeSuccessors(genesis);
-        for (SignedConfiguration successor : snapshot.configurations()) {
-            configurations = configurations.extend(successor);
+        ConfigurationChain configurations = removeSuccessors(genesis).extendAll(snapshot.configurations());
+        if (configurations.getEpoch() != snapshot.configurations().count()) {
+            throw new VerificationException("the snapshot repeats a configuration");
         }
         Origin origin = genesis.getOrigin(shard);
         BlockHeader header = snapshot.header();
@@ -96,7 +95,7 @@ public final class LedgerState {
         return new Snapshot(
                 new CertifiedHeader(header, checkpointSignatures),
                 frontier,
-                getConfigurations().getSuccessors(),
+                getConfigurations().exportSuccessors(getConfigurations().getEpoch()),
                 Section.encodeAll(contents.toSections()));
     }
 

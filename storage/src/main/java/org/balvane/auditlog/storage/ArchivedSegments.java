@@ -15,8 +15,8 @@ import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.CertifiedHeader;
 import org.balvane.auditlog.format.FormatException;
 import org.balvane.auditlog.format.Origin;
-import org.balvane.auditlog.format.SignedConfiguration;
 import org.balvane.auditlog.format.Snapshot;
+import org.balvane.auditlog.format.Successors;
 
 /**
  * One shard of an archive as a {@link LogHistory}. Only checksums are checked: the caller verifies what it reads, as it would the
@@ -84,11 +84,11 @@ public final class ArchivedSegments implements Closeable {
     }
 
     /** Returns the configurations that were active at the start of a segment, from its index. */
-    public List<SignedConfiguration> readConfigurations(SegmentRange range) {
+    public Successors readConfigurations(SegmentRange range) {
         return access.query(range.lastHeight(), (_, _) -> {
             try (ReadableFile input = locateIndex(range).openFile()) {
                 Snapshot start = SegmentStart.read(input).snapshot();
-                return start == null ? List.of() : start.configurations();
+                return start == null ? Successors.EMPTY : start.configurations();
             }
         });
     }

@@ -19,8 +19,8 @@ import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.CertifiedHeader;
 import org.balvane.auditlog.format.FormatException;
 import org.balvane.auditlog.format.Origin;
-import org.balvane.auditlog.format.SignedConfiguration;
 import org.balvane.auditlog.format.Snapshot;
+import org.balvane.auditlog.format.Successors;
 import org.balvane.auditlog.format.VerificationException;
 import org.balvane.auditlog.format.json.AtomicFiles;
 import org.jspecify.annotations.Nullable;
@@ -96,7 +96,7 @@ public final class DataDirectory {
     }
 
     /** Returns the successors of genesis that the node has activated. */
-    public List<SignedConfiguration> readSuccessors() throws IOException {
+    public Successors readSuccessors() throws IOException {
         List<SegmentFile> files = listSealedSegments();
         Snapshot newest = readSealedEnd();
         // A node that lost its open segment may have restarted below its sealed ones.
@@ -105,7 +105,7 @@ public final class DataDirectory {
                         > (newest == null ? 0 : newest.header().height())) {
             newest = SegmentStart.read(files.getLast().path()).snapshot();
         }
-        return newest == null ? List.of() : newest.configurations();
+        return newest == null ? Successors.EMPTY : newest.configurations();
     }
 
     /** Returns the header of a sealed segment's last block, from its index. */

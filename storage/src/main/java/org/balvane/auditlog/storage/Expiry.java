@@ -11,11 +11,11 @@ import org.balvane.auditlog.format.Domain;
 import org.balvane.auditlog.format.FormatException;
 import org.balvane.auditlog.format.Member;
 import org.balvane.auditlog.format.Signature;
-import org.balvane.auditlog.format.SignedConfiguration;
 import org.balvane.auditlog.format.Signer;
+import org.balvane.auditlog.format.Successors;
 import org.balvane.auditlog.format.VerificationException;
 import org.balvane.auditlog.format.json.Json;
-import org.balvane.auditlog.format.json.SignedConfigurationJson;
+import org.balvane.auditlog.format.json.SuccessorsJson;
 
 /**
  * A member's verified statement that it deleted its copy of a shard up to a certified block on purpose. The member's admin key
@@ -35,7 +35,7 @@ public record Expiry(CertifiedHeader last, int member, int signerEpoch, Member s
             int member,
             long signedAtMillis,
             String signature,
-            List<SignedConfigurationJson> configurations) {}
+            SuccessorsJson configurations) {}
 
     public static boolean isRecord(String path) {
         return path.endsWith("." + EXTENSION);
@@ -52,9 +52,7 @@ public record Expiry(CertifiedHeader last, int member, int signerEpoch, Member s
                         member,
                         now.toEpochMilli(),
                         signature.bytes().toBase64(),
-                        chain.getSuccessors().stream()
-                                .map(SignedConfigurationJson::from)
-                                .toList()))),
+                        SuccessorsJson.fromChain(chain, chain.getEpoch())))),
                 chain);
     }
 
@@ -62,19 +60,13 @@ public record Expiry(CertifiedHeader last, int member, int signerEpoch, Member s
         try {
             Document document = Json.parse(json, Document.class);
             Json.checkVersion(document.version());
-            List<SignedConfiguration> configurations = document.configurations().stream()
-                    .map(SignedConfigurationJson::toSignedConfiguration)
-                    .toList();
+            Successors configurations = document.configurations().toSuccessors();
             ConfigurationChain chain = genesis.extendAll(configurations);
             CertifiedHeader last = Decoder.decode(Bytes.fromBase64(document.checkpoint()), CertifiedHeader::readFrom);
             BlockHeader header = last.header();
             last.verify(chain.findCommittee(header.origin(), header.epoch()));
             // An admin key that was retired before the block does not count.
-            int signerEpoch = Math.max(
-                    header.epoch(),
-                    configurations.isEmpty()
-                            ? 0
-                            : configurations.getLast().configuration().epoch());
+            int signerEpoch = Math.max(header.epoch(), configurations.getLastEpoch());
             List<Member> members = chain.getConfiguration(signerEpoch).members();
             Member signer = members.get(FormatException.checkRange("member", document.member(), 0, members.size() - 1));
             if (!chain.getVerifier()

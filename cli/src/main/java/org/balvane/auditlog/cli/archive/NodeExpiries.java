@@ -4,7 +4,7 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.util.List;
 import org.balvane.auditlog.format.ConfigurationChain;
-import org.balvane.auditlog.format.SignedConfiguration;
+import org.balvane.auditlog.format.Successors;
 import org.balvane.auditlog.format.VerificationException;
 import org.balvane.auditlog.storage.ArchiveListing;
 import org.balvane.auditlog.storage.DataDirectory;
@@ -26,11 +26,13 @@ record NodeExpiries(
             DataDirectory directory, ArchiveListing listing, ConfigurationChain genesis, PrintWriter warnings)
             throws IOException, VerificationException {
         int member = directory.getMember();
-        List<SignedConfiguration> successors = directory.readSuccessors();
+        Successors successors = directory.readSuccessors();
         ConfigurationChain chain = genesis.extendAll(successors);
         // An epoch that the node has not activated may have given its number to another member.
-        String name =
-                chain.getConfiguration(successors.size()).members().get(member).name();
+        String name = chain.getConfiguration(successors.getLastEpoch())
+                .members()
+                .get(member)
+                .name();
         List<SegmentRange> pruned = directory.listPruned();
         Expiry own = null;
         Expiry excusing = null;

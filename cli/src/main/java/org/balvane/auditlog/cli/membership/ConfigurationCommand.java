@@ -219,6 +219,7 @@ public final class ConfigurationCommand {
         if (violation != null) {
             throw new FormatException(violation);
         }
+        chain.checkCapacity(successor);
         var _ = Replacements.checkSuccessor(chain.getNewest(), successor);
         List<String> changes = ConfigurationChanges.describe(chain.getNewest(), Descriptors.checkDeployable(successor));
         if (changes.isEmpty()) {

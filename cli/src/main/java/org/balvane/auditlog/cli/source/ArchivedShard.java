@@ -18,7 +18,6 @@ import org.balvane.auditlog.format.ConfigurationChain;
 import org.balvane.auditlog.format.FormatException;
 import org.balvane.auditlog.format.Handover;
 import org.balvane.auditlog.format.Leaf;
-import org.balvane.auditlog.format.SignedConfiguration;
 import org.balvane.auditlog.format.VerificationException;
 import org.balvane.auditlog.format.merkle.MerkleProofs;
 import org.balvane.auditlog.format.receipt.Receipt;
@@ -65,14 +64,14 @@ public final class ArchivedShard implements PageSource, Closeable {
         gaps = listing.getExpectedRange().findGaps(segments.listRanges());
         SegmentRange newest = segments.listRanges().getLast();
         head = segments.readEnd(newest);
-        List<SignedConfiguration> successors = segments.readConfigurations(newest);
+        ConfigurationChain known = genesis.extendAll(segments.readConfigurations(newest));
         int activeEpoch = head.header().epoch() + (head.header().handover() == Handover.CONFIGURATION ? 1 : 0);
-        if (Math.max(successors.size(), genesis.getEpoch()) < activeEpoch) {
-            successors = segments.useSegment(newest, file -> Audit.verifySegment(genesis, shard, file))
+        if (known.getEpoch() < activeEpoch) {
+            known = known.extendAll(segments.useSegment(newest, file -> Audit.verifySegment(genesis, shard, file))
                     .configurations()
-                    .getSuccessors();
+                    .getSuccessors());
         }
-        chain = genesis.extendAll(successors);
+        chain = known;
         head.toCertifiedCheckpoint().verify(chain, shard);
         verifier = new PageVerifier(chain, shard);
         expiries = listing.readExpiries(chain);

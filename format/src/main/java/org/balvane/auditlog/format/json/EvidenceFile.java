@@ -2,7 +2,6 @@ package org.balvane.auditlog.format.json;
 
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.List;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.ConfigurationChain;
 import org.balvane.auditlog.format.Decoder;
@@ -12,7 +11,7 @@ import org.balvane.auditlog.format.Member;
 import org.balvane.auditlog.format.VerificationException;
 
 /** A proof of equivocation with the configurations that lead from genesis to its epoch, so genesis alone verifies it. */
-public record EvidenceFile(int version, String evidence, List<SignedConfigurationJson> configurations) {
+public record EvidenceFile(int version, String evidence, SuccessorsJson configurations) {
     /** Writes {@code evidence} into {@code directory} under a name that gives the accused member, and returns the file. */
     public static Path write(Path directory, Evidence evidence, ConfigurationChain chain) throws IOException {
         Path file = directory.resolve(
@@ -22,10 +21,7 @@ public record EvidenceFile(int version, String evidence, List<SignedConfiguratio
                 new EvidenceFile(
                         Domain.FORMAT_VERSION,
                         evidence.encode().toBase64(),
-                        chain.getSuccessors().stream()
-                                .limit(evidence.getEpoch())
-                                .map(SignedConfigurationJson::from)
-                                .toList()));
+                        SuccessorsJson.fromChain(chain, evidence.getEpoch())));
         return file;
     }
 
@@ -36,9 +32,7 @@ public record EvidenceFile(int version, String evidence, List<SignedConfiguratio
         EvidenceFile content = Json.read(file, EvidenceFile.class);
         Json.checkVersion(content.version);
         Evidence evidence = Decoder.decode(Bytes.fromBase64(content.evidence), Evidence::readFrom);
-        ConfigurationChain extended = chain.extendAll(content.configurations.stream()
-                .map(SignedConfigurationJson::toSignedConfiguration)
-                .toList());
+        ConfigurationChain extended = chain.extendAll(content.configurations.toSuccessors());
         evidence.verify(extended);
         return new Conviction(
                 evidence,

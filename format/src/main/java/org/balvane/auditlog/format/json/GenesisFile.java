@@ -20,7 +20,7 @@ public final class GenesisFile {
 
     record Shard(String origin, List<String> verifierKeys) {}
 
-    record Successors(int version, List<SignedConfigurationJson> configurations) {}
+    record Successors(int version, SuccessorsJson configurations) {}
 
     private GenesisFile() {}
 
@@ -45,9 +45,7 @@ public final class GenesisFile {
         Successors successors = Json.read(successorsFile, Successors.class);
         Json.checkVersion(successors.version());
         try {
-            return chain.extendAll(successors.configurations().stream()
-                    .map(SignedConfigurationJson::toSignedConfiguration)
-                    .toList());
+            return chain.extendAll(successors.configurations().toSuccessors());
         } catch (VerificationException e) {
             throw new FormatException(successorsFile + ": " + e.getMessage(), e);
         }
@@ -67,11 +65,7 @@ public final class GenesisFile {
     public static void writeSuccessors(Path genesisFile, ConfigurationChain chain) throws IOException {
         Json.write(
                 genesisFile.resolveSibling(SUCCESSORS_FILE_NAME),
-                new Successors(
-                        Domain.FORMAT_VERSION,
-                        chain.getSuccessors().stream()
-                                .map(SignedConfigurationJson::from)
-                                .toList()));
+                new Successors(Domain.FORMAT_VERSION, SuccessorsJson.fromChain(chain, chain.getEpoch())));
     }
 
     private static List<Shard> listShards(Configuration genesis) {

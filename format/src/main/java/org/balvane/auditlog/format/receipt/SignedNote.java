@@ -19,7 +19,7 @@ import org.balvane.auditlog.format.Hash;
 import org.balvane.auditlog.format.MemberSignatures;
 import org.balvane.auditlog.format.Origin;
 import org.balvane.auditlog.format.Signature;
-import org.balvane.auditlog.format.SignedConfiguration;
+import org.balvane.auditlog.format.Successors;
 import org.balvane.auditlog.format.VerificationException;
 
 /** The text form of a certified checkpoint: https://c2sp.org/signed-note around https://c2sp.org/tlog-checkpoint. */
@@ -61,12 +61,10 @@ public final class SignedNote {
     /** Like {@link #format}, with the configurations that lead from genesis to the checkpoint's epoch in one more line. */
     public static String formatWithConfigurations(CertifiedCheckpoint certified, ConfigurationChain chain) {
         String note = format(certified, chain);
-        List<SignedConfiguration> successors =
-                chain.getSuccessors().subList(0, certified.checkpoint().epoch());
-        return successors.isEmpty()
+        Successors successors = chain.exportSuccessors(certified.checkpoint().epoch());
+        return successors.count() == 0
                 ? note
-                : note + CONFIGURATIONS_PREFIX
-                        + new Encoder().writeList(successors).toBytes().toBase64() + "\n";
+                : note + CONFIGURATIONS_PREFIX + successors.encode().toBase64() + "\n";
     }
 
     /** Returns {@code chain}, extended by the verified configurations of the note at the end of {@code text}, if it has any. */
@@ -77,9 +75,7 @@ public final class SignedNote {
         return line.isEmpty()
                 ? chain
                 : chain.extendAll(Decoder.decode(
-                        Bytes.fromBase64(line.get().substring(CONFIGURATIONS_PREFIX.length())),
-                        decoder ->
-                                decoder.readList("configuration", Integer.MAX_VALUE, SignedConfiguration::readFrom)));
+                        Bytes.fromBase64(line.get().substring(CONFIGURATIONS_PREFIX.length())), Successors::readFrom));
     }
 
     /**

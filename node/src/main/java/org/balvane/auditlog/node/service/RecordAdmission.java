@@ -40,9 +40,11 @@ final class RecordAdmission {
             SignedConfiguration signed = Decoder.decode(encodedConfiguration, SignedConfiguration::readFrom);
             ConfigurationChain active = state.getConfigurations();
             requireEpoch(active, signed.configuration().epoch() - 1);
-            return active.extendAll(List.of(signed)).getEpoch() > active.getEpoch()
-                    ? Optional.of(signed)
-                    : Optional.empty();
+            if (active.extendAll(List.of(signed)).getEpoch() == active.getEpoch()) {
+                return Optional.empty();
+            }
+            active.checkCapacity(signed.configuration());
+            return Optional.of(signed);
         });
     }
 

@@ -4,15 +4,21 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.balvane.auditlog.audit.SegmentEditor;
 import org.balvane.auditlog.audit.TestLogs;
 import org.balvane.auditlog.format.Block;
 import org.balvane.auditlog.format.BlockHeader;
+import org.balvane.auditlog.format.ClientId;
+import org.balvane.auditlog.format.ConfigurationChain;
 import org.balvane.auditlog.format.ExpectedFailure;
 import org.balvane.auditlog.format.Handover;
 import org.balvane.auditlog.format.Snapshot;
+import org.balvane.auditlog.format.json.EvidenceFile;
+import org.balvane.auditlog.format.json.GenesisFile;
 import org.balvane.auditlog.ledger.Draft;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -73,5 +79,37 @@ final class VerifierAgreementIT extends OfflineTestBase {
         assertThat(runGoVerifier("log", findSegment(log, 0)))
                 .as("the verdict of the independent verifier")
                 .startsWith("not verified");
+    }
+
+    @Test
+    void bothReadALongConfigurationChainFromEveryKindOfFile() throws Exception {
+        List<ClientId> revoked = new ArrayList<>();
+        IntStream.range(0, 50_000).forEach(number -> revoked.add(new ClientId(1, number)));
+        for (int epoch = 1; epoch <= 5; epoch++) {
+            revoked.remove(7 * epoch);
+            revoked.add(1000 * epoch, new ClientId(2, epoch));
+            chain.activateConfiguration(cluster.chain.getNewest().members(), revoked);
+        }
+        ConfigurationChain configurations = chain.getState().getConfigurations();
+        runOnArchive("archive", writeLog("data", appendBlocks(chain, 1))).expectExitCode(0);
+        assertThat(runGoVerifier("log", archive)).startsWith("10 ");
+
+        Path proof = Files.writeString(
+                root.resolve("entry.tlog-proof"),
+                runOnArchive("prove inclusion --shard 0 --index 0")
+                        .expectExitCode(0)
+                        .output());
+        runOffline("verify receipts", proof).expectExitCode(0);
+        assertThat(runGoVerifier("receipts", proof)).isEqualTo("1\n");
+
+        Path evidence = EvidenceFile.write(root, chain.createEvidence(3), configurations);
+        runOffline("verify evidence", evidence).expectExitCode(0);
+        assertThat(runGoVerifier("evidence", evidence)).isEqualTo("3\n");
+
+        Path exported = Files.createDirectory(root.resolve("export")).resolve("genesis.json");
+        GenesisFile.write(exported, configurations);
+        assertThat(GenesisFile.read(exported).getNewestHash()).isEqualTo(configurations.getNewestHash());
+        assertThat(List.of(proof, evidence, exported.resolveSibling(GenesisFile.SUCCESSORS_FILE_NAME)))
+                .allSatisfy(file -> assertThat(Files.size(file)).isLessThan(500_000));
     }
 }
