@@ -98,6 +98,12 @@ public final class PageVerifier {
                     "the headers span tree sizes " + headers.getFirst().treeSize() + " to "
                             + headers.getLast().treeSize() + "; expected " + firstIndex + " to " + endIndex);
         }
-        return headers;
+        for (BlockHeader header : headers) {
+// A disclosure needs the certificate of the entry's own epoch, which an honest node always sends.
+if (header.treeSize() > firstIndex && header.epoch() != headers.getLast().epoch()) {
+throw new VerificationException("the headers span epochs " + header.epoch() + " to " + headers.getLast().epoch() + "; expected one");
+}
+}
+return headers;
     }
 }

@@ -83,7 +83,7 @@ final class MockShard implements AutoCloseable {
     /** Applies to member 0 only. */
     volatile long pageDelayMillis;
 
-    volatile int pageEntryCount = 2;
+    
 
     private final Path directory;
     private final int memberCount;
@@ -363,12 +363,12 @@ final class MockShard implements AutoCloseable {
                 knownSize == 0 ? List.of() : MerkleProofs.buildConsistencyProof(tree, knownSize, leaves.size()));
     }
 
-    /** Returns few entries, so that reads take several pages. */
+    /** Returns at most two entries, so that reads take several pages. */
     private LogExcerpt createExcerpt(int firstIndex) {
-        int endIndex = Math.min(leaves.size(), firstIndex + pageEntryCount);
-        if (firstIndex >= endIndex) {
-            return null;
-        }
+        if (firstIndex >= leaves.size()) { return null; }
+int epoch = headers.stream().filter(header -> header.treeSize() > firstIndex).findFirst().orElseThrow().epoch();
+List<BlockHeader> range = headers.stream().filter(header -> header.epoch() <= epoch).toList();
+int endIndex = (int) Math.min(range.getLast().treeSize(), firstIndex + 2);
         return new LogExcerpt(
                 IntStream.range(firstIndex, endIndex)
                         .mapToObj(index -> new LogExcerpt.Run(
@@ -379,7 +379,7 @@ final class MockShard implements AutoCloseable {
                                 List.of(entries.get(index))))
                         .toList(),
                 RangeProof.build(tree, firstIndex, endIndex, leaves.size()),
-                new CertifiedRange(List.copyOf(headers.subList(0, headers.size() - 1)), certify()));
+                new CertifiedRange(range.subList(0, range.size() - 1), certify(range.getLast())));
     }
 
     private final class Session implements ConnectionHandler {

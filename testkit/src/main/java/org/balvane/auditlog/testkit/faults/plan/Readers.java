@@ -76,7 +76,8 @@ final class Readers {
             long sentUs = HistoryFile.readWallClockMicros();
             try (AuditLogClient client = AuditLogClient.open(config, OPTIONS, runtime);
                     LogReader reader = client.read(shard, options)) {
-                List<LogEntry> entries = new ArrayList<>(reader.readNext());
+                reader.skipEndConfirmation();
+List<LogEntry> entries = new ArrayList<>(reader.readNext());
                 long completedUs = HistoryFile.readWallClockMicros();
                 String note = formatNote(client, reader);
                 while (readsTail && entries.addAll(reader.readNext())) {}
