@@ -87,9 +87,11 @@ public final class LogReader implements AutoCloseable {
     }
 
     /** For tests of a node: takes the end of the log from the first page, so that a stale answer is returned and not refused. */
-public void skipEndConfirmation() { isEndUnconfirmed = false; }
+    public void skipEndConfirmation() {
+        isEndUnconfirmed = false;
+    }
 
-/** Returns only the next entry, or null at the end of the log. The reader returns nothing after it. */
+    /** Returns only the next entry, or null at the end of the log. The reader returns nothing after it. */
     public @Nullable LogEntry readSingleEntry() throws IOException, VerificationException, InterruptedException {
         endIndex = Math.min(endIndex, nextIndex + 1);
         return readNext().stream().findFirst().orElse(null);

@@ -99,11 +99,13 @@ public final class PageVerifier {
                             + headers.getLast().treeSize() + "; expected " + firstIndex + " to " + endIndex);
         }
         for (BlockHeader header : headers) {
-// A disclosure needs the certificate of the entry's own epoch, which an honest node always sends.
-if (header.treeSize() > firstIndex && header.epoch() != headers.getLast().epoch()) {
-throw new VerificationException("the headers span epochs " + header.epoch() + " to " + headers.getLast().epoch() + "; expected one");
-}
-}
-return headers;
+            // A disclosure needs the certificate of the entry's own epoch, which an honest node always sends.
+            if (header.treeSize() > firstIndex
+                    && header.epoch() != headers.getLast().epoch()) {
+                throw new VerificationException("the headers span epochs " + header.epoch() + " to "
+                        + headers.getLast().epoch() + "; expected one");
+            }
+        }
+        return headers;
     }
 }

@@ -83,8 +83,6 @@ final class MockShard implements AutoCloseable {
     /** Applies to member 0 only. */
     volatile long pageDelayMillis;
 
-    
-
     private final Path directory;
     private final int memberCount;
     private final List<BlockHeader> headers = new ArrayList<>();
@@ -365,10 +363,17 @@ final class MockShard implements AutoCloseable {
 
     /** Returns at most two entries, so that reads take several pages. */
     private LogExcerpt createExcerpt(int firstIndex) {
-        if (firstIndex >= leaves.size()) { return null; }
-int epoch = headers.stream().filter(header -> header.treeSize() > firstIndex).findFirst().orElseThrow().epoch();
-List<BlockHeader> range = headers.stream().filter(header -> header.epoch() <= epoch).toList();
-int endIndex = (int) Math.min(range.getLast().treeSize(), firstIndex + 2);
+        if (firstIndex >= leaves.size()) {
+            return null;
+        }
+        int epoch = headers.stream()
+                .filter(header -> header.treeSize() > firstIndex)
+                .findFirst()
+                .orElseThrow()
+                .epoch();
+        List<BlockHeader> range =
+                headers.stream().filter(header -> header.epoch() <= epoch).toList();
+        int endIndex = (int) Math.min(range.getLast().treeSize(), firstIndex + 2);
         return new LogExcerpt(
                 IntStream.range(firstIndex, endIndex)
                         .mapToObj(index -> new LogExcerpt.Run(

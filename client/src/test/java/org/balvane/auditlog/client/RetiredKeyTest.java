@@ -1,11 +1,11 @@
 package org.balvane.auditlog.client;
 
-import org.balvane.auditlog.client.seal.Opener;
-import org.balvane.auditlog.client.seal.Disclosure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
+import org.balvane.auditlog.client.seal.Disclosure;
+import org.balvane.auditlog.client.seal.Opener;
 import org.balvane.auditlog.format.BlockHeader;
 import org.balvane.auditlog.format.CertifiedRange;
 import org.balvane.auditlog.format.Entry;
@@ -75,19 +75,25 @@ final class RetiredKeyTest extends ClientTestBase {
 
     @Test
     void trueHeadersOfTheRetiredEpochAreAccepted() throws Exception {
-        
 
         assertThat(readEntry(0).getTimeMillis()).isEqualTo(1000);
     }
 
     @Test
-void headersOfTwoEpochsCostOnlyAFailover() throws Exception {
-setLie(0, Response.Page.class, honest -> replaceHeaders(honest, new CertifiedRange(honest.excerpt().headers().getHeaders(), shard.findTimeBoundary(9000).headers().last())));
+    void headersOfTwoEpochsCostOnlyAFailover() throws Exception {
+        setLie(
+                0,
+                Response.Page.class,
+                honest -> replaceHeaders(
+                        honest,
+                        new CertifiedRange(
+                                honest.excerpt().headers().getHeaders(),
+                                shard.findTimeBoundary(9000).headers().last())));
 
-assertThat(Disclosure.format(readEntry(0), Opener.EMPTY, shard.chain)).contains("member-1");
-}
+        assertThat(Disclosure.format(readEntry(0), Opener.EMPTY, shard.chain)).contains("member-1");
+    }
 
-private LogEntry readEntry(long index) throws Exception {
+    private LogEntry readEntry(long index) throws Exception {
         try (LogReader reader = client.read(0, ReadOptions.from(index))) {
             return reader.readSingleEntry();
         }

@@ -26,8 +26,8 @@ final class Server {
     static final int MAX_HANDSHAKE_COUNT = 512;
     static final int MAX_OWN_CLIENT_COUNT = 2048;
     static final int MAX_FOREIGN_CLIENT_COUNT = 256;
-private static final long OWN_REASSEMBLY_BYTES = 64L * Connection.MAX_REQUEST_BYTES;
-private static final long FOREIGN_REASSEMBLY_BYTES = 8L * Connection.MAX_REQUEST_BYTES;
+    private static final long OWN_REASSEMBLY_BYTES = 64L * Connection.MAX_REQUEST_BYTES;
+    private static final long FOREIGN_REASSEMBLY_BYTES = 8L * Connection.MAX_REQUEST_BYTES;
 
     /** Bounds the event loop's time in TLS handshakes; the excess waits in the listen backlog. */
     private static final int MAX_ACCEPTS_PER_TICK = 512 * Endpoint.TICK_MILLIS / 1000;
@@ -102,9 +102,7 @@ private static final long FOREIGN_REASSEMBLY_BYTES = 8L * Connection.MAX_REQUEST
                 peer.getLimitKey(),
                 key -> key.equals(self.member())
                         ? new ClientGroup(
-                                new HashSet<>(),
-                                MAX_OWN_CLIENT_COUNT,
-                                new ReassemblyBudget(OWN_REASSEMBLY_BYTES))
+                                new HashSet<>(), MAX_OWN_CLIENT_COUNT, new ReassemblyBudget(OWN_REASSEMBLY_BYTES))
                         : new ClientGroup(
                                 new HashSet<>(),
                                 MAX_FOREIGN_CLIENT_COUNT,

@@ -77,7 +77,7 @@ final class Readers {
             try (AuditLogClient client = AuditLogClient.open(config, OPTIONS, runtime);
                     LogReader reader = client.read(shard, options)) {
                 reader.skipEndConfirmation();
-List<LogEntry> entries = new ArrayList<>(reader.readNext());
+                List<LogEntry> entries = new ArrayList<>(reader.readNext());
                 long completedUs = HistoryFile.readWallClockMicros();
                 String note = formatNote(client, reader);
                 while (readsTail && entries.addAll(reader.readNext())) {}
