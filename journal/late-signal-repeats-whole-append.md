@@ -4,5 +4,5 @@
 - **Symptom:** SIGTERM after the deletion of the marker gave exit 143, and the repeated command stored every line again.
 - **Cause:** The JVM's signal handling chose the exit code.
 - **Fix:** `Termination`, as for [a signaled pipeline](signaled-pipeline-stores-every-line-twice.md). The client also closes before the marker is deleted, which shortens the window for SIGKILL.
-- **Test:** `ClientCommandsIT.signalAfterTheLastStepLeavesExitCodeZero`.
+- **Test:** `ClientCommandsIT.signalAfterTheLastStepLeavesExitCodeZero`. The tester's script required a non-zero exit code, so it was ported to require a signal to a running process.
 - **Cost:** None.
