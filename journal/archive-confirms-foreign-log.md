@@ -7,3 +7,5 @@ An independent tester (a model) found it on real processes.
 - **Fix:** A marker counts only if its last checkpoint is the node's, the start of a counted segment, or the end of an index of this origin. A header inside a longer segment is compared through that segment's index. A location with only foreign segments is refused unchanged. Hashing the origin into the marker was rejected: it would invalidate existing markers, and so need every segment back from cold storage.
 - **Test:** `ArchiveVerdictIT.anotherClustersArchiveIsRefusedUnchanged` and `aForkInsideALongerArchivedSegmentIsNotArchived`.
 - **Cost:** A few index reads in a shared archive.
+
+An independent tester (a model) then tried the fix. `archive` exited with 3 if the newest archived index was in cold storage. The node's own index of that range is now asked first (`ArchiveVerdictIT.anArchiveInColdStorageIsExtendedWithoutReadingIt`).

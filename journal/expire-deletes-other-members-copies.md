@@ -7,3 +7,8 @@ An independent tester (a model) found it on real processes.
 - **Fix:** `archive` and `prune` store `members/<name>.member`. `expire` deletes a file only if each current member named there has expired it, and lists the members again before each deletion. Record names hold the signer, so that members do not replace each other's. Refusing to archive below a foreign record was rejected: it protects nothing that was archived before the record.
 - **Test:** `RetentionIT.aSharedArchiveKeepsSegmentsUntilEveryMemberHasExpiredThem`.
 - **Cost:** One listing per deleted file. A member is protected from its first `archive` or `prune` with this version on. There is no lock, so an `expire` that is paused between a listing and its deletion, throughout another member's very first `archive` and `prune`, still deletes that one file.
+
+An independent tester (a model) then tried the fix. 
+- An archive moved with `download` lost `members/`. It is now copied (`RetentionIT.aDownloadedArchiveKeepsItsMembers`).
+- `prune` fails on an earlier release's archive that it cannot write to. That stays: without the file, another member could delete the only copy.
+- **Open:** an earlier release's archive does not say who uses it, so each member must run `archive` once before anyone runs `expire` (`RetentionIT.anArchiveOfAnEarlierReleaseKeepsOtherMembersSegments`, an expected failure). Overlapping segments are no usable sign of sharing: one member's archive has them after a lost disk.

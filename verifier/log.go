@@ -105,10 +105,10 @@ func verifyLog(genesis configurationChain, directory string) (blockHeader, *expi
 
 // listFiles returns the files at or below path, following symbolic links.
 func listFiles(path string) (files []string) {
-	info, err := os.Stat(path)
-	if errors.Is(err, fs.ErrNotExist) {
+	if _, err := os.Lstat(path); errors.Is(err, fs.ErrNotExist) {
 		return nil // Another process has renamed or deleted it since the listing.
 	}
+	info, err := os.Stat(path)
 	requireNoError(err)
 	if !info.IsDir() {
 		return []string{path}

@@ -110,10 +110,19 @@ public final class DataDirectory {
 
     /** Returns the header of a sealed segment's last block, from its index. */
     public BlockHeader readLastHeader(SegmentRange range) throws IOException {
+        BlockHeader header = findLastHeader(range);
+        if (header == null) {
+            throw createIndexException(range);
+        }
+        return header;
+    }
+
+    /** Like {@link #readLastHeader}, but returns null if the index is missing or damaged. */
+    public @Nullable BlockHeader findLastHeader(SegmentRange range) {
         try {
             return IndexFile.open(layout.getIndex(range), origin, range).end().header();
-        } catch (IndexFile.DamagedIndexException e) {
-            throw createIndexException(range);
+        } catch (IndexFile.DamagedIndexException _) {
+            return null;
         }
     }
 

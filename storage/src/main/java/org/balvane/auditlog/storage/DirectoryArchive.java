@@ -51,6 +51,9 @@ public final class DirectoryArchive implements Archive {
                 try {
                     files.add(describeFile(key));
                 } catch (NoSuchFileException _) {
+                    if (Files.isSymbolicLink(path)) {
+                        throw SegmentFiles.createDanglingLinkException(path);
+                    }
                     // Another process has renamed or deleted it since the listing.
                 }
             }

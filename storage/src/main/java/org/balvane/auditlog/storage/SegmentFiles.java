@@ -2,6 +2,7 @@ package org.balvane.auditlog.storage;
 
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.nio.file.FileSystemException;
 import java.nio.file.FileVisitResult;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -92,6 +93,11 @@ public final class SegmentFiles {
         return new DataLayout(dataDirectory).listExpiryRecords();
     }
 
+    /** Such a link is no deleted file: it may lead to segments on a volume that is not mounted. */
+    static FileSystemException createDanglingLinkException(Path link) {
+        return new FileSystemException(link.toString(), null, "the target of this symbolic link is missing");
+    }
+
     private static List<Path> findFiles(Path root, String suffix) throws IOException {
         // The rest of a data directory holds temporary files, and damaged ones that were replaced.
         Path searched =
@@ -102,7 +108,10 @@ public final class SegmentFiles {
         List<Path> paths = new ArrayList<>();
         new ChangingTreeVisitor() {
             @Override
-            public FileVisitResult visitFile(Path file, BasicFileAttributes attributes) {
+            public FileVisitResult visitFile(Path file, BasicFileAttributes attributes) throws IOException {
+                if (attributes.isSymbolicLink()) {
+                    throw createDanglingLinkException(file);
+                }
                 if (file.toString().endsWith(suffix)) {
                     paths.add(file);
                 }

@@ -10,7 +10,6 @@ import java.util.concurrent.Callable;
 import org.balvane.auditlog.audit.Audit;
 import org.balvane.auditlog.cli.CommandException;
 import org.balvane.auditlog.cli.ExitCode;
-import org.balvane.auditlog.format.BlockHeader;
 import org.balvane.auditlog.format.Snapshot;
 import org.balvane.auditlog.format.VerificationException;
 import org.balvane.auditlog.storage.DataDirectory;
@@ -67,9 +66,9 @@ public final class ArchiveCommand implements Callable<Integer> {
         SegmentRange expected = directory.readSealedRange();
         Snapshot sealedEnd = directory.readSealedEnd();
         List<SegmentFile> files = directory.listSealedSegments();
-        List<BlockHeader> headers = sealedEnd == null ? List.of() : List.of(sealedEnd.header());
-        ShardTransfer transfer =
-                new ShardTransfer(archive, shard, headers, spec.commandLine().getErr());
+
+        ShardTransfer transfer = new ShardTransfer(
+                archive, shard, directory::findLastHeader, spec.commandLine().getErr());
         NodeExpiries expiries = NodeExpiries.read(
                 directory,
                 transfer.getListing(),
@@ -86,8 +85,8 @@ public final class ArchiveCommand implements Callable<Integer> {
             expected = expected.extendTo(List.of(range));
         }
         transfer.verifyExistingSegments();
-        for (BlockHeader header : headers) {
-            transfer.checkHeader(header);
+        if (sealedEnd != null) {
+            transfer.checkHeader(sealedEnd.header());
         }
         if (!files.isEmpty()) {
             transfer.checkHeader(directory.readLastHeader(

@@ -62,7 +62,11 @@ public final class DownloadCommand implements Callable<Integer> {
                         source.getGenesis().getOrigin(shard),
                         Collections.max(ranges, Comparator.comparingLong(SegmentRange::lastHeight)));
                 ShardTransfer transfer = new ShardTransfer(
-                        target, shard, List.of(), spec.commandLine().getErr());
+                        target, shard, _ -> null, spec.commandLine().getErr());
+                // The copy may replace the archive.
+                for (String name : listing.getMemberNames()) {
+                    transfer.getListing().registerMember(name);
+                }
                 for (Expiry expiry : expiries) {
                     target.uploadExpiry(expiry);
                 }

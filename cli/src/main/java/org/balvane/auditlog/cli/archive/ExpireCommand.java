@@ -86,13 +86,21 @@ public final class ExpireCommand implements Callable<Integer> {
         ConfigurationChain chain = source.getConfigurations();
         int number = member.findNumber(chain.getNewest());
         Member signer = chain.getNewest().members().get(number);
-        CertifiedHeader last = findLastExpiredBlock(source);
-        // If the last block of an earlier record is gone, that record supplies the checkpoint to sign again.
+        // Log time is a lower bound, so an entry with an earlier log time may have been saved after the cutoff.
+        long firstKeptIndex = cutoff.index != null
+                ? cutoff.index
+                : source.findRangeStart(Objects.requireNonNull(cutoff.time).toEpochMilli())
+                        .index();
+        CertifiedHeader last = findLastExpiredBlock(source, firstKeptIndex);
+        // The segments of an earlier record may be gone, so it supplies the checkpoint to sign again.
         for (Expiry earlier : source.listExpiries()) {
             long height = earlier.header().height();
-            boolean isHeld = source.getSegments().listRanges().stream()
-                    .anyMatch(range -> range.firstHeight() <= height && height <= range.lastHeight());
-            if (!isHeld
+            boolean coversKeptSegment = archive
+                    .readListing(earlier.header().origin().shard())
+                    .listSegments()
+                    .stream()
+                    .anyMatch(range -> earlier.covers(range) && range.endIndex() > firstKeptIndex);
+            if (!coversKeptSegment
                     && cutoff.isAfter(earlier.header())
                     && (last == null || height > last.header().height())) {
                 last = earlier.last();
@@ -173,13 +181,7 @@ public final class ExpireCommand implements Callable<Integer> {
     }
 
     /** Returns the end of the last segment before the cutoff. The newest segment always stays, since the audit starts from one. */
-    private @Nullable CertifiedHeader findLastExpiredBlock(ArchivedShard source)
-            throws IOException, VerificationException, InterruptedException {
-        // Log time is a lower bound, so an entry with an earlier log time may have been saved after the cutoff.
-        long firstKeptIndex = cutoff.index != null
-                ? cutoff.index
-                : source.findRangeStart(Objects.requireNonNull(cutoff.time).toEpochMilli())
-                        .index();
+    private @Nullable CertifiedHeader findLastExpiredBlock(ArchivedShard source, long firstKeptIndex) {
         return source.getSegments().listRanges().reversed().stream()
                 .skip(1)
                 .filter(range -> range.endIndex() <= firstKeptIndex)

@@ -39,23 +39,24 @@ final class ShardTransfer {
     private final List<Exception> failures = new ArrayList<>();
     private int copiedCount;
 
+    /** Returns the header that ends the source's own segment of {@code range}, or null if it is not known. */
+    interface SourceIndex {
+        @Nullable
+        BlockHeader findLastHeader(SegmentRange range);
+    }
+
     /** Passes a verified copy of one segment to {@code user}. */
     interface Source {
         void supplyCopy(VerifiedArchive.CopyUser user) throws IOException, VerificationException;
     }
 
-    /** {@code sourceHeaders} end segments of the source. Throws {@link CommandException} if the archive holds another log. */
-    ShardTransfer(VerifiedArchive target, int shard, List<BlockHeader> sourceHeaders, PrintWriter progress)
-            throws IOException {
+    /**  Throws {@link CommandException} if the archive holds another log. */
+    ShardTransfer(VerifiedArchive target, int shard, SourceIndex sourceIndex, PrintWriter progress) throws IOException {
         this.target = target;
         this.shard = shard;
         this.progress = progress;
         listing = target.readListing(shard);
         Origin origin = target.getGenesis().getOrigin(shard);
-        for (BlockHeader header : sourceHeaders) {
-            digestsByHeight.put(
-                    header.height(), VerifiedSegment.computeDigest(header).word0());
-        }
         // A marker names no log. It counts if the source, a later segment or an index of this origin has its last
         // checkpoint.
         for (SegmentRange range : listing.listSegments().reversed()) {
@@ -64,7 +65,9 @@ final class ShardTransfer {
                     && listing.findIndex(range) != null
                     && isOnChain(range.firstHeight() - 1, marker.startDigest())
                     && isOnChain(range.lastHeight(), marker.endDigest())
-                    && (digestsByHeight.containsKey(range.lastHeight()) || isIndexedEnd(origin, range, marker))) {
+                    && (digestsByHeight.containsKey(range.lastHeight())
+                            || isMarkedEnd(sourceIndex.findLastHeader(range), marker)
+                            || isMarkedEnd(listing.readIndexedEnd(origin, range), marker))) {
                 addVerified(range, marker);
             }
         }
@@ -176,8 +179,7 @@ final class ShardTransfer {
         addVerified(range, target.confirmCopy(shard, range, original, (_, content) -> checkChain(range, content)));
     }
 
-    private boolean isIndexedEnd(Origin origin, SegmentRange range, ArchiveListing.Marker marker) throws IOException {
-        BlockHeader end = listing.readIndexedEnd(origin, range);
+    private static boolean isMarkedEnd(@Nullable BlockHeader end, ArchiveListing.Marker marker) {
         return end != null && VerifiedSegment.computeDigest(end).word0() == marker.endDigest();
     }
 

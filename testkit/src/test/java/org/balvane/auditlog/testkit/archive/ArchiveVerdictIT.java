@@ -199,13 +199,16 @@ final class ArchiveVerdictIT extends OfflineTestBase {
         }
     }
 
-    private Path writeOneSegment(String name, TestChain source) throws IOException {
-        try (LogStore store =
-                TestLogs.openStore(root.resolve(name), source.getOrigin(), LogStore.DEFAULT_SEGMENT_BYTES)) {
-            for (long height = 1; height <= source.getHeight(); height++) {
-                TestLogs.storeBlock(store, source.getBlock(height), source.createSnapshot(height));
+    @Test
+    void anArchiveInColdStorageIsExtendedWithoutReadingIt() throws Exception {
+        try (MockS3 server = new MockS3()) {
+            runOnS3(server, "archive", data).expectExitCode(0);
+            server.coldKeys.addAll(server.objects.keySet());
+            try (LogStore store = TestLogs.reopenStore(data, chain.getOrigin(), LogStore.MIN_SEGMENT_BYTES)) {
+                TestLogs.storeBlock(store, chain.appendEntries(1, 10), chain.createSnapshot(chain.getHeight()));
             }
+            assertThat(runOnS3(server, "archive", data).expectExitCode(0).output())
+                    .contains(COMPLETE + " before index 121");
         }
-        return root.resolve(name);
     }
 }

@@ -14,6 +14,7 @@ import org.balvane.auditlog.format.ProducerId;
 import org.balvane.auditlog.format.TestCluster;
 import org.balvane.auditlog.format.json.GenesisFile;
 import org.balvane.auditlog.ledger.TestChain;
+import org.balvane.auditlog.storage.LogStore;
 import org.balvane.auditlog.storage.SegmentFiles;
 import org.balvane.auditlog.testkit.Auditlog;
 import org.junit.jupiter.api.BeforeEach;
@@ -136,5 +137,15 @@ abstract class OfflineTestBase {
         }
         runOnArchive("archive", writeLog("data", appendBlocks(chain, 12))).expectExitCode(0);
         return indexes;
+    }
+
+    Path writeOneSegment(String name, TestChain source) throws IOException {
+        try (LogStore store =
+                TestLogs.openStore(root.resolve(name), source.getOrigin(), LogStore.DEFAULT_SEGMENT_BYTES)) {
+            for (long height = 1; height <= source.getHeight(); height++) {
+                TestLogs.storeBlock(store, source.getBlock(height), source.createSnapshot(height));
+            }
+        }
+        return root.resolve(name);
     }
 }

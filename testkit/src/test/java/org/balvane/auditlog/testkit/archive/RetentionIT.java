@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.balvane.auditlog.audit.TestLogs;
 import org.balvane.auditlog.format.Ed25519;
+import org.balvane.auditlog.format.ExpectedFailure;
 import org.balvane.auditlog.format.Member;
 import org.balvane.auditlog.format.ProducerId;
 import org.balvane.auditlog.format.json.AtomicFiles;
@@ -20,6 +21,7 @@ import org.balvane.auditlog.launcher.MemberDirectory;
 import org.balvane.auditlog.ledger.TestChain;
 import org.balvane.auditlog.storage.Archive;
 import org.balvane.auditlog.storage.LogStore;
+import org.balvane.auditlog.storage.SegmentFile;
 import org.balvane.auditlog.storage.SegmentFiles;
 import org.balvane.auditlog.storage.SegmentRange;
 import org.balvane.auditlog.testkit.Auditlog;
@@ -246,6 +248,39 @@ final class RetentionIT extends OfflineTestBase {
                     .doesNotContainKey(
                             Archive.getKey(0, SegmentFiles.list(data).getFirst().range()));
         }
+    }
+
+    @Test
+    void aDownloadedArchiveKeepsItsMembers() throws Exception {
+        runOnArchive("download", root.resolve("moved")).expectExitCode(0);
+        archive = root.resolve("moved");
+        checkOtherMemberDeletesNothing();
+    }
+
+    @Test
+    @ExpectedFailure(message = "the first index after another member's expiry")
+    void anArchiveOfAnEarlierReleaseKeepsOtherMembersSegments() throws Exception {
+        Files.delete(archive.resolve("shards/0/members/member-0.member"));
+        checkOtherMemberDeletesNothing();
+    }
+
+    @Test
+    void aRecordIsSignedAgainAlthoughASegmentOverlapsItsEnd() throws Exception {
+        runExpire("expire --delete --before-index=100");
+        long firstIndex = getFirstArchivedIndex();
+        SegmentFile whole = SegmentFiles.list(writeOneSegment("whole", chain)).getFirst();
+        Files.copy(whole.path(), archive.resolve(Archive.getKey(0, whole.range())));
+        writeAdminKey(cluster.adminKeys.get(1));
+        assertThat(runExpire("expire --delete --before-index=100"))
+                .contains("before index " + firstIndex, "expired by member-1");
+    }
+
+    private void checkOtherMemberDeletesNothing() throws Exception {
+        writeAdminKey(cluster.adminKeys.get(1));
+        runOnArchive("expire --delete --before-index=100 --shard 0", "--directory", root.resolve("member"));
+        assertThat(getFirstArchivedIndex())
+                .as("the first index after another member's expiry")
+                .isZero();
     }
 
     private void writeAdminKey(Ed25519 adminKey) throws IOException {

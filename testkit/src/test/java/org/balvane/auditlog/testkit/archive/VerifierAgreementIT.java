@@ -112,4 +112,13 @@ final class VerifierAgreementIT extends OfflineTestBase {
         assertThat(List.of(proof, evidence, exported.resolveSibling(GenesisFile.SUCCESSORS_FILE_NAME)))
                 .allSatisfy(file -> assertThat(Files.size(file)).isLessThan(500_000));
     }
+
+    @Test
+    void aDanglingLinkIsNotTakenForADeletedFile() throws Exception {
+        runOnArchive("archive", writeLog("data", appendBlocks(chain, 2))).expectExitCode(0);
+        Files.createSymbolicLink(archive.resolve("shards/0/0000001"), root.resolve("unmounted"));
+        runOffline("verify log", archive).expectExitCode(2);
+        runOnArchive("read --shard 0").expectExitCode(2);
+        assertThat(runGoVerifier("log", archive)).startsWith("not verified");
+    }
 }
