@@ -54,26 +54,20 @@ class QuarantineTest {
     @Test
     void overlappingRecordsShareTheBound(@TempDir Path directory) throws IOException {
         Quarantine quarantine = new Quarantine(directory, record.length);
-        InputStream overlappingEnd = new InputStream() {
-            @Override
-            public int read() throws IOException {
-                assertThat(quarantine
-                                .store("second", new ByteArrayInputStream(new byte[1]))
-                                .kept())
-                        .isFalse();
-                return -1;
-            }
+        InputStream overlapping = new FilterInputStream(new ByteArrayInputStream(record)) {
+            private int readCount;
 
             @Override
             public int read(byte[] array, int offset, int length) throws IOException {
-                return read();
+                if (++readCount == 2) {
+                    assertThat(quarantine.store("large", new ByteArrayInputStream(record)).kept()).isFalse();
+                    assertThat(quarantine.store("small", new ByteArrayInputStream(new byte[1])).kept()).isTrue();
+                }
+                return in.read(array, offset, length);
             }
         };
 
-        assertThat(quarantine
-                        .store("first", new SequenceInputStream(new ByteArrayInputStream(record), overlappingEnd))
-                        .kept())
-                .isTrue();
+        assertThat(quarantine.store("first", overlapping).kept()).isFalse();
     }
 
     @Test

@@ -93,11 +93,6 @@ final class Rsyslog implements AutoCloseable {
                 StandardOpenOption.APPEND);
     }
 
-    void terminate() throws InterruptedException {
-        process.destroy();
-        process.waitFor();
-    }
-
     @Override
     public void close() throws InterruptedException {
         process.destroyForcibly().waitFor();

@@ -3,6 +3,7 @@ package org.balvane.auditlog.testkit.gateway;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import org.balvane.auditlog.format.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -72,7 +73,6 @@ class ShipperRecipesIT {
                         "the queued messages",
                         () -> Files.exists(queueFile)
                                 && Files.readString(queueFile).contains(messages.getLast()));
-                rsyslog.terminate();
             }
             disk.discardUnsyncedWrites();
             disk.remount();
@@ -84,7 +84,8 @@ class ShipperRecipesIT {
                     rsyslog.sendMessages(List.of("after the power loss"));
                     return readMessages(gateway).contains("after the power loss");
                 });
-                assertThat(readMessages(gateway)).containsSubsequence(messages);
+                // The kill may precede the sync of the last message.
+                assertThat(readMessages(gateway)).containsSubsequence(messages.subList(0, messages.size() - 1));
             }
         } finally {
             disk.convertToDirectory();
@@ -117,6 +118,25 @@ class ShipperRecipesIT {
                 }
 
                 assertThat(GatewayRecordsIT.readShippedLines(gateway, "b")).hasSameSizeAs(lines);
+            } finally {
+                shipper.destroyForcibly().waitFor();
+            }
+        }
+    }
+
+    @Test
+    @ExpectedFailure(message = "the first line of both files")
+    void syslogNgSavesALineWithoutATimeThatStartsTwoFiles() throws Exception {
+        List<String> lines = IntStream.range(0, 3).mapToObj(number -> "{\"patient\":\"b\",\"n\":" + number + ",\"action\":\"read\"}").toList();
+        Files.write(directory.resolve("audit.jsonl.1"), lines.subList(0, 2));
+        Path input = Files.write(directory.resolve("audit.jsonl"), List.of(lines.get(0), lines.get(2)));
+        try (GatewayProcess gateway = new GatewayProcess(cluster, 3).start()) {
+            Process shipper = GatewayRecordsIT.startShipper(gateway, input);
+            try {
+                waitUntilShipped(gateway, lines.get(1));
+                waitUntilShipped(gateway, lines.get(2));
+
+                assertThat(GatewayRecordsIT.readShippedLines(gateway, "b")).as("the first line of both files").hasSize(4);
             } finally {
                 shipper.destroyForcibly().waitFor();
             }
