@@ -151,11 +151,11 @@ final class SyslogSessions {
         }
     }
 
-    /** {@code successor} repeats the unacknowledged messages of {@code session}, so it inherits their period. */
-    private void resumeSession(SyslogSession session, SyslogSession successor) throws InterruptedException {
-        successor.fromMillis = Math.min(successor.fromMillis, session.fromMillis);
+    /** {@code successor} repeats the unacknowledged messages of {@code predecessor}, so it inherits their period. */
+    private void resumeSession(SyslogSession predecessor, SyslogSession successor) throws InterruptedException {
+        successor.fromMillis = Math.min(successor.fromMillis, predecessor.fromMillis);
         storeSession(successor);
-        deleteSession(session);
+        deleteSession(predecessor);
     }
 
     private void closePeriod(SyslogSession session) throws InterruptedException {

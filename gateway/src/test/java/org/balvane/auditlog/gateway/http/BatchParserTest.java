@@ -74,11 +74,11 @@ final class BatchParserTest {
         BatchParser.Batch batch = parseBatch(
                 SAVING_QUERY + "&record_pointer=/line",
                 Reply.NDJSON,
-                String.join(
-                        "\n",
-                        "{'id':1,'line':'\\ufeff{\\'p\\':[\\'a\\',20270109000000000017]}'}",
-                        "{'id':2,'line':'{\\'p\\':\\'cut'}",
-                        "{'id':3}"));
+                """
+                {'id':1,'line':'\\ufeff{\\'p\\':[\\'a\\',20270109000000000017]}'}
+                {'id':2,'line':'{\\'p\\':\\'cut'}
+                {'id':3}
+                """);
 
         assertThat(listKeys(batch)).containsExactly("a", "20270109000000000017", "caller", "caller");
         assertThat(batch.unkeyedRecords()).isEqualTo(batch.records().subList(1, 3));
