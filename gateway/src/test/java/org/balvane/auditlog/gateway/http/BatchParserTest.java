@@ -71,10 +71,7 @@ final class BatchParserTest {
 
     @Test
     void selectsTheKeysOfAWrappedLineOrReportsItAsUnkeyed() {
-        BatchParser.Batch batch = parseBatch(
-                SAVING_QUERY + "&record_pointer=/line",
-                Reply.NDJSON,
-                """
+        BatchParser.Batch batch = parseBatch(SAVING_QUERY + "&record_pointer=/line", Reply.NDJSON, """
                 {'id':1,'line':'\\ufeff{\\'p\\':[\\'a\\',20270109000000000017]}'}
                 {'id':2,'line':'{\\'p\\':\\'cut'}
                 {'id':3}

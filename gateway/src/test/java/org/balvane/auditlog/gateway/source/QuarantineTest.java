@@ -7,7 +7,6 @@ import java.io.ByteArrayInputStream;
 import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.SequenceInputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Random;
@@ -60,8 +59,14 @@ class QuarantineTest {
             @Override
             public int read(byte[] array, int offset, int length) throws IOException {
                 if (++readCount == 2) {
-                    assertThat(quarantine.store("large", new ByteArrayInputStream(record)).kept()).isFalse();
-                    assertThat(quarantine.store("small", new ByteArrayInputStream(new byte[1])).kept()).isTrue();
+                    assertThat(quarantine
+                                    .store("large", new ByteArrayInputStream(record))
+                                    .kept())
+                            .isFalse();
+                    assertThat(quarantine
+                                    .store("small", new ByteArrayInputStream(new byte[1]))
+                                    .kept())
+                            .isTrue();
                 }
                 return in.read(array, offset, length);
             }

@@ -3,13 +3,13 @@ package org.balvane.auditlog.testkit.gateway;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
-import org.balvane.auditlog.format.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.balvane.auditlog.format.ExpectedFailure;
 import org.balvane.auditlog.format.ExternalPrograms;
 import org.balvane.auditlog.launcher.LaunchHooks;
 import org.balvane.auditlog.launcher.LocalCluster;
@@ -127,7 +127,9 @@ class ShipperRecipesIT {
     @Test
     @ExpectedFailure(message = "the first line of both files")
     void syslogNgSavesALineWithoutATimeThatStartsTwoFiles() throws Exception {
-        List<String> lines = IntStream.range(0, 3).mapToObj(number -> "{\"patient\":\"b\",\"n\":" + number + ",\"action\":\"read\"}").toList();
+        List<String> lines = IntStream.range(0, 3)
+                .mapToObj(number -> "{\"patient\":\"b\",\"n\":" + number + ",\"action\":\"read\"}")
+                .toList();
         Files.write(directory.resolve("audit.jsonl.1"), lines.subList(0, 2));
         Path input = Files.write(directory.resolve("audit.jsonl"), List.of(lines.get(0), lines.get(2)));
         try (GatewayProcess gateway = new GatewayProcess(cluster, 3).start()) {
@@ -136,7 +138,9 @@ class ShipperRecipesIT {
                 waitUntilShipped(gateway, lines.get(1));
                 waitUntilShipped(gateway, lines.get(2));
 
-                assertThat(GatewayRecordsIT.readShippedLines(gateway, "b")).as("the first line of both files").hasSize(4);
+                assertThat(GatewayRecordsIT.readShippedLines(gateway, "b"))
+                        .as("the first line of both files")
+                        .hasSize(4);
             } finally {
                 shipper.destroyForcibly().waitFor();
             }
