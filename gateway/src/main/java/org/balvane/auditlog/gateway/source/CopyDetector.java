@@ -1,5 +1,6 @@
 package org.balvane.auditlog.gateway.source;
 
+import java.util.HashMap;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -17,10 +18,14 @@ import org.jspecify.annotations.Nullable;
 
 /** Finds out whether the records of a new file were already saved from another file. See journal/source-losses.md. */
 final class CopyDetector {
-    /** Whether another file has saved the bytes of a record without a newline. */
+    /** Whether another file has saved the bytes of a record without a newline. A later constant takes precedence. */
     enum TailState {
         NEW,
         POSSIBLY_SAVED,
+        /** Another file continues the record, and has not been read that far. */
+        PENDING,
+        /** The file's replacement has saved it, but shares too little with the file to have inherited from it. */
+        ASSUMED_SAVED,
         SAVED
     }
 
@@ -32,13 +37,19 @@ final class CopyDetector {
     /** A comparison is repeated no sooner than after this multiple of its duration. */
     private static final int BACKOFF_FACTOR = 10;
 
+    private static final long DIFFERENT_CONTENT = -1;
+
     /** {@code shift} is the number of bytes that {@code original} has before the first shared record. */
     private record Candidate(FollowedFile original, long shift, Fingerprints.Match match) {}
 
     private final int minRecordCount;
     private final Map<FollowedFile, Long> retryNanosByFile = new WeakHashMap<>();
-    /** The files that have a record to save, and therefore inherit no further one. */
+    /** The files that have a record to save, and from then on inherit only in {@link #inheritGrowth}. */
     private final Set<FollowedFile> divergedFiles = Collections.newSetFromMap(new WeakHashMap<>());
+    /** By the id of another cursor: the offset up to which both have the same records, or {@link #DIFFERENT_CONTENT}. */
+    private final Map<FollowedFile, Map<Long, Long>> equalEndsByFile = new WeakHashMap<>();
+    /** By the id of a cursor from which the file has inherited: {@link Candidate#shift}. */
+    private final Map<FollowedFile, Map<Long, Long>> shiftsByFile = new WeakHashMap<>();
 
     CopyDetector(LogFormat format) {
         // A file of JSON records has no header line.
@@ -46,12 +57,17 @@ final class CopyDetector {
     }
 
     /**
-     * Lets {@code file} inherit the records that it shares with one of {@code others}, also as it grows, up to its first own
-     * record. Returns false if that cannot be decided yet.
+     * Lets {@code file} inherit the records that it shares with one of {@code others}, also as it grows. Returns false if
+     * that cannot be decided yet.
      */
     boolean tryInherit(FollowedFile file, List<FollowedFile> others) throws IOException, InterruptedException {
         FileCursor cursor = file.getCursor();
-        if (hasDiverged(file) || cursor.size <= cursor.inheritedEnd) {
+        if (cursor.size <= cursor.inheritedEnd) {
+            return true;
+        }
+        if (hasDiverged(file)) {
+            divergedFiles.add(file);
+            inheritGrowth(file, others);
             return true;
         }
         long startNanos = System.nanoTime();
@@ -72,13 +88,14 @@ final class CopyDetector {
         candidates.removeIf(candidate -> candidate.match().end() <= cursor.inheritedEnd);
         Candidate best = candidates.stream()
                 .filter(candidate -> isConclusive(candidate, cursor))
-                .max(Comparator.comparingLong(candidate -> candidate.match().end()))
+                .max(Comparator.comparingLong((Candidate candidate) -> candidate.match().end()).thenComparingLong(candidate -> candidate.original().getCursor().size))
                 .orElse(null);
         if (!candidates.isEmpty()) {
             possibleOriginal = candidates.getFirst().original();
         }
         if (best != null) {
             inheritRecords(file, best);
+            shiftsByFile.computeIfAbsent(file, _ -> new HashMap<>()).put(best.original().getCursor().id, best.shift());
         } else if (possibleOriginal != null && cursor.inheritedEnd == 0) {
             SourceBatch batch = file.createBatch();
             file.addGap(batch, Cause.POSSIBLE_DUPLICATE, "it starts with records of " + possibleOriginal.getPath());
@@ -91,33 +108,97 @@ final class CopyDetector {
         return true;
     }
 
-    /** A copy that was made while its original grew, or was interrupted, ends inside one of the original's records. */
-    static TailState classifyTail(FollowedFile file, InputRecord tail, List<FollowedFile> others) throws IOException {
+    /**
+     * Lets {@code file}, which has own records, inherit those that another file with the same content had first. Of a growing file
+     * and its growing copy, either can be ahead in any poll.
+     */
+    private void inheritGrowth(FollowedFile file, List<FollowedFile> others) throws IOException, InterruptedException {
         FileCursor cursor = file.getCursor();
+        List<Long> head = cursor.headFingerprints.size() == FileCursor.MAX_HEAD_RECORD_COUNT
+                ? cursor.headFingerprints
+                : readHeadFingerprints(file.openContent(), cursor.size);
+        for (FollowedFile other : others) {
+            FileCursor original = other.getCursor();
+            long savedEnd = Math.max(cursor.offset, cursor.inheritedEnd);
+            boolean hasInherited = cursor.inheritedEnd > 0 || original.inheritedEnd > 0;
+            if (original.offset < savedEnd
+                    || (original.offset == savedEnd && original.unterminatedFingerprint == 0)
+                    || original.inode == cursor.inode
+                    || (original.state != FileCursor.State.PRESENT && !hasInherited)
+                    || countShared(head, original) < Math.max(minRecordCount, Math.min(head.size(), original.headFingerprints.size()))) {
+                continue;
+            }
+            Map<Long, Long> equalEnds = equalEndsByFile.computeIfAbsent(file, _ -> new HashMap<>());
+            long equalEnd = equalEnds.getOrDefault(original.id, 0L);
+            if (equalEnd == DIFFERENT_CONTENT) {
+                continue;
+            }
+            Fingerprints.Match match = other.getFingerprints().compareFrom(file.openContent(), cursor.size, equalEnd);
+            boolean isDifferent = match.outcome() == Fingerprints.Outcome.DIFFERENT;
+            equalEnds.put(original.id, isDifferent ? DIFFERENT_CONTENT : match.end());
+            boolean hasSavedTail = match.outcome() == Fingerprints.Outcome.EQUAL && original.unterminatedFingerprint != 0;
+            if (!isDifferent && match.end() >= MIN_LENGTH && (match.end() > savedEnd || hasSavedTail)) {
+                inheritRecords(file, new Candidate(other, 0, match));
+            }
+        }
+    }
+
+    /** A copy that was made while its original grew, or was interrupted, ends inside a record of that original or of a later copy. */
+    TailState classifyTail(FollowedFile file, InputRecord tail, List<FollowedFile> others) throws IOException {
         long fingerprint = file.openContent().computeFingerprint(tail);
         TailState state = TailState.NEW;
         for (FollowedFile other : others) {
-            FileCursor original = other.getCursor();
-            if (original.id == cursor.id
-                    || countShared(cursor.headFingerprints, original) < cursor.headFingerprints.size()) {
-                continue;
-            }
-            boolean isOvertaken = !cursor.hasOwnRecords() && original.offset > tail.offset();
-            boolean isEqual = original.unterminatedFingerprint == fingerprint
-                    || (isOvertaken
-                            && other.isOpen()
-                            && tail.data() != null
-                            && other.openContent()
-                                    .readRange(tail.offset(), cursor.size)
-                                    .equals(tail.data()));
-            if (isEqual && Math.max(cursor.inheritedEnd, original.inheritedEnd) >= Math.max(1, tail.offset())) {
-                return TailState.SAVED;
-            }
-            if (isEqual || (isOvertaken && cursor.inheritedEnd > 0)) {
-                state = TailState.POSSIBLY_SAVED;
+            if (!other.equals(file)) {
+                state = Collections.max(List.of(state, compareTail(file, tail, fingerprint, other)));
             }
         }
         return state;
+    }
+
+    private TailState compareTail(FollowedFile file, InputRecord tail, long fingerprint, FollowedFile other) throws IOException {
+        FileCursor cursor = file.getCursor();
+        FileCursor original = other.getCursor();
+        long shift = getShift(file, other) - getShift(other, file);
+        boolean isOvertaken = original.offset > tail.offset() + shift;
+        if (!isOvertaken && other.isOpen() && !other.getSpooler().isFinished() && continuesTail(other, shift, file, tail)) {
+            return TailState.PENDING;
+        }
+        if (shift == 0 && countShared(cursor.headFingerprints, original) < cursor.headFingerprints.size()) {
+            return TailState.NEW;
+        }
+        long inheritedEnd = Math.max(cursor.inheritedEnd, original.inheritedEnd - shift);
+        boolean isCopy = inheritedEnd > 0 && !cursor.headFingerprints.isEmpty()
+                && file.openContent().openRecords(inheritedEnd, 1, tail.offset()).readTerminated() == null;
+        boolean isReplaced = hadSameName(file, other);
+        boolean mayBeCopy = isCopy || isReplaced || (isOvertaken && !cursor.hasOwnRecords());
+        boolean isContinued = mayBeCopy
+                && (other.isOpen() || (isCopy && other.isListed()))
+                && (isOvertaken || other.getSpooler().isFinished())
+                && continuesTail(other, shift, file, tail);
+        boolean isEqual = isContinued
+                || original.unterminatedFingerprint == fingerprint + shift
+                || original.headFingerprints.contains(fingerprint + shift);
+        if (isEqual && isCopy) {
+            return TailState.SAVED;
+        }
+        if (isContinued && isReplaced) {
+            return TailState.ASSUMED_SAVED;
+        }
+        return isEqual || (isOvertaken && isCopy) ? TailState.POSSIBLY_SAVED : TailState.NEW;
+    }
+
+    /** Returns whether {@code other} has {@code tail}, the bytes just before it, and more, all {@code shift} bytes later. */
+    private static boolean continuesTail(FollowedFile other, long shift, FollowedFile file, InputRecord tail) throws IOException {
+        long start = Math.max(Math.max(0, -shift), tail.offset() - FileContent.SAMPLE_LENGTH);
+        long end = tail.offset() + tail.length();
+        return tail.data() != null
+                && start <= tail.offset()
+                && other.getCursor().size > end + shift
+                && other.openContent().readRange(start + shift, end + shift).equals(file.openContent().readRange(start, end));
+    }
+
+    private long getShift(FollowedFile copy, FollowedFile original) {
+        return shiftsByFile.getOrDefault(copy, Map.of()).getOrDefault(original.getCursor().id, 0L);
     }
 
     private static void inheritRecords(FollowedFile file, Candidate candidate) throws InterruptedException {

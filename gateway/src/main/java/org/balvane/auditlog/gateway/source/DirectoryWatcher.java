@@ -1,5 +1,6 @@
 package org.balvane.auditlog.gateway.source;
 
+import java.nio.file.FileSystemException;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.HashMap;
@@ -20,7 +21,7 @@ final class DirectoryWatcher {
     private static final int REPLACEMENT_MASK = Inotify.IN_DELETE | Inotify.IN_MOVED_FROM | Inotify.IN_MOVED_TO;
 
     /** A directory can be one source's ancestor and another's own, so this mask never replaces {@link #EVENT_MASK}. */
-    private static final int ANCESTOR_MASK = REPLACEMENT_MASK | Inotify.IN_ONLYDIR | Inotify.IN_MASK_ADD;
+    private static final int ANCESTOR_MASK = REPLACEMENT_MASK | Inotify.IN_MOVE_SELF | Inotify.IN_ONLYDIR | Inotify.IN_MASK_ADD;
 
     private static final int EVENT_MASK =
             ANCESTOR_MASK | Inotify.IN_CREATE | Inotify.IN_MODIFY | Inotify.IN_EXCL_UNLINK;
@@ -47,7 +48,13 @@ final class DirectoryWatcher {
         // Queued events belong to the watches that this call replaces.
         deliverEvents();
         Set<Integer> unusedDescriptors = listDescriptors();
-        componentsBySubscriber.put(subscriber, watchAncestors(inotify, directory.toAbsolutePath()));
+        Set<PathComponent> components = watchAncestors(inotify, directory.toAbsolutePath());
+        try {
+            components.addAll(watchAncestors(inotify, directory.toRealPath()));
+        } catch (FileSystemException _) {
+            // The scan reports a missing or inaccessible directory.
+        }
+        componentsBySubscriber.put(subscriber, components);
         OptionalInt descriptor = inotify.addWatch(directory, EVENT_MASK);
         Integer previous = descriptor.isEmpty() ? null : descriptorsBySubscriber.put(subscriber, descriptor.getAsInt());
         if (previous != null && previous != descriptor.getAsInt()) {
@@ -68,6 +75,13 @@ final class DirectoryWatcher {
             parent = parent.resolve(name);
         }
         return components;
+    }
+
+    /** A directory reports its own rename also under a parent that cannot be watched. */
+    private boolean isRenameInPath(Inotify.Event event, UnscannedFiles subscriber, int descriptor) {
+        return event.hasAny(Inotify.IN_MOVE_SELF)
+                && (event.watchDescriptor() == descriptor
+                        || componentsBySubscriber.getOrDefault(subscriber, Set.of()).stream().anyMatch(component -> component.parentDescriptor == event.watchDescriptor()));
     }
 
     private Set<Integer> listDescriptors() {
@@ -92,7 +106,7 @@ final class DirectoryWatcher {
                 });
             }
             descriptorsBySubscriber.forEach((subscriber, descriptor) -> {
-                if (event.hasAny(Inotify.IN_Q_OVERFLOW)) {
+                if (event.hasAny(Inotify.IN_Q_OVERFLOW) || isRenameInPath(event, subscriber, descriptor)) {
                     subscriber.recordLostEvents();
                 } else if (descriptor == event.watchDescriptor()) {
                     subscriber.recordEvent(event);

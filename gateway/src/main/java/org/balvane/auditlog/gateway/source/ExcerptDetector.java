@@ -30,8 +30,11 @@ final class ExcerptDetector {
 
     private boolean hasRepeatInBatch;
     private boolean hasExcerptInBatch;
-    /** Whether a gap entry covers the current series of batches with repeated records. */
-    private boolean isReported;
+    /**
+     * The file's size at the gap entry for the current series of batches with repeated records, or 0. Later bytes may have been
+     * written after that entry's period.
+     */
+    private long reportedSize;
 
     ExcerptDetector(Spool spool, String source, FileCursor cursor) {
         this.spool = spool;
@@ -79,18 +82,22 @@ final class ExcerptDetector {
         hasExcerptInBatch = hasExcerptInBatch || reachesHalf || hasTime(record);
     }
 
-    /** Returns whether the records since the previous call need a gap entry. */
-    boolean finishBatch() {
-        boolean needsGapEntry = hasExcerptInBatch && !isReported;
-        isReported = hasRepeatInBatch && (isReported || needsGapEntry);
+    /** Returns whether the records since the previous call, which end at {@code end}, need a gap entry. */
+    boolean finishBatch(long end) {
+        boolean needsGapEntry = hasExcerptInBatch && end > reportedSize;
+        if (needsGapEntry) {
+            markReported();
+        } else if (!hasRepeatInBatch) {
+            reportedSize = 0;
+        }
         hasRepeatInBatch = false;
         hasExcerptInBatch = false;
         return needsGapEntry;
     }
 
-    /** Records that another gap entry covers the repeated records that follow. */
+    /** Records that another gap entry covers the repeated records that follow, up to the file's current size. */
     void markReported() {
-        isReported = true;
+        reportedSize = cursor.size;
     }
 
     private static boolean hasTime(InputRecord record) {

@@ -28,7 +28,7 @@ final class FileCursor implements Encodable {
     /** The pattern that selected the file. The file is followed under other names only while this is the setting. */
     String pattern = "";
 
-    /** Where the file was when it was closed outside the directory. Empty if it was deleted. */
+    /** Where the file was when it was closed outside the directory. Empty if it is deleted, or a gap entry says that it is lost. */
     String movedPath = "";
 
     State state = State.PRESENT;

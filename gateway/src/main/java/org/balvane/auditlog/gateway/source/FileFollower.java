@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
 final class FileFollower {
     private static final String TYPE = "files";
     private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
+    private static final Duration STALL_CHECK_INTERVAL = Duration.ofSeconds(1);
     private static final int MAX_BATCH_COUNT_PER_POLL = 64;
     /** The newest files stay open, so that their deletion loses nothing. Older ones are opened when they change. */
     private static final int MAX_OPEN_FILE_COUNT = 256;
@@ -56,6 +57,7 @@ final class FileFollower {
     private final List<FollowedFile> files = new ArrayList<>();
 
     private @Nullable FollowedFile lastReadFile;
+    private volatile long pollStartNanos = System.nanoTime();
 
     // The state of the current poll.
     private final Set<String> problems = new HashSet<>();
@@ -96,6 +98,7 @@ final class FileFollower {
             runStep(file.getPath(), file::watchMovedFile);
         }
         while (true) {
+            pollStartNanos = System.nanoTime();
             problems.clear();
             batchCount = 0;
             isSpoolFull = false;
@@ -106,6 +109,17 @@ final class FileFollower {
             if (batchCount < MAX_BATCH_COUNT_PER_POLL) {
                 Thread.sleep(POLL_INTERVAL);
             }
+        }
+    }
+
+    /** Runs on another thread than {@link #followForever}, which a file system or the spool can block. */
+    void reportStallsForever() throws InterruptedException {
+        while (true) {
+            boolean isStalled = System.nanoTime() - pollStartNanos > SourceWatch.MAX_INTERVAL.toNanos();
+            context.problems().setProblems(source.name(), "stall", isStalled
+                    ? Set.of("a poll of " + directory.getPath() + " has taken over " + SourceWatch.MAX_INTERVAL.toSeconds() + " s; check its file system and the spool")
+                    : Set.of());
+            Thread.sleep(STALL_CHECK_INTERVAL);
         }
     }
 
@@ -204,6 +218,7 @@ final class FileFollower {
                     FollowedFile file =
                             addFile(new FileCursor(listing.identity().inode()));
                     file.setListing(listing);
+                    file.markNew(listing);
                     file.storeCursor(file.createBatch()).submit();
                     listed.add(file);
                 }
@@ -289,7 +304,7 @@ final class FileFollower {
             batchCount++;
         }
         if (hasRoom()) {
-            spooler.spoolTail(files);
+            spooler.spoolTail(files, copyDetector);
         }
         String problem = spooler.findLastingProblem();
         if (problem != null) {

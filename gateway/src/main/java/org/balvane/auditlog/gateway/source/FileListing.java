@@ -1,5 +1,6 @@
 package org.balvane.auditlog.gateway.source;
 
+import java.util.concurrent.TimeUnit;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -37,6 +38,11 @@ record FileListing(
             return new Identity((Long) Objects.requireNonNull(attributes.get("dev")), (Long)
                     Objects.requireNonNull(attributes.get("ino")));
         }
+    }
+
+    /** Returns the modification time if the creation time is unknown. */
+    long getCreatedMillis() {
+        return birthNanos == 0 ? modifiedTime.toMillis() : TimeUnit.NANOSECONDS.toMillis(birthNanos);
     }
 
     String getName() {

@@ -55,6 +55,16 @@ final class Fingerprints {
         return compareRecords(content, size, start, length, 0, _ -> true);
     }
 
+    /** Compares the records from {@code start}, which is 0 or the end of any match. */
+    Match compareFrom(FileContent content, long size, long start) throws IOException {
+        InputRecord first = content.openRecords(start, 1, size).readTerminated();
+        if (first == null) {
+            return new Match(Outcome.SHORTER, start, 0);
+        }
+        long firstFingerprint = content.computeFingerprint(first);
+        return compareRecords(content, size, start, Long.MAX_VALUE, 0, stored -> stored == firstFingerprint);
+    }
+
     /** Compares {@code content}, which starts with {@code firstFingerprint}, with the records from offset {@code shift} on. */
     Match compareSuffix(FileContent content, long size, long firstFingerprint, long shift) throws IOException {
         return compareRecords(content, size, 0, Long.MAX_VALUE, shift, stored -> stored == firstFingerprint + shift);
@@ -124,7 +134,11 @@ final class Fingerprints {
                     end = reader.getOffset();
                     recordCount++;
                 }
-                return true;
+                if (recordCount == 0 && shift == 0) {
+                    // The first row covers the offset of the first record.
+                    outcome = Outcome.DIFFERENT;
+                }
+                return outcome == Outcome.EQUAL;
             }
         };
         spool.scanCursors(encodeName(start + 1), comparison);

@@ -39,6 +39,8 @@ final class FollowedFile {
     private long growthNanos = System.nanoTime();
     /** When the file last grew outside the directory, where its modification time is unknown. */
     private long unlistedGrowthMillis;
+    /** Until a new cursor is first read to its end: since when its records may have been written. */
+    private long unreadSinceMillis = Long.MAX_VALUE;
     // The comparison wraps around the file until it has covered all of it since the last change.
     private long verifiedOffset;
     private long unverifiedLength;
@@ -114,10 +116,7 @@ final class FollowedFile {
         if (successor == null || other.equals(this) || other.cursor.size == 0) {
             return false;
         }
-        long createdMillis = successor.birthNanos() == 0
-                ? successor.modifiedTime().toMillis()
-                : TimeUnit.NANOSECONDS.toMillis(successor.birthNanos());
-        return cursor.name.startsWith(successor.getName()) || createdMillis >= getLastWriteMillis();
+        return cursor.name.startsWith(successor.getName()) || successor.getCreatedMillis() >= getLastWriteMillis();
     }
 
     long getLastWriteMillis() {
@@ -154,6 +153,11 @@ final class FollowedFile {
             cursor.pattern = source.pattern();
             cursor.birthNanos = newListing.birthNanos();
         }
+    }
+
+    /** Records that this file, whose first listing is {@code firstListing}, was written before its cursor was created. */
+    void markNew(FileListing firstListing) {
+        unreadSinceMillis = firstListing.getCreatedMillis();
     }
 
     FileContent openContent() throws IOException {
@@ -232,7 +236,8 @@ final class FollowedFile {
         previousObservationMillis = startMillis;
         wasObserved = true;
         if (spooler.isFinished()) {
-            cursor.timeMillis = System.currentTimeMillis();
+            cursor.timeMillis = startMillis;
+            unreadSinceMillis = Long.MAX_VALUE;
         }
         return true;
     }
@@ -255,6 +260,7 @@ final class FollowedFile {
         FileContent current = openContent();
         FollowedFile successor = new FollowedFile(source, context, directory, new FileCursor(cursor.inode));
         successor.content = current;
+        successor.unreadSinceMillis = getGapStartMillis();
         successor.cursor.name = cursor.name;
         successor.setListing(listing);
         var _ = successor.tryAdvance(0, current.readSize());
@@ -267,7 +273,7 @@ final class FollowedFile {
                 describeProgress() + "; continuing at byte " + successor.cursor.inheritedEnd);
         successor.spooler.markRepeatsReported();
         content = null;
-        unseenWrites.stopWatching();
+        unseenWrites.transferWatch(successor.unseenWrites);
         retireCursor(batch, FileCursor.State.REWRITTEN);
         successor.storeCursor(batch).submit();
         return successor;
@@ -288,12 +294,18 @@ final class FollowedFile {
 
     /** Appends a gap entry if this file, which is missing and closed, was written. */
     void reportLateWrite() throws InterruptedException {
+        // In this order, no write can follow the last check.
+        boolean isGone = unseenWrites.hasWatchEnded();
         if (unseenWrites.detectLateWrite()) {
             submitLateWriteGap();
         }
+        if (isGone && !cursor.movedPath.isEmpty()) {
+            cursor.movedPath = "";
+            storeCursor(createBatch()).submit();
+        }
     }
 
-    /** Watches this file where an earlier process closed it, and appends a gap entry if it was written since. */
+    /** Watches this file where an earlier process closed it, and appends a gap entry if it was written since, or is gone. */
     void watchMovedFile() throws IOException, InterruptedException {
         FileListing moved = cursor.movedPath.isEmpty()
                 ? null
@@ -303,6 +315,11 @@ final class FollowedFile {
             if (Files.getLastModifiedTime(moved.path()).toMillis() > cursor.timeMillis) {
                 submitLateWriteGap();
             }
+        } else if (!cursor.movedPath.isEmpty()) {
+            SourceBatch batch = createBatch();
+            addGap(batch, Cause.FILE_MISSING, "it is no longer at " + cursor.movedPath + ", so later writes cannot be noticed");
+            cursor.movedPath = "";
+            storeCursor(batch).submit();
         }
     }
 
@@ -329,7 +346,11 @@ final class FollowedFile {
     }
 
     void addGap(SourceBatch batch, Cause cause, String detail) {
-        batch.addGap(cause, cursor.timeMillis, getPath() + ": " + detail);
+        batch.addGap(cause, getGapStartMillis(), getPath() + ": " + detail);
+    }
+
+    private long getGapStartMillis() {
+        return Math.min(cursor.timeMillis, unreadSinceMillis);
     }
 
     private boolean verifyRecords(FileContent current, long maxLength) throws IOException, InterruptedException {

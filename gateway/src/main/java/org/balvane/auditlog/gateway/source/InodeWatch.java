@@ -60,6 +60,11 @@ final class InodeWatch {
         }
     }
 
+    synchronized void resetSamples() {
+        sampledSize = 0;
+        hasShrunk.set(false);
+    }
+
     synchronized void sampleSize() {
         FileContent current = content;
         if (current == null) {

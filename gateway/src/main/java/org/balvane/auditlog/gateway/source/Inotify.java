@@ -1,5 +1,7 @@
 package org.balvane.auditlog.gateway.source;
 
+import java.nio.charset.StandardCharsets;
+import java.net.URLDecoder;
 import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
@@ -89,7 +91,9 @@ final class Inotify {
     /** Returns the watch descriptor of the inode at {@code path}, or nothing if {@code path} is missing or unreadable. */
     OptionalInt addWatch(Path path, int mask) throws IOException {
         try (Arena arena = Arena.ofConfined()) {
-            MemorySegment name = arena.allocateFrom(path.toString());
+            // Unlike its string, the URI of a path keeps bytes that are not valid in the locale's encoding.
+            String escaped = path.toUri().getRawPath().replace("+", "%2B");
+            MemorySegment name = arena.allocateFrom(URLDecoder.decode(escaped, StandardCharsets.ISO_8859_1), StandardCharsets.ISO_8859_1);
             int result = (int) invokeCall(() -> (int) addWatch.invokeExact(callState, descriptor, name, mask));
             if (result < 0 && (getErrno() == ENOSPC || getErrno() == ENOMEM)) {
                 throw new IOException(

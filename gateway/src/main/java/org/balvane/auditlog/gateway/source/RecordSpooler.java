@@ -114,29 +114,38 @@ final class RecordSpooler {
      * waits until one of {@code others} supersedes the file. The cursor stays before the record, so that it is saved whole if
      * its writer does continue.
      */
-    void spoolTail(List<FollowedFile> others) throws IOException, InterruptedException {
+    void spoolTail(List<FollowedFile> others, CopyDetector copyDetector) throws IOException, InterruptedException {
         InputRecord record = tail;
         if (record == null || hasBacklog() || file.getQuietTime().compareTo(getTimeout(record)) < 0) {
             return;
         }
         FileContent content = file.openContent();
         SourceBatch batch = file.createBatch();
-        CopyDetector.TailState state = CopyDetector.classifyTail(file, record, others);
+        CopyDetector.TailState state = copyDetector.classifyTail(file, record, others);
+        if (state == CopyDetector.TailState.PENDING) {
+            return;
+        }
+        long fingerprint = content.computeFingerprint(record);
         Bytes data = record.data();
         boolean isPadding = writtenTail == null && data != null && !TornRecords.hasHole(data);
-        if (state != CopyDetector.TailState.SAVED && !isPadding) {
+        if (state == CopyDetector.TailState.ASSUMED_SAVED) {
+            file.addGap(batch, Cause.ASSUMED_DUPLICATE, "line " + record.line() + " was saved from the file that replaced it");
+        } else if (state != CopyDetector.TailState.SAVED && !isPadding) {
             boolean isIncomplete =
                     writtenTail != null && writtenTail.data() != null && findProblem(writtenTail) != null;
             isTailDeferred = isIncomplete && file.isListed() && others.stream().noneMatch(file::isSupersededBy);
             if (isTailDeferred) {
                 return;
             }
-            if (state == CopyDetector.TailState.POSSIBLY_SAVED) {
+            if (writtenTail != null) {
+                context.spool().flush();
+                excerptDetector.indexRecord(batch, record, fingerprint, true);
+            }
+            if (excerptDetector.finishBatch(cursor.size) || state == CopyDetector.TailState.POSSIBLY_SAVED) {
                 file.addGap(batch, Cause.POSSIBLE_DUPLICATE, "line " + record.line());
             }
             addRecord(batch, content, record, cursor.unterminatedFingerprint != 0, isIncomplete);
         }
-        long fingerprint = content.computeFingerprint(record);
         if (file.tryAdvance(cursor.offset, cursor.size)) {
             cursor.unterminatedFingerprint = fingerprint;
             tail = null;
@@ -178,7 +187,7 @@ final class RecordSpooler {
         if (!file.tryAdvance(offset, cursor.size)) {
             return false;
         }
-        if (recordsEnd > cursor.inheritedEnd && excerptDetector.finishBatch()) {
+        if (recordsEnd > cursor.inheritedEnd && excerptDetector.finishBatch(recordsEnd)) {
             file.addGap(
                     batch,
                     Cause.POSSIBLE_DUPLICATE,

@@ -9,7 +9,7 @@ import org.balvane.auditlog.format.json.GapNotice.Cause;
 final class SourceWatch {
     private static final Duration STORE_INTERVAL = Duration.ofSeconds(5);
     /** A running gateway that has not looked at a source for this long was paused, or could not list the directory. */
-    private static final Duration MAX_INTERVAL = Duration.ofSeconds(30);
+    static final Duration MAX_INTERVAL = Duration.ofSeconds(30);
 
     private final SourceContext context;
     private final String source;

@@ -51,9 +51,9 @@ public final class Sources {
                 : new SyslogListener(settings.syslog(), files.syslogTls(), context, continuity, supervisor);
         for (FileSource source : settings.files()) {
             continuity.addKey(source.name(), Bytes.fromUtf8(source.name()));
-            supervisor.start(
-                    "files-" + source.name(),
-                    new FileFollower(files.file(), source, context, directoryWatcher)::followForever);
+            FileFollower follower = new FileFollower(files.file(), source, context, directoryWatcher);
+            supervisor.start("files-" + source.name(), follower::followForever);
+            supervisor.start("stalls-" + source.name(), follower::reportStallsForever);
         }
         // From here on, a crash is a period in which the sources were not watched.
         spool.flush();

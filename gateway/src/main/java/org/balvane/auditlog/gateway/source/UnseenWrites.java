@@ -43,6 +43,17 @@ final class UnseenWrites {
         }
     }
 
+    /** Passes the watch to the new cursor of a rewritten file, which would otherwise have none until the next poll. */
+    void transferWatch(UnseenWrites successor) {
+        if (watch != null) {
+            watch.resetSamples();
+        }
+        successor.watch = watch;
+        successor.previousListing = previousListing;
+        successor.writeCount = writeCount;
+        watch = null;
+    }
+
     void stopWatching() {
         if (watch != null) {
             watcher.removeWatch(watch);
@@ -53,6 +64,11 @@ final class UnseenWrites {
     /** Returns whether the file still exists, and its writes are reported. */
     boolean isWatching() {
         return watch != null && !watch.isRemoved();
+    }
+
+    /** Returns whether the file was watched until its last name and its last descriptor were gone. */
+    boolean hasWatchEnded() {
+        return watch != null && watch.isRemoved();
     }
 
     void setContent(@Nullable FileContent content) {

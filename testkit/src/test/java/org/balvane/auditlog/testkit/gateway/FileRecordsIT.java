@@ -1,5 +1,13 @@
 package org.balvane.auditlog.testkit.gateway;
 
+import java.nio.file.StandardOpenOption;
+import tools.jackson.databind.JsonNode;
+import java.nio.file.attribute.PosixFilePermissions;
+import org.balvane.auditlog.format.ExpectedFailure;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.io.IOException;
+import java.nio.file.StandardCopyOption;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.balvane.auditlog.testkit.gateway.FollowedSource.concatenateLists;
 import static org.balvane.auditlog.testkit.gateway.FollowedSource.createRecords;
@@ -142,6 +150,158 @@ class FileRecordsIT {
 
             assertThat(own.readOwnEntries(source.name())).hasSize(3).endsWith("SEAL text", "last");
         }
+    }
+
+    /** Each snapshot replaces the previous one once the gateway has opened that, long before the newline timeout. */
+    @Test
+    void savesNoFragmentOfAReplacedSnapshot() throws Exception {
+        List<String> records = createRecords("snapshot", 10);
+        String text = joinLines(records);
+        int lineLength = text.length() / records.size();
+        Map<FollowedSource, List<String>> snapshots = Map.of(
+                SourcePool.createSource(root, "cut", "lines"),
+                List.of(text.substring(0, 5 * lineLength - 9), text.substring(0, 5 * lineLength - 1), text),
+                SourcePool.createSource(root, "short", "lines"),
+                List.of(text.substring(0, 20), text),
+                SourcePool.createSource(root, "trimmed", "lines"),
+                List.of(text.substring(0, 5 * lineLength - 9), text.substring(lineLength)));
+        try (GatewayProcess own = new GatewayProcess(cluster, 3, FollowedSource.formatSettings(snapshots.keySet()), "newline_timeout_seconds = 10").start()) {
+            for (FollowedSource source : snapshots.keySet()) {
+                for (String snapshot : snapshots.get(source)) {
+                    Path file = Files.move(source.appendText("temporary", snapshot), source.getFile("a.log"), StandardCopyOption.ATOMIC_MOVE);
+                    waitUntil("the snapshot is open", () -> own.listOpenFiles().contains(file.toRealPath() + "\n"));
+                }
+                own.expectEntries(source.name(), records);
+                source.appendText("b.log", "timed out");
+            }
+
+            for (FollowedSource source : snapshots.keySet()) {
+                own.expectEntries(source.name(), concatenateLists(records, List.of("timed out")));
+            }
+        }
+    }
+
+    @Test
+    void savesRecordsOnceWhicheverOfTwoCopiesIsAhead() throws Exception {
+        FollowedSource source = pool.takeSource("lines");
+        List<String> records = createRecords("mirrored", 40);
+        source.appendLines("a.log", records.subList(0, 10));
+        gateway.expectEntries(source.name(), records.subList(0, 10));
+
+        for (int end = 20; end <= records.size(); end += 10) {
+            source.appendLines(end == 30 ? "a.log" : "b.log", records.subList(end - 20, end));
+
+            gateway.expectEntries(source.name(), records.subList(0, end));
+        }
+        source.appendText("a.log", "different\n");
+        gateway.expectEntries(source.name(), concatenateLists(records, List.of("different")));
+    }
+
+    @Test
+    void coversEachExcerptWithTheTimeOfItsWrite() throws Exception {
+        FollowedSource source = pool.takeSource("lines");
+        List<String> records = createRecords("10:00:00", 20);
+        source.appendLines("a.log", records);
+        gateway.expectEntries(source.name(), records);
+
+        List<String> excerpts = List.of(records.get(3) + "\n", records.get(7) + "\n", records.get(9));
+        for (String excerpt : excerpts) {
+            source.appendText("b.log", excerpt);
+            long writtenMillis = System.currentTimeMillis();
+
+            int index = excerpts.indexOf(excerpt);
+            waitUntil("gap entry " + index, () -> readDuplicateGaps(source).size() > index);
+            assertThat(readDuplicateGaps(source).get(index).get("from_millis").asLong()).isLessThanOrEqualTo(writtenMillis);
+        }
+    }
+
+    @Test
+    void reportsAShortLivedDirectoryBehindALinkOrUnderAnUnreadableParent() throws Exception {
+        Path linkedParent = Files.createDirectory(root.resolve("linked"));
+        Path link = Files.createSymbolicLink(root.resolve("link"), Files.createDirectory(linkedParent.resolve("logs")));
+        Path unreadableParent = Files.createDirectory(root.resolve("unreadable"), PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("-wx------")));
+        FollowedSource hidden = SourcePool.createSource(unreadableParent, "hidden", "lines");
+        Map<FollowedSource, Path> replacedDirectories = Map.of(new FollowedSource("linked", link, "*.log", "lines"), linkedParent, hidden, hidden.directory());
+        try (GatewayProcess own = new GatewayProcess(cluster, 2, FollowedSource.formatSettings(replacedDirectories.keySet())).enforcePermissions().start()) {
+            for (FollowedSource source : replacedDirectories.keySet()) {
+                source.appendText("a.log", "one\n");
+                own.expectEntries(source.name(), List.of("one"));
+                Path realDirectory = source.directory().toRealPath();
+                Path replaced = replacedDirectories.get(source);
+
+                own.sendSignal("STOP");
+                Path original = Files.move(replaced, root.resolve("original"));
+                Files.writeString(Files.createDirectories(realDirectory).resolve("b.log"), "lost\n");
+                Files.move(replaced, root.resolve(source.name() + ".removed"));
+                Files.move(original, replaced);
+                own.sendSignal("CONT");
+
+                waitUntil("the gap entry", () -> own.readGapCauses(source.name()).contains("not_watching"));
+            }
+        }
+    }
+
+    @Test
+    @ExpectedFailure(message = "the gap entries of a repeated line")
+    void reportsAShortExcerptWithoutATime() throws Exception {
+        FollowedSource source = pool.takeSource("lines");
+        List<String> original = createRecords("original", 10);
+        source.appendLines("a.log", original);
+        gateway.expectEntries(source.name(), original);
+        List<String> excerpt = concatenateLists(createRecords("new", 10), original.subList(5, 6));
+
+        source.appendLines("b.log", excerpt);
+
+        gateway.expectEntries(source.name(), concatenateLists(original, excerpt));
+        assertThat(gateway.readGapCauses(source.name())).as("the gap entries of a repeated line").contains("possible_duplicate");
+    }
+
+    /** The log line of the rewrite appears at the end of a poll, so the writes after it precede the next poll. */
+    @Test
+    void reportsATruncationJustAfterARewrite() throws Exception {
+        FollowedSource source = pool.takeSource("lines");
+        Path file = source.appendText("a.log", "one\n");
+        gateway.expectEntries(source.name(), List.of("one"));
+        int gapCount = gateway.readGapCauses(source.name()).size();
+        Files.writeString(file, "two\n", StandardOpenOption.WRITE);
+        for (int attempt = 0; attempt < 10_000 && !gateway.readLog().contains(file + ": 4 of the 4 bytes"); attempt++) {
+            Thread.sleep(5);
+        }
+
+        source.appendText("a.log", "lost\n");
+        Thread.sleep(150);
+        FollowedSource.truncateFile(file, 4);
+
+        waitUntil("both gap entries", () -> gateway.readGapCauses(source.name()).size() >= gapCount + 2);
+    }
+
+    @Test
+    @ExpectedFailure(message = "the gap entries of a truncated record")
+    void reportsAnAppendThatIsUndoneAndOverwrittenDuringAPause() throws Exception {
+        FollowedSource source = pool.takeSource("lines");
+        source.appendText("a.log", "one\n");
+        gateway.expectEntries(source.name(), List.of("one"));
+        int gapCount = gateway.readGapCauses(source.name()).size();
+
+        gateway.sendSignal("STOP");
+        try {
+            // The threads of a process stop asynchronously.
+            Thread.sleep(Duration.ofSeconds(1));
+            FollowedSource.truncateFile(source.appendText("a.log", "lost\n"), 4);
+            source.appendText("a.log", "two\n");
+        } finally {
+            gateway.sendSignal("CONT");
+        }
+
+        gateway.expectEntries(source.name(), List.of("one", "two"));
+        assertThat(gateway.readGapCauses(source.name())).as("the gap entries of a truncated record").hasSizeGreaterThan(gapCount);
+    }
+
+    private static List<JsonNode> readDuplicateGaps(FollowedSource source) throws Exception {
+        return gateway.readOwnEntries("auditlog:gap").stream()
+                .map(GatewayProcess.JSON::readTree)
+                .filter(gap -> gap.get("source").asString().equals(source.name()) && gap.get("cause").asString().equals("possible_duplicate"))
+                .toList();
     }
 
     private static String joinLines(List<String> records) {

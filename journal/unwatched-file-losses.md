@@ -1,0 +1,21 @@
+# Losses in followed files without a gap entry
+
+- **Found by:** The documented limits, a lead of an independent tester (a model), and one failure of `AmbiguousFilesIT`.
+- **Symptom:** Records vanished unreported in a short-lived directory behind a link or under an unreadable parent, in a closed file that was moved again before
+  a restart, and in a truncation within one poll after a rewrite. A file whose name is not UTF-8 had no watch.
+- **Cause:** Only the readable ancestors of the configured path were watched. A start ignored a moved file that it did not find. The new cursor of a rewritten
+  file got its watch at the next poll. Paths reached inotify as strings.
+- **Fix:** The real path's ancestors and the directory's own renames are watched too. A moved file that is not found gets one `file_missing`, unless the gateway
+  saw its deletion. The watch passes to the new cursor, and inotify gets a path's bytes.
+- **Test:** `FileRecordsIT.reportsAShortLivedDirectoryBehindALinkOrUnderAnUnreadableParent` and `reportsATruncationJustAfterARewrite`,
+  `AmbiguousFilesIT.reportsWritesToMovedFilesDuringAndAfterARestart`, `InotifyTest`.
+- **Cost:** A site that renames its archived files again gets a `file_missing` for each at the next restart.
+
+## Still open
+
+Both have an expected failure in `FileRecordsIT`.
+
+| Case | Why |
+|---|---|
+| An append is truncated away and the file grows again, all while the gateway is paused | The size, the times and the one merged inotify event are those of a plain append. Only a gap entry for every append would cover it |
+| A few lines without a time are copied into a file of other records | The bytes are those of a line that recurs by itself, such as a stack trace. Both are saved. Reporting them would alert at each recurring line |
