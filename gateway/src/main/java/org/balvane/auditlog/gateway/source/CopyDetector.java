@@ -1,11 +1,11 @@
 package org.balvane.auditlog.gateway.source;
 
-import java.util.HashMap;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -88,14 +88,18 @@ final class CopyDetector {
         candidates.removeIf(candidate -> candidate.match().end() <= cursor.inheritedEnd);
         Candidate best = candidates.stream()
                 .filter(candidate -> isConclusive(candidate, cursor))
-                .max(Comparator.comparingLong((Candidate candidate) -> candidate.match().end()).thenComparingLong(candidate -> candidate.original().getCursor().size))
+                .max(Comparator.comparingLong(
+                                (Candidate candidate) -> candidate.match().end())
+                        .thenComparingLong(candidate -> candidate.original().getCursor().size))
                 .orElse(null);
         if (!candidates.isEmpty()) {
             possibleOriginal = candidates.getFirst().original();
         }
         if (best != null) {
             inheritRecords(file, best);
-            shiftsByFile.computeIfAbsent(file, _ -> new HashMap<>()).put(best.original().getCursor().id, best.shift());
+            shiftsByFile
+                    .computeIfAbsent(file, _ -> new HashMap<>())
+                    .put(best.original().getCursor().id, best.shift());
         } else if (possibleOriginal != null && cursor.inheritedEnd == 0) {
             SourceBatch batch = file.createBatch();
             file.addGap(batch, Cause.POSSIBLE_DUPLICATE, "it starts with records of " + possibleOriginal.getPath());
@@ -125,7 +129,8 @@ final class CopyDetector {
                     || (original.offset == savedEnd && original.unterminatedFingerprint == 0)
                     || original.inode == cursor.inode
                     || (original.state != FileCursor.State.PRESENT && !hasInherited)
-                    || countShared(head, original) < Math.max(minRecordCount, Math.min(head.size(), original.headFingerprints.size()))) {
+                    || countShared(head, original)
+                            < Math.max(minRecordCount, Math.min(head.size(), original.headFingerprints.size()))) {
                 continue;
             }
             Map<Long, Long> equalEnds = equalEndsByFile.computeIfAbsent(file, _ -> new HashMap<>());
@@ -136,7 +141,8 @@ final class CopyDetector {
             Fingerprints.Match match = other.getFingerprints().compareFrom(file.openContent(), cursor.size, equalEnd);
             boolean isDifferent = match.outcome() == Fingerprints.Outcome.DIFFERENT;
             equalEnds.put(original.id, isDifferent ? DIFFERENT_CONTENT : match.end());
-            boolean hasSavedTail = match.outcome() == Fingerprints.Outcome.EQUAL && original.unterminatedFingerprint != 0;
+            boolean hasSavedTail =
+                    match.outcome() == Fingerprints.Outcome.EQUAL && original.unterminatedFingerprint != 0;
             if (!isDifferent && match.end() >= MIN_LENGTH && (match.end() > savedEnd || hasSavedTail)) {
                 inheritRecords(file, new Candidate(other, 0, match));
             }
@@ -155,20 +161,28 @@ final class CopyDetector {
         return state;
     }
 
-    private TailState compareTail(FollowedFile file, InputRecord tail, long fingerprint, FollowedFile other) throws IOException {
+    private TailState compareTail(FollowedFile file, InputRecord tail, long fingerprint, FollowedFile other)
+            throws IOException {
         FileCursor cursor = file.getCursor();
         FileCursor original = other.getCursor();
         long shift = getShift(file, other) - getShift(other, file);
         boolean isOvertaken = original.offset > tail.offset() + shift;
-        if (!isOvertaken && other.isOpen() && !other.getSpooler().isFinished() && continuesTail(other, shift, file, tail)) {
+        if (!isOvertaken
+                && other.isOpen()
+                && !other.getSpooler().isFinished()
+                && continuesTail(other, shift, file, tail)) {
             return TailState.PENDING;
         }
         if (shift == 0 && countShared(cursor.headFingerprints, original) < cursor.headFingerprints.size()) {
             return TailState.NEW;
         }
         long inheritedEnd = Math.max(cursor.inheritedEnd, original.inheritedEnd - shift);
-        boolean isCopy = inheritedEnd > 0 && !cursor.headFingerprints.isEmpty()
-                && file.openContent().openRecords(inheritedEnd, 1, tail.offset()).readTerminated() == null;
+        boolean isCopy = inheritedEnd > 0
+                && !cursor.headFingerprints.isEmpty()
+                && file.openContent()
+                                .openRecords(inheritedEnd, 1, tail.offset())
+                                .readTerminated()
+                        == null;
         boolean isReplaced = hadSameName(file, other);
         boolean mayBeCopy = isCopy || isReplaced || (isOvertaken && !cursor.hasOwnRecords());
         boolean isContinued = mayBeCopy
@@ -188,13 +202,16 @@ final class CopyDetector {
     }
 
     /** Returns whether {@code other} has {@code tail}, the bytes just before it, and more, all {@code shift} bytes later. */
-    private static boolean continuesTail(FollowedFile other, long shift, FollowedFile file, InputRecord tail) throws IOException {
+    private static boolean continuesTail(FollowedFile other, long shift, FollowedFile file, InputRecord tail)
+            throws IOException {
         long start = Math.max(Math.max(0, -shift), tail.offset() - FileContent.SAMPLE_LENGTH);
         long end = tail.offset() + tail.length();
         return tail.data() != null
                 && start <= tail.offset()
                 && other.getCursor().size > end + shift
-                && other.openContent().readRange(start + shift, end + shift).equals(file.openContent().readRange(start, end));
+                && other.openContent()
+                        .readRange(start + shift, end + shift)
+                        .equals(file.openContent().readRange(start, end));
     }
 
     private long getShift(FollowedFile copy, FollowedFile original) {

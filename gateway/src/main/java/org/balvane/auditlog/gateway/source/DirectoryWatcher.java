@@ -1,7 +1,7 @@
 package org.balvane.auditlog.gateway.source;
 
-import java.nio.file.FileSystemException;
 import java.io.IOException;
+import java.nio.file.FileSystemException;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -21,7 +21,8 @@ final class DirectoryWatcher {
     private static final int REPLACEMENT_MASK = Inotify.IN_DELETE | Inotify.IN_MOVED_FROM | Inotify.IN_MOVED_TO;
 
     /** A directory can be one source's ancestor and another's own, so this mask never replaces {@link #EVENT_MASK}. */
-    private static final int ANCESTOR_MASK = REPLACEMENT_MASK | Inotify.IN_MOVE_SELF | Inotify.IN_ONLYDIR | Inotify.IN_MASK_ADD;
+    private static final int ANCESTOR_MASK =
+            REPLACEMENT_MASK | Inotify.IN_MOVE_SELF | Inotify.IN_ONLYDIR | Inotify.IN_MASK_ADD;
 
     private static final int EVENT_MASK =
             ANCESTOR_MASK | Inotify.IN_CREATE | Inotify.IN_MODIFY | Inotify.IN_EXCL_UNLINK;
@@ -81,7 +82,8 @@ final class DirectoryWatcher {
     private boolean isRenameInPath(Inotify.Event event, UnscannedFiles subscriber, int descriptor) {
         return event.hasAny(Inotify.IN_MOVE_SELF)
                 && (event.watchDescriptor() == descriptor
-                        || componentsBySubscriber.getOrDefault(subscriber, Set.of()).stream().anyMatch(component -> component.parentDescriptor == event.watchDescriptor()));
+                        || componentsBySubscriber.getOrDefault(subscriber, Set.of()).stream()
+                                .anyMatch(component -> component.parentDescriptor == event.watchDescriptor()));
     }
 
     private Set<Integer> listDescriptors() {

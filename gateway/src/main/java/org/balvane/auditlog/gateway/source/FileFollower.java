@@ -116,9 +116,15 @@ final class FileFollower {
     void reportStallsForever() throws InterruptedException {
         while (true) {
             boolean isStalled = System.nanoTime() - pollStartNanos > SourceWatch.MAX_INTERVAL.toNanos();
-            context.problems().setProblems(source.name(), "stall", isStalled
-                    ? Set.of("a poll of " + directory.getPath() + " has taken over " + SourceWatch.MAX_INTERVAL.toSeconds() + " s; check its file system and the spool")
-                    : Set.of());
+            context.problems()
+                    .setProblems(
+                            source.name(),
+                            "stall",
+                            isStalled
+                                    ? Set.of("a poll of " + directory.getPath() + " has taken over "
+                                            + SourceWatch.MAX_INTERVAL.toSeconds()
+                                            + " s; check its file system and the spool")
+                                    : Set.of());
             Thread.sleep(STALL_CHECK_INTERVAL);
         }
     }

@@ -7,7 +7,6 @@ import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.util.Objects;
-import java.util.concurrent.TimeUnit;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.Hash;
 import org.balvane.auditlog.format.json.GapNotice.Cause;
@@ -317,7 +316,10 @@ final class FollowedFile {
             }
         } else if (!cursor.movedPath.isEmpty()) {
             SourceBatch batch = createBatch();
-            addGap(batch, Cause.FILE_MISSING, "it is no longer at " + cursor.movedPath + ", so later writes cannot be noticed");
+            addGap(
+                    batch,
+                    Cause.FILE_MISSING,
+                    "it is no longer at " + cursor.movedPath + ", so later writes cannot be noticed");
             cursor.movedPath = "";
             storeCursor(batch).submit();
         }

@@ -1,7 +1,5 @@
 package org.balvane.auditlog.gateway.source;
 
-import java.nio.charset.StandardCharsets;
-import java.net.URLDecoder;
 import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
@@ -14,6 +12,8 @@ import java.lang.foreign.Linker;
 import java.lang.foreign.MemoryLayout;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
+import java.net.URLDecoder;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -93,7 +93,8 @@ final class Inotify {
         try (Arena arena = Arena.ofConfined()) {
             // Unlike its string, the URI of a path keeps bytes that are not valid in the locale's encoding.
             String escaped = path.toUri().getRawPath().replace("+", "%2B");
-            MemorySegment name = arena.allocateFrom(URLDecoder.decode(escaped, StandardCharsets.ISO_8859_1), StandardCharsets.ISO_8859_1);
+            MemorySegment name = arena.allocateFrom(
+                    URLDecoder.decode(escaped, StandardCharsets.ISO_8859_1), StandardCharsets.ISO_8859_1);
             int result = (int) invokeCall(() -> (int) addWatch.invokeExact(callState, descriptor, name, mask));
             if (result < 0 && (getErrno() == ENOSPC || getErrno() == ENOMEM)) {
                 throw new IOException(

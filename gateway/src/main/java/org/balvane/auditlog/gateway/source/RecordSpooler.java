@@ -129,7 +129,10 @@ final class RecordSpooler {
         Bytes data = record.data();
         boolean isPadding = writtenTail == null && data != null && !TornRecords.hasHole(data);
         if (state == CopyDetector.TailState.ASSUMED_SAVED) {
-            file.addGap(batch, Cause.ASSUMED_DUPLICATE, "line " + record.line() + " was saved from the file that replaced it");
+            file.addGap(
+                    batch,
+                    Cause.ASSUMED_DUPLICATE,
+                    "line " + record.line() + " was saved from the file that replaced it");
         } else if (state != CopyDetector.TailState.SAVED && !isPadding) {
             boolean isIncomplete =
                     writtenTail != null && writtenTail.data() != null && findProblem(writtenTail) != null;

@@ -396,7 +396,8 @@ class AmbiguousFilesIT {
 
     @Test
     void reportsWritesToMovedFilesDuringAndAfterARestart() throws Exception {
-        List<FollowedSource> sources = List.of(createRotatedSource(), createRotatedSource(), createRotatedSource(), createRotatedSource());
+        List<FollowedSource> sources =
+                List.of(createRotatedSource(), createRotatedSource(), createRotatedSource(), createRotatedSource());
         List<Path> movedFiles = new ArrayList<>();
         for (FollowedSource source : sources) {
             movedFiles.add(Files.move(source.getFile("a.log"), root.resolve(source.name() + ".moved")));
@@ -410,7 +411,8 @@ class AmbiguousFilesIT {
 
         gateway.kill();
         Files.writeString(movedFiles.get(0), "late\n", StandardOpenOption.APPEND);
-        Files.writeString(Files.move(movedFiles.get(3), root.resolve("moved-twice")), "late\n", StandardOpenOption.APPEND);
+        Files.writeString(
+                Files.move(movedFiles.get(3), root.resolve("moved-twice")), "late\n", StandardOpenOption.APPEND);
         List<String> saved = List.of("old", "successor", "next");
         gateway.start().expectSource(sources.get(0), saved, "file_missing");
         gateway.expectSource(sources.get(1), saved);

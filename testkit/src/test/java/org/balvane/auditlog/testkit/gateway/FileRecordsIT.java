@@ -1,13 +1,5 @@
 package org.balvane.auditlog.testkit.gateway;
 
-import java.nio.file.StandardOpenOption;
-import tools.jackson.databind.JsonNode;
-import java.nio.file.attribute.PosixFilePermissions;
-import org.balvane.auditlog.format.ExpectedFailure;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.io.IOException;
-import java.nio.file.StandardCopyOption;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.balvane.auditlog.testkit.gateway.FollowedSource.concatenateLists;
 import static org.balvane.auditlog.testkit.gateway.FollowedSource.createRecords;
@@ -16,11 +8,15 @@ import static org.balvane.auditlog.testkit.gateway.GatewayProcess.waitUntil;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.FileTime;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import org.balvane.auditlog.format.ExpectedFailure;
 import org.balvane.auditlog.launcher.LaunchHooks;
 import org.balvane.auditlog.launcher.LocalCluster;
 import org.balvane.auditlog.launcher.NodeId;
@@ -28,6 +24,7 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
 
 /** An entry is a whole record that a followed file held, once. Most tests share one gateway. */
 class FileRecordsIT {
@@ -165,10 +162,15 @@ class FileRecordsIT {
                 List.of(text.substring(0, 20), text),
                 SourcePool.createSource(root, "trimmed", "lines"),
                 List.of(text.substring(0, 5 * lineLength - 9), text.substring(lineLength)));
-        try (GatewayProcess own = new GatewayProcess(cluster, 3, FollowedSource.formatSettings(snapshots.keySet()), "newline_timeout_seconds = 10").start()) {
+        try (GatewayProcess own = new GatewayProcess(
+                        cluster, 3, FollowedSource.formatSettings(snapshots.keySet()), "newline_timeout_seconds = 10")
+                .start()) {
             for (FollowedSource source : snapshots.keySet()) {
                 for (String snapshot : snapshots.get(source)) {
-                    Path file = Files.move(source.appendText("temporary", snapshot), source.getFile("a.log"), StandardCopyOption.ATOMIC_MOVE);
+                    Path file = Files.move(
+                            source.appendText("temporary", snapshot),
+                            source.getFile("a.log"),
+                            StandardCopyOption.ATOMIC_MOVE);
                     waitUntil("the snapshot is open", () -> own.listOpenFiles().contains(file.toRealPath() + "\n"));
                 }
                 own.expectEntries(source.name(), records);
@@ -211,7 +213,8 @@ class FileRecordsIT {
 
             int index = excerpts.indexOf(excerpt);
             waitUntil("gap entry " + index, () -> readDuplicateGaps(source).size() > index);
-            assertThat(readDuplicateGaps(source).get(index).get("from_millis").asLong()).isLessThanOrEqualTo(writtenMillis);
+            assertThat(readDuplicateGaps(source).get(index).get("from_millis").asLong())
+                    .isLessThanOrEqualTo(writtenMillis);
         }
     }
 
@@ -219,10 +222,16 @@ class FileRecordsIT {
     void reportsAShortLivedDirectoryBehindALinkOrUnderAnUnreadableParent() throws Exception {
         Path linkedParent = Files.createDirectory(root.resolve("linked"));
         Path link = Files.createSymbolicLink(root.resolve("link"), Files.createDirectory(linkedParent.resolve("logs")));
-        Path unreadableParent = Files.createDirectory(root.resolve("unreadable"), PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("-wx------")));
+        Path unreadableParent = Files.createDirectory(
+                root.resolve("unreadable"),
+                PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("-wx------")));
         FollowedSource hidden = SourcePool.createSource(unreadableParent, "hidden", "lines");
-        Map<FollowedSource, Path> replacedDirectories = Map.of(new FollowedSource("linked", link, "*.log", "lines"), linkedParent, hidden, hidden.directory());
-        try (GatewayProcess own = new GatewayProcess(cluster, 2, FollowedSource.formatSettings(replacedDirectories.keySet())).enforcePermissions().start()) {
+        Map<FollowedSource, Path> replacedDirectories =
+                Map.of(new FollowedSource("linked", link, "*.log", "lines"), linkedParent, hidden, hidden.directory());
+        try (GatewayProcess own = new GatewayProcess(
+                        cluster, 2, FollowedSource.formatSettings(replacedDirectories.keySet()))
+                .enforcePermissions()
+                .start()) {
             for (FollowedSource source : replacedDirectories.keySet()) {
                 source.appendText("a.log", "one\n");
                 own.expectEntries(source.name(), List.of("one"));
@@ -236,7 +245,8 @@ class FileRecordsIT {
                 Files.move(original, replaced);
                 own.sendSignal("CONT");
 
-                waitUntil("the gap entry", () -> own.readGapCauses(source.name()).contains("not_watching"));
+                waitUntil(
+                        "the gap entry", () -> own.readGapCauses(source.name()).contains("not_watching"));
             }
         }
     }
@@ -253,7 +263,9 @@ class FileRecordsIT {
         source.appendLines("b.log", excerpt);
 
         gateway.expectEntries(source.name(), concatenateLists(original, excerpt));
-        assertThat(gateway.readGapCauses(source.name())).as("the gap entries of a repeated line").contains("possible_duplicate");
+        assertThat(gateway.readGapCauses(source.name()))
+                .as("the gap entries of a repeated line")
+                .contains("possible_duplicate");
     }
 
     /** The log line of the rewrite appears at the end of a poll, so the writes after it precede the next poll. */
@@ -294,13 +306,16 @@ class FileRecordsIT {
         }
 
         gateway.expectEntries(source.name(), List.of("one", "two"));
-        assertThat(gateway.readGapCauses(source.name())).as("the gap entries of a truncated record").hasSizeGreaterThan(gapCount);
+        assertThat(gateway.readGapCauses(source.name()))
+                .as("the gap entries of a truncated record")
+                .hasSizeGreaterThan(gapCount);
     }
 
     private static List<JsonNode> readDuplicateGaps(FollowedSource source) throws Exception {
         return gateway.readOwnEntries("auditlog:gap").stream()
                 .map(GatewayProcess.JSON::readTree)
-                .filter(gap -> gap.get("source").asString().equals(source.name()) && gap.get("cause").asString().equals("possible_duplicate"))
+                .filter(gap -> gap.get("source").asString().equals(source.name())
+                        && gap.get("cause").asString().equals("possible_duplicate"))
                 .toList();
     }
 
