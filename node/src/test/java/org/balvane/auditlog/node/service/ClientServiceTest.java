@@ -120,6 +120,12 @@ final class ClientServiceTest implements ConnectionHandler {
 
         sendRequest(new Request.SubmitEvidence(proof));
 
+        assertThat(((Response.Refusal) TestNetwork.takeNext(responses).message()).reason())
+                .isEqualTo(RefusalReason.BEHIND);
+
+        network.runOnLoop(() -> chain.appendRecords(List.of(proof)));
+        sendRequest(new Request.SubmitEvidence(proof));
+
         assertThat(TestNetwork.takeNext(responses).message()).isEqualTo(new Response.Accepted());
         assertThat(replica.submittedRecords).containsExactly(proof);
     }
