@@ -103,6 +103,9 @@ class GatewayConnectionsIT {
     void sendsAHalfClosedCallerMoreThanTheSocketBuffersHold() throws Exception {
         Socket socket = send(formatRead("GET", "1.1"));
         socket.shutdownOutput();
+        assertThat(socket.getInputStream().read()).isEqualTo('H');
+        // Lets the socket buffers fill, so that a write has to wait.
+        Thread.sleep(1000);
 
         String response = readAll(socket);
         assertThat(response.length()).isGreaterThan(LARGE_BATCH.length());
