@@ -16,3 +16,7 @@ see forged-history-holds-the-repair-thread.md.
 **Test.** `HistoryStatusTest`.
 
 **Cost.** One more request per node for `status`. A node of an older release does not know it, and counts as complete.
+
+**Regression.** A second tester (a model) replaced three disks after all members had pruned. Too few nodes then remembered their pruning, and
+`status` counted all three as failed for good. One member's pruning now suffices if no answering node holds the range:
+`HistoryStatusTest.prunedHistoryThatNoNodeHoldsIsNoFailure`.

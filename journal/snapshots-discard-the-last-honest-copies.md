@@ -12,11 +12,13 @@ Gaps fill downwards, so they shrink to the highest block that no honest log hold
 serve it. The link goes once the log covers its heights. If every peer has pruned the range above that block, the bytes stay in
 `retained/` but are served only after those segments are copied back.
 
-**Rejected.** Refusing snapshots or votes until the gap is filled stops a shard for good once peers have pruned. A separate file
-of the pending blocks needs free space, and the old root's snapshot, which the store does not always have. Neither was built.
+**Rejected.** Refusing snapshots or votes until the gap is filled stops a shard for good once peers have pruned. Copying the pending blocks before the install would make it wait for free space. Neither was built.
 
 **Test.** `HistoryServiceTest.fillsAGapFromBlocksThatWereUncommittedAtTheSnapshot`. The simulator's `DurabilityChecker` counts the
 holders of every receipted block at each receipt and snapshot, on a model of the store. The real-process checker already requires
 each member's final log to be unbroken and to hold its receipts; no schedule of it had this fault.
 
-**Cost.** A hard link and a directory sync per snapshot. One segment's space stays in use while its gap is open.
+**Cost.** A SNAPSHOT record, a hard link and a copy of the uncommitted blocks per snapshot.
+
+**Regression.** A second tester (a model) found that the link kept expired entries on the disk while a gap stayed open. The store now records
+the old root's snapshot, and rewrites the file from there once the log covers the rest: `DiskFaultTest.retainedFileKeepsOnlyTheBlocksThatTheLogLacks`.

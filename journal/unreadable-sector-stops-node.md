@@ -12,3 +12,6 @@ file is readable, the error names the file and nothing changes.
 **Test.** `DiskFaultTest.recoversFromAnUnreadablePage` and `whollyUnreadableFileIsNotDamage`.
 
 **Cost.** None.
+
+**Regression.** A second tester (a model) found that a sealed segment with no readable page was neither counted nor repaired. The scrubber
+now reports it, and repair keeps the file: `DiskFaultTest.whollyUnreadableSegmentNeedsRepair`.

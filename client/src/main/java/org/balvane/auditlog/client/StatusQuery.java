@@ -152,13 +152,14 @@ final class StatusQuery {
         return spareCount < 0 ? spareCount : Math.max(0, spareCount - incompleteCount);
     }
 
-    /** Ignores the heights that f + 1 members have pruned: an honest member has archived them, and no node may hold them. */
+    /** Ignores the heights that f + 1 members have pruned: an honest member has archived them. Replaced disks forget their pruning, so one member suffices if no node is left to fetch them from. */
     private @Nullable String findHistoryProblem(int member) {
         long missingHeight = Objects.requireNonNull(histories.get(member)).missingHeight();
         long prunedCount = histories.values().stream()
                 .filter(history -> history.prunedHeight() >= missingHeight)
                 .count();
-        return missingHeight == 0 || prunedCount > configuration.getFaultLimit()
+        boolean hasHolder = histories.values().stream().anyMatch(history -> Math.max(history.prunedHeight(), history.missingHeight()) < missingHeight);
+return missingHeight == 0 || prunedCount > (hasHolder ? configuration.getFaultLimit() : 0)
                 ? null
                 : "it counts as failed until it has fetched its history up to height " + missingHeight;
     }

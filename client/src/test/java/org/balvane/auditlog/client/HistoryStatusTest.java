@@ -23,4 +23,16 @@ final class HistoryStatusTest extends ClientTestBase {
         assertThat(status.toleratedFailures()).isEqualTo(expectedCount);
         assertThat(status.nodes().getFirst().error() == null).isEqualTo(expectedCount == 1);
     }
+
+    @ParameterizedTest
+    @CsvSource({"0, 0", "40, 1"})
+    void prunedHistoryThatNoNodeHoldsIsNoFailure(long prunedHeight, int expectedCount) throws Exception {
+        shard.addEntries(OTHER_PRODUCER, createEntries("a"));
+        setLie(0, Response.HistoryStatus.class, _ -> new Response.HistoryStatus(40 - prunedHeight, prunedHeight));
+        for (int member = 1; member <= 3; member++) {
+            setLie(member, Response.HistoryStatus.class, _ -> new Response.HistoryStatus(40, 0));
+        }
+
+        assertThat(client.fetchStatus(0).get().toleratedFailures()).isEqualTo(expectedCount);
+    }
 }

@@ -191,7 +191,7 @@ public final class HistoryMaintenance {
             }
         } catch (ClosedByInterruptException e) {
             throw new InterruptedException("interrupted while scrubbing " + range);
-        } catch (NoSuchFileException | FormatException e) {
+        } catch (NoSuchFileException | ZeroFillingFile.UnreadableFileException | FormatException e) {
             if (range.lastHeight() <= catalog.reloadExpiredHeight()
                     || !range.equals(catalog.findSealedCeiling(range.lastHeight()))) {
                 return true;
@@ -220,7 +220,7 @@ public final class HistoryMaintenance {
         return new LocalBlockSource(salvageFiles.scanFiles(segments, firstHeight, lastHeight), last);
     }
 
-    /** Deletes each retained file whose heights are all expired, pruned, or in a sealed segment that passes a scrub. */
+    /** Deletes each retained file, or its part up to its last snapshot, if those heights are all expired, pruned, or in a sealed segment that passes a scrub. */
     public void deleteRedundantFiles() throws IOException, InterruptedException {
         if (!segmentsChanged.getAndSet(false)) {
             return;

@@ -214,11 +214,7 @@ public final class LogStore implements Closeable {
                 || header.height() - segment.getStart().getHeight() >= MAX_SEGMENT_BLOCK_COUNT) {
             startSegment(snapshot.get());
         } else if (header.height() >= nextSnapshotHeight || segment.getLength() >= nextSnapshotLength) {
-            storeCheckpoint();
-            DiskRecord record = DiskRecord.of(DiskRecord.Type.SNAPSHOT, snapshot.get());
-            segment.allocate(record);
-            logWriter.append(record, null);
-            scheduleSnapshot(record.getLength());
+            storeSnapshot(snapshot.get());
         } else if (segment.getEntryCount() > previousEntryCount
                 || header.height() >= storedCheckpointHeight + CHECKPOINT_INTERVAL_BLOCKS) {
             storeCheckpoint();
@@ -228,8 +224,12 @@ public final class LogStore implements Closeable {
     /** Continues the log from a verified snapshot above the committed height, leaving a gap in the history. Written blocks stay on the disk until the log covers their heights. */
     public synchronized void installSnapshot(Snapshot snapshot, Runnable onDurable) {
         if (snapshot.header().height() > segment.getCommittedHeight()) {
-            startSegment(snapshot);
-            maintenance.noteSnapshot(snapshot.header().height());
+            if (committedSnapshot != null) {
+// The retained blocks can then be sealed without the committed ones before them.
+storeSnapshot(committedSnapshot.get());
+}
+startSegment(snapshot);
+maintenance.noteSnapshot(snapshot.header().height());
         }
         logWriter.sync(onDurable);
     }
@@ -276,7 +276,15 @@ public final class LogStore implements Closeable {
         }
     }
 
-    private void storeCheckpoint() {
+    private void storeSnapshot(Snapshot snapshot) {
+storeCheckpoint();
+            DiskRecord record = DiskRecord.of(DiskRecord.Type.SNAPSHOT, snapshot);
+            segment.allocate(record);
+            logWriter.append(record, null);
+            scheduleSnapshot(record.getLength());
+}
+
+private void storeCheckpoint() {
         SegmentIndex index = segment.getIndex();
         if (index != null && storedCheckpointHeight < segment.getCommittedHeight()) {
             logWriter.append(segment.addCheckpoint(index.end()), null);

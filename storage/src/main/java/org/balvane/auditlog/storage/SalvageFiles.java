@@ -1,5 +1,6 @@
 package org.balvane.auditlog.storage;
 
+import org.balvane.auditlog.format.Snapshot;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -14,7 +15,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Finds the retained and damaged files by the heights of their intact blocks. Thread-safe. */
 final class SalvageFiles {
-    private record Heights(FileTime modifiedTime, long first, long last) {}
+    /** {@code snapshot} is the height of the last SNAPSHOT record, or 0. */
+private record Heights(FileTime modifiedTime, long first, long snapshot, long last) {}
 
     interface CoverageCheck {
         boolean isCovered(long firstHeight, long lastHeight) throws IOException, InterruptedException;
@@ -54,8 +56,42 @@ final class SalvageFiles {
             Heights heights = findHeights(file);
             if (heights != null && log.isCovered(heights.first(), heights.last())) {
                 disk.delete(file);
+            } else if (heights != null && heights.snapshot() >= heights.first() && log.isCovered(heights.first(), heights.snapshot())) {
+                rewriteFromLastSnapshot(file);
             }
         }
+    }
+
+    /** Pruning and expiry must leave no copy of their blocks in a retained file. */
+    private void rewriteFromLastSnapshot(Path file) throws IOException {
+        SalvageScan scan = new SalvageScan(disk, file);
+        Snapshot snapshot = scan.findLastSnapshot();
+        if (snapshot == null || scan.hasUnreadablePages()) {
+            return;
+        }
+        Path temporary = layout.getTemporaryDirectory().resolve(file.getFileName());
+        try (ReadableFile input = disk.openReadable(file);
+                FileAppender output = new FileAppender(disk, temporary, 0)) {
+            output.append(new SegmentStart(snapshot.header().origin(), snapshot).toRecord());
+            for (SalvageScan.BlockLocation block : scan.getBlocks()) {
+                if (block.height() > snapshot.header().height()) {
+                    output.append(readRecord(input, block.frame()));
+                    DiskRecord.Frame checkpoint = scan.findCheckpoint(block.hash());
+                    if (checkpoint != null) {
+                        output.append(readRecord(input, checkpoint));
+                    }
+                }
+            }
+            output.finish();
+            disk.publish(temporary, file);
+            heightsByFile.remove(file);
+        } finally {
+            disk.delete(temporary);
+        }
+    }
+
+    private static DiskRecord readRecord(ReadableFile input, DiskRecord.Frame frame) throws IOException {
+        return new DiskRecord(frame.type(), List.of(frame.readBody(input)));
     }
 
     /** Returns null if a part of {@code file} is unreadable, and an empty range if it has no block. */
@@ -70,7 +106,8 @@ final class SalvageFiles {
             LongSummaryStatistics range = scan.getBlocks().stream()
                     .mapToLong(SalvageScan.BlockLocation::height)
                     .summaryStatistics();
-            heights = new Heights(modifiedTime, range.getMin(), range.getMax());
+            Snapshot snapshot = scan.findLastSnapshot();
+heights = new Heights(modifiedTime, range.getMin(), snapshot == null ? 0 : snapshot.header().height(), range.getMax());
             heightsByFile.put(file, heights);
         }
         return heights;

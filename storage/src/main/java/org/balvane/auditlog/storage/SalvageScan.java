@@ -1,5 +1,6 @@
 package org.balvane.auditlog.storage;
 
+import org.balvane.auditlog.format.Snapshot;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -25,6 +26,7 @@ final class SalvageScan {
 
     private final boolean hasUnreadablePages;
     private @Nullable SegmentStart start;
+private @Nullable Snapshot lastSnapshot;
 
     SalvageScan(Disk disk, Path file) throws IOException {
         try (ZeroFillingFile input = disk.openZeroFilling(file)) {
@@ -55,7 +57,12 @@ final class SalvageScan {
         return start;
     }
 
-    boolean hasUnreadablePages() {
+    @Nullable
+Snapshot findLastSnapshot() {
+return lastSnapshot;
+}
+
+boolean hasUnreadablePages() {
         return hasUnreadablePages;
     }
 
@@ -67,7 +74,9 @@ final class SalvageScan {
         } else if (frame.type() == DiskRecord.Type.CHECKPOINT) {
             CertifiedHeader certified = frame.decodeBody(input, frame.type(), CertifiedHeader::readFrom);
             checkpoints.put(certified.header().computeHash(), frame);
-        } else if (frame.offset() == 0) {
+        } else if (frame.type() == DiskRecord.Type.SNAPSHOT) {
+lastSnapshot = frame.decodeBody(input, frame.type(), Snapshot::readFrom);
+} else if (frame.offset() == 0) {
             start = SegmentStart.read(input);
         }
     }

@@ -10,14 +10,22 @@ import org.balvane.auditlog.format.Bytes;
 
 /**
  * A file whose unreadable pages read as zeros, so that checksums find a bad sector as they find any other damage. A page
- * is unreadable if it fails twice. If the file's other pages fail too, the device is at fault and the read throws.
+ * is unreadable if it fails twice. If the file's other pages fail too, the device may be at fault and the read throws.
  */
 final class ZeroFillingFile implements ReadableFile {
     private final Path path;
     private final ReadableFile input;
     private final Set<Long> unreadablePages = new HashSet<>();
 
-    /** Closing this closes {@code input}; {@code path} only names the file in messages. */
+    static final class UnreadableFileException extends IOException {
+private static final long serialVersionUID = 1;
+
+UnreadableFileException(Path path, IOException cause) {
+super("cannot read any page of " + path + ": " + cause.getMessage(), cause);
+}
+}
+
+/** Closing this closes {@code input}; {@code path} only names the file in messages. */
     ZeroFillingFile(Path path, ReadableFile input) {
         this.path = path;
         this.input = input;
@@ -76,6 +84,6 @@ final class ZeroFillingFile implements ReadableFile {
                 return;
             }
         }
-        throw new IOException("cannot read any page of " + path + ": " + cause.getMessage(), cause);
+        throw new UnreadableFileException(path, cause);
     }
 }

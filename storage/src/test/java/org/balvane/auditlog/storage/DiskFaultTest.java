@@ -235,6 +235,34 @@ class DiskFaultTest {
         }
     }
 
+    @Test
+    void whollyUnreadableSegmentNeedsRepair() throws Exception {
+        SegmentFile file = TestStore.writeAll(root, chain).getFirst();
+
+        try (TestStore test = openStore(createUnreadableDisk(file.path(), 0, Long.MAX_VALUE), root)) {
+            assertThat(test.maintenance.scrub(file.range(), _ -> {})).isFalse();
+            assertThat(test.maintenance.prepareRepair(file.range())).isNotNull();
+        }
+    }
+
+    @Test
+    void retainedFileKeepsOnlyTheBlocksThatTheLogLacks() throws Exception {
+        try (TestStore test = openStore(new CachedDisk(), root)) {
+            test.appendTo(10);
+            test.installSnapshot(40);
+        }
+
+        try (TestStore test = TestStore.open(root, chain)) {
+            test.maintenance.deleteRedundantFiles();
+
+            LocalBlockSource blocks = test.maintenance.findLocalBlocks(1, chain.certify(13));
+            assertThat(blocks.readBlock(10)).isNull();
+            assertThat(blocks.readBlock(11)).isEqualTo(chain.getBlock(11));
+            assertThat(blocks.listBounds()).containsExactly(new HistoryMaintenance.Bounds(chain.getSnapshot(10), chain.certify(13)));
+            test.assertBlocks(1, 10);
+        }
+    }
+
     private TestStore openStore(Disk disk, Path directory) throws IOException {
         return new TestStore(disk, directory, chain, LogStore.DEFAULT_SEGMENT_BYTES);
     }
