@@ -158,8 +158,9 @@ final class StatusQuery {
         long prunedCount = histories.values().stream()
                 .filter(history -> history.prunedHeight() >= missingHeight)
                 .count();
-        boolean hasHolder = histories.values().stream().anyMatch(history -> Math.max(history.prunedHeight(), history.missingHeight()) < missingHeight);
-return missingHeight == 0 || prunedCount > (hasHolder ? configuration.getFaultLimit() : 0)
+        boolean hasHolder = histories.values().stream()
+                .anyMatch(history -> Math.max(history.prunedHeight(), history.missingHeight()) < missingHeight);
+        return missingHeight == 0 || prunedCount > (hasHolder ? configuration.getFaultLimit() : 0)
                 ? null
                 : "it counts as failed until it has fetched its history up to height " + missingHeight;
     }

@@ -225,11 +225,11 @@ public final class LogStore implements Closeable {
     public synchronized void installSnapshot(Snapshot snapshot, Runnable onDurable) {
         if (snapshot.header().height() > segment.getCommittedHeight()) {
             if (committedSnapshot != null) {
-// The retained blocks can then be sealed without the committed ones before them.
-storeSnapshot(committedSnapshot.get());
-}
-startSegment(snapshot);
-maintenance.noteSnapshot(snapshot.header().height());
+                // The retained blocks can then be sealed without the committed ones before them.
+                storeSnapshot(committedSnapshot.get());
+            }
+            startSegment(snapshot);
+            maintenance.noteSnapshot(snapshot.header().height());
         }
         logWriter.sync(onDurable);
     }
@@ -277,14 +277,14 @@ maintenance.noteSnapshot(snapshot.header().height());
     }
 
     private void storeSnapshot(Snapshot snapshot) {
-storeCheckpoint();
-            DiskRecord record = DiskRecord.of(DiskRecord.Type.SNAPSHOT, snapshot);
-            segment.allocate(record);
-            logWriter.append(record, null);
-            scheduleSnapshot(record.getLength());
-}
+        storeCheckpoint();
+        DiskRecord record = DiskRecord.of(DiskRecord.Type.SNAPSHOT, snapshot);
+        segment.allocate(record);
+        logWriter.append(record, null);
+        scheduleSnapshot(record.getLength());
+    }
 
-private void storeCheckpoint() {
+    private void storeCheckpoint() {
         SegmentIndex index = segment.getIndex();
         if (index != null && storedCheckpointHeight < segment.getCommittedHeight()) {
             logWriter.append(segment.addCheckpoint(index.end()), null);

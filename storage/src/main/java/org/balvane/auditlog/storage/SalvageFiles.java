@@ -1,6 +1,5 @@
 package org.balvane.auditlog.storage;
 
-import org.balvane.auditlog.format.Snapshot;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -11,12 +10,13 @@ import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import org.balvane.auditlog.format.Snapshot;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the retained and damaged files by the heights of their intact blocks. Thread-safe. */
 final class SalvageFiles {
     /** {@code snapshot} is the height of the last SNAPSHOT record, or 0. */
-private record Heights(FileTime modifiedTime, long first, long snapshot, long last) {}
+    private record Heights(FileTime modifiedTime, long first, long snapshot, long last) {}
 
     interface CoverageCheck {
         boolean isCovered(long firstHeight, long lastHeight) throws IOException, InterruptedException;
@@ -56,7 +56,9 @@ private record Heights(FileTime modifiedTime, long first, long snapshot, long la
             Heights heights = findHeights(file);
             if (heights != null && log.isCovered(heights.first(), heights.last())) {
                 disk.delete(file);
-            } else if (heights != null && heights.snapshot() >= heights.first() && log.isCovered(heights.first(), heights.snapshot())) {
+            } else if (heights != null
+                    && heights.snapshot() >= heights.first()
+                    && log.isCovered(heights.first(), heights.snapshot())) {
                 rewriteFromLastSnapshot(file);
             }
         }
@@ -107,7 +109,11 @@ private record Heights(FileTime modifiedTime, long first, long snapshot, long la
                     .mapToLong(SalvageScan.BlockLocation::height)
                     .summaryStatistics();
             Snapshot snapshot = scan.findLastSnapshot();
-heights = new Heights(modifiedTime, range.getMin(), snapshot == null ? 0 : snapshot.header().height(), range.getMax());
+            heights = new Heights(
+                    modifiedTime,
+                    range.getMin(),
+                    snapshot == null ? 0 : snapshot.header().height(),
+                    range.getMax());
             heightsByFile.put(file, heights);
         }
         return heights;

@@ -1,6 +1,5 @@
 package org.balvane.auditlog.storage;
 
-import org.balvane.auditlog.format.Snapshot;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -12,6 +11,7 @@ import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.CertifiedHeader;
 import org.balvane.auditlog.format.FormatException;
 import org.balvane.auditlog.format.Hash;
+import org.balvane.auditlog.format.Snapshot;
 import org.jspecify.annotations.Nullable;
 
 /** The intact records of a segment file. Unlike {@link SegmentScan}, it continues after damage. Nothing in it is verified. */
@@ -26,7 +26,7 @@ final class SalvageScan {
 
     private final boolean hasUnreadablePages;
     private @Nullable SegmentStart start;
-private @Nullable Snapshot lastSnapshot;
+    private @Nullable Snapshot lastSnapshot;
 
     SalvageScan(Disk disk, Path file) throws IOException {
         try (ZeroFillingFile input = disk.openZeroFilling(file)) {
@@ -58,11 +58,11 @@ private @Nullable Snapshot lastSnapshot;
     }
 
     @Nullable
-Snapshot findLastSnapshot() {
-return lastSnapshot;
-}
+    Snapshot findLastSnapshot() {
+        return lastSnapshot;
+    }
 
-boolean hasUnreadablePages() {
+    boolean hasUnreadablePages() {
         return hasUnreadablePages;
     }
 
@@ -75,8 +75,8 @@ boolean hasUnreadablePages() {
             CertifiedHeader certified = frame.decodeBody(input, frame.type(), CertifiedHeader::readFrom);
             checkpoints.put(certified.header().computeHash(), frame);
         } else if (frame.type() == DiskRecord.Type.SNAPSHOT) {
-lastSnapshot = frame.decodeBody(input, frame.type(), Snapshot::readFrom);
-} else if (frame.offset() == 0) {
+            lastSnapshot = frame.decodeBody(input, frame.type(), Snapshot::readFrom);
+        } else if (frame.offset() == 0) {
             start = SegmentStart.read(input);
         }
     }

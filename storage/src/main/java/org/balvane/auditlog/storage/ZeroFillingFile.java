@@ -18,14 +18,14 @@ final class ZeroFillingFile implements ReadableFile {
     private final Set<Long> unreadablePages = new HashSet<>();
 
     static final class UnreadableFileException extends IOException {
-private static final long serialVersionUID = 1;
+        private static final long serialVersionUID = 1;
 
-UnreadableFileException(Path path, IOException cause) {
-super("cannot read any page of " + path + ": " + cause.getMessage(), cause);
-}
-}
+        UnreadableFileException(Path path, IOException cause) {
+            super("cannot read any page of " + path + ": " + cause.getMessage(), cause);
+        }
+    }
 
-/** Closing this closes {@code input}; {@code path} only names the file in messages. */
+    /** Closing this closes {@code input}; {@code path} only names the file in messages. */
     ZeroFillingFile(Path path, ReadableFile input) {
         this.path = path;
         this.input = input;

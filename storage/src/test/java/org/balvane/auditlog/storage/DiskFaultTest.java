@@ -258,7 +258,8 @@ class DiskFaultTest {
             LocalBlockSource blocks = test.maintenance.findLocalBlocks(1, chain.certify(13));
             assertThat(blocks.readBlock(10)).isNull();
             assertThat(blocks.readBlock(11)).isEqualTo(chain.getBlock(11));
-            assertThat(blocks.listBounds()).containsExactly(new HistoryMaintenance.Bounds(chain.getSnapshot(10), chain.certify(13)));
+            assertThat(blocks.listBounds())
+                    .containsExactly(new HistoryMaintenance.Bounds(chain.getSnapshot(10), chain.certify(13)));
             test.assertBlocks(1, 10);
         }
     }
