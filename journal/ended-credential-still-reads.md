@@ -4,8 +4,8 @@
 
 **Cause.** Reads depended only on the TLS certificate, which the admin key does not sign.
 
-**Fix.** The certificate names its admin key in a non-critical extension, which `renew` keeps, and nodes deny a retired key like a revoked client. An older certificate
-names none, and counts as one of the member's first key. So a member that rotated before this release must reissue its credentials. Revoking the issued numbers in the proposal
+**Fix.** The certificate names its admin key in a non-critical extension, which `renew` keeps, and nodes deny a retired key like a revoked client. For older certificates,
+which name none, see [upgrade-ends-valid-credentials.md](upgrade-ends-valid-credentials.md). Revoking the issued numbers in the proposal
 was rejected: their record may be incomplete.
 
 **Test.** `ClientServiceTest.adminKeyRotationEndsOnlyTheEarlierCredentials`.

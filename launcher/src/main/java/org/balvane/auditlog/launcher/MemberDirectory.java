@@ -219,6 +219,9 @@ public record MemberDirectory(Path path) {
     /** Two credentials with one number would share their streams, and be revoked together. */
     private void reserveClientNumber(Path clientFile, Hash genesisHash, ClientId client, PublicKey adminKey)
             throws IOException {
+        if (!hasCompleteClientRecords()) {
+            checkNumberNeverIssued(genesisHash, client);
+        }
         // A new admin key ends the member's credentials, and so frees their numbers.
         Path records = Files.createDirectories(path.resolve(CLIENT_RECORDS_DIRECTORY)
                 .resolve(genesisHash.toBytes().slice(0, 8).toHex() + "-"
@@ -228,11 +231,27 @@ public record MemberDirectory(Path path) {
             Files.writeString(record, clientFile.toString(), StandardOpenOption.CREATE_NEW, StandardOpenOption.SYNC);
         } catch (FileAlreadyExistsException e) {
             throw new FormatException(
-                    "client " + client.number() + " of member " + client.member() + " was already issued, as "
-                            + Files.readString(record) + "; choose another number",
-                    e);
+                    describeUsedNumber(client, record), e);
         }
         AtomicFiles.syncDirectory(records);
+    }
+
+    /** An earlier release's TLS certificate names no admin key, so it would read again once its number appends. */
+    private void checkNumberNeverIssued(Hash genesisHash, ClientId client) throws IOException {
+        try (DirectoryStream<Path> directories = Files.newDirectoryStream(
+                Files.createDirectories(path.resolve(CLIENT_RECORDS_DIRECTORY)), genesisHash.toBytes().slice(0, 8).toHex() + "-*")) {
+            for (Path directory : directories) {
+                Path record = directory.resolve(Integer.toString(client.number()));
+                if (Files.exists(record)) {
+                    throw new FormatException(describeUsedNumber(client, record));
+                }
+            }
+        }
+    }
+
+    private static String describeUsedNumber(ClientId client, Path record) throws IOException {
+        return "client " + client.number() + " of member " + client.member() + " was already issued, as "
+                            + Files.readString(record) + "; choose another number";
     }
 
     /** Writes operator.toml, with which {@code auditlog handover} controls this member's nodes. */

@@ -15,15 +15,13 @@ final class RetiredAdminKeys {
     private final Map<Integer, Set<PublicKey>> keysByMember = new HashMap<>();
     private int epoch;
 
-    /** A credential that names no {@code adminKey} counts as one of the member's first key. */
-    boolean isRetired(ConfigurationChain chain, int member, @Nullable PublicKey adminKey) {
+    Set<PublicKey> getKeys(ConfigurationChain chain, int member) {
         for (; epoch < chain.getEpoch(); epoch++) {
             recordChanges(
                     chain.getConfiguration(epoch).members(),
                     chain.getConfiguration(epoch + 1).members());
         }
-        Set<PublicKey> keys = keysByMember.getOrDefault(member, Set.of());
-        return adminKey == null ? !keys.isEmpty() : keys.contains(adminKey);
+        return keysByMember.getOrDefault(member, Set.of());
     }
 
     private void recordChanges(List<Member> previous, List<Member> next) {

@@ -56,6 +56,9 @@ final class RevocationService {
             return;
         }
         String reason = findDenialReason(session);
+        if (reason == null && !(request instanceof Request.Append)) {
+            reason = findReadDenialReason(session);
+        }
         if (reason != null) {
             throw new RefusalException(RefusalReason.FORBIDDEN, reason);
         }
@@ -82,8 +85,19 @@ final class RevocationService {
         if (state.isRevokedByMember(client)) {
             return client + " is revoked";
         }
-        return retiredKeys.isRetired(state.getConfigurations(), client.member(), session.getAdminKey())
+        return session.getAdminKey() != null && retiredKeys.getKeys(state.getConfigurations(), client.member()).contains(session.getAdminKey())
                 ? "the credential of " + client + " has ended with the rotation of its member's admin key"
+                : null;
+    }
+
+    /** A certificate that names no admin key may predate a rotation, unless its client has appended under the current key. */
+    private @Nullable String findReadDenialReason(ClientSession session) {
+        LedgerState state = context.replica().getState();
+        return session.getPeer() instanceof Identity.Client(ClientId client)
+                        && session.getAdminKey() == null
+                        && state.findClientKey(client) == null
+                        && !retiredKeys.getKeys(state.getConfigurations(), client.member()).isEmpty()
+                ? "the TLS certificate of " + client + " names no admin key, and that client has not appended to this shard since its member rotated that key; issue a new credential"
                 : null;
     }
 

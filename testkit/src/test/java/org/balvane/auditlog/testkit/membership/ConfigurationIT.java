@@ -123,7 +123,11 @@ final class ConfigurationIT {
                 0,
                 "--output",
                 reissued);
+        runSuccessfully("read", "--client", reissued, "--shard", 0);
+        // As an earlier release issued it, without the admin key.
+        CertificateAuthority.read(getHome(2).resolve("authority.pem")).issueClient(0).write(directory.resolve("reissued.pem"));
         runSuccessfully("append", "--client", reissued, "--key", "k", "--receipts", getReceipts(), input);
+        runSuccessfully("read", "--client", reissued, "--shard", 0);
         assertThat(Auditlog.run(
                                 "append",
                                 "--client",
