@@ -230,8 +230,7 @@ public record MemberDirectory(Path path) {
         try {
             Files.writeString(record, clientFile.toString(), StandardOpenOption.CREATE_NEW, StandardOpenOption.SYNC);
         } catch (FileAlreadyExistsException e) {
-            throw new FormatException(
-                    describeUsedNumber(client, record), e);
+            throw new FormatException(describeUsedNumber(client, record), e);
         }
         AtomicFiles.syncDirectory(records);
     }
@@ -239,7 +238,8 @@ public record MemberDirectory(Path path) {
     /** An earlier release's TLS certificate names no admin key, so it would read again once its number appends. */
     private void checkNumberNeverIssued(Hash genesisHash, ClientId client) throws IOException {
         try (DirectoryStream<Path> directories = Files.newDirectoryStream(
-                Files.createDirectories(path.resolve(CLIENT_RECORDS_DIRECTORY)), genesisHash.toBytes().slice(0, 8).toHex() + "-*")) {
+                Files.createDirectories(path.resolve(CLIENT_RECORDS_DIRECTORY)),
+                genesisHash.toBytes().slice(0, 8).toHex() + "-*")) {
             for (Path directory : directories) {
                 Path record = directory.resolve(Integer.toString(client.number()));
                 if (Files.exists(record)) {
@@ -251,7 +251,7 @@ public record MemberDirectory(Path path) {
 
     private static String describeUsedNumber(ClientId client, Path record) throws IOException {
         return "client " + client.number() + " of member " + client.member() + " was already issued, as "
-                            + Files.readString(record) + "; choose another number";
+                + Files.readString(record) + "; choose another number";
     }
 
     /** Writes operator.toml, with which {@code auditlog handover} controls this member's nodes. */

@@ -100,12 +100,14 @@ class MemberCommandsTest {
     void rotationFreesNoNumberOfAnEarlierReleasesDirectory() throws Exception {
         Files.delete(home.resolve("issued-clients/complete"));
         String records = GenesisFile.read(genesis).getGenesisHash().toString().substring(0, 16) + "-retired";
-        Files.writeString(Files.createDirectory(home.resolve("issued-clients", records)).resolve("5"), "old.toml");
+        Files.writeString(
+                Files.createDirectory(home.resolve("issued-clients", records)).resolve("5"), "old.toml");
 
         assertThat(issueClient(2, "ward")).contains("already issued, as old.toml");
     }
 
-    @Test void renewKeepsThePermissions() throws Exception {
+    @Test
+    void renewKeepsThePermissions() throws Exception {
         runMemberCommand(0, "join");
         Path file = Files.setPosixFilePermissions(
                 home.resolve("shards/0/node.pem"), PosixFilePermissions.fromString("rw-r-----"));

@@ -8,7 +8,6 @@ import java.util.Set;
 import org.balvane.auditlog.format.ConfigurationChain;
 import org.balvane.auditlog.format.Member;
 import org.balvane.auditlog.format.PublicKey;
-import org.jspecify.annotations.Nullable;
 
 /** The admin keys that the current members have rotated, in a chain that only grows. */
 final class RetiredAdminKeys {

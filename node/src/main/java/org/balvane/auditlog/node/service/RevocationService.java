@@ -85,7 +85,10 @@ final class RevocationService {
         if (state.isRevokedByMember(client)) {
             return client + " is revoked";
         }
-        return session.getAdminKey() != null && retiredKeys.getKeys(state.getConfigurations(), client.member()).contains(session.getAdminKey())
+        return session.getAdminKey() != null
+                        && retiredKeys
+                                .getKeys(state.getConfigurations(), client.member())
+                                .contains(session.getAdminKey())
                 ? "the credential of " + client + " has ended with the rotation of its member's admin key"
                 : null;
     }
@@ -96,8 +99,11 @@ final class RevocationService {
         return session.getPeer() instanceof Identity.Client(ClientId client)
                         && session.getAdminKey() == null
                         && state.findClientKey(client) == null
-                        && !retiredKeys.getKeys(state.getConfigurations(), client.member()).isEmpty()
-                ? "the TLS certificate of " + client + " names no admin key, and that client has not appended to this shard since its member rotated that key; issue a new credential"
+                        && !retiredKeys
+                                .getKeys(state.getConfigurations(), client.member())
+                                .isEmpty()
+                ? "the TLS certificate of " + client
+                        + " names no admin key, and that client has not appended to this shard since its member rotated that key; issue a new credential"
                 : null;
     }
 

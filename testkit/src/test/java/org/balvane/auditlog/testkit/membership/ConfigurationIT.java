@@ -125,7 +125,9 @@ final class ConfigurationIT {
                 reissued);
         runSuccessfully("read", "--client", reissued, "--shard", 0);
         // As an earlier release issued it, without the admin key.
-        CertificateAuthority.read(getHome(2).resolve("authority.pem")).issueClient(0).write(directory.resolve("reissued.pem"));
+        CertificateAuthority.read(getHome(2).resolve("authority.pem"))
+                .issueClient(0)
+                .write(directory.resolve("reissued.pem"));
         runSuccessfully("append", "--client", reissued, "--key", "k", "--receipts", getReceipts(), input);
         runSuccessfully("read", "--client", reissued, "--shard", 0);
         assertThat(Auditlog.run(
