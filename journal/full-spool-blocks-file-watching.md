@@ -7,4 +7,5 @@
 - **Fix:** Records leave 1/32 of the spool to batches that hold only gap entries. A start that recovers more than the rest, as after a decrease of
   `spool_bytes`, adds the reserve on top. Exempting gap entries from the limit was rejected, because a writer can cause them without bound.
 - **Test:** `FileRecordsIT.opensFilesAfterARestartWithAFullSpool`.
-- **Cost:** Syslog can fill 31/32 of `spool_bytes`. Once the reserve is full too, the follower waits.
+- **Same mistake:** The follower also waited for a sealing recipient. It now checks for one before it reads (`FileRecordsIT.opensFilesWhileItCannotSeal`).
+- **Cost:** Syslog can fill 31/32 of `spool_bytes`. Once the reserve is full too, the follower waits, as a lasting problem.

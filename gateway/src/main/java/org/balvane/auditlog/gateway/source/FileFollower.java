@@ -153,6 +153,13 @@ final class FileFollower {
                     runStep(file.getPath(), () -> observed.put(observeFile(file, staysOpen), staysOpen)) && staysOpen,
                     file);
         }
+        if (observed.keySet().stream().anyMatch(file -> !file.getSpooler().isFinished())) {
+            // A read would wait for a recipient, and no file would be watched meanwhile.
+            context.findSealingProblem().ifPresent(problem -> {
+                problems.add(problem);
+                observed.clear();
+            });
+        }
         for (Map.Entry<FollowedFile, Boolean> entry : observed.entrySet()) {
             FollowedFile file = entry.getKey();
             if (!file.getSpooler().isFinished() && (!isScanStale || wasScanStale) && hasRoom()) {

@@ -1,5 +1,6 @@
 package org.balvane.auditlog.gateway.source;
 
+import java.util.Optional;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -44,10 +45,24 @@ record SourceContext(
                 }
                 return sealed;
             } catch (UncheckedIOException e) {
-                problems.setProblems(source, "sealing", Set.of("cannot seal records: " + e.getMessage()));
+                problems.setProblems(source, "sealing", Set.of(describeSealingError(e)));
                 Thread.sleep(SEALING_RETRY_DELAY);
             }
         }
+    }
+
+    /** Returns why {@link #sealEntry} would wait. */
+    Optional<String> findSealingProblem() {
+        try {
+            var _ = sealing.apply(new Entry(Bytes.EMPTY, Bytes.fromUtf8("probe")));
+            return Optional.empty();
+        } catch (UncheckedIOException e) {
+            return Optional.of(describeSealingError(e));
+        }
+    }
+
+    private static String describeSealingError(UncheckedIOException error) {
+        return "cannot seal records: " + error.getMessage();
     }
 
     /** Quarantines a record that is over the entry limit, and returns the notice to append in its place. */

@@ -1,5 +1,6 @@
 package org.balvane.auditlog.testkit.gateway;
 
+import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.balvane.auditlog.testkit.gateway.FollowedSource.concatenateLists;
 import static org.balvane.auditlog.testkit.gateway.FollowedSource.createRecords;
@@ -91,12 +92,15 @@ class FileRecordsIT {
                 second.start();
                 waitUntil("a poll", () -> second.readLog().contains("link.log"));
                 Files.delete(deleted);
+
+                fillSpoolWithGaps(second, source);
+                waitUntil("the blocked poll is reported", () -> second.readLog().contains("has taken over 30 s"));
             } finally {
                 cluster.resume(half);
                 cluster.waitUntilReady(cluster.getNodes(), Duration.ofMinutes(2));
             }
 
-            second.expectSource(source, concatenateLists(backlog, List.of("deleted")));
+            second.expectEntries(source.name(), concatenateLists(backlog, List.of("deleted")));
         }
     }
 
@@ -309,6 +313,56 @@ class FileRecordsIT {
         assertThat(gateway.readGapCauses(source.name()))
                 .as("the gap entries of a truncated record")
                 .hasSizeGreaterThan(gapCount);
+    }
+
+    @Test
+    void opensFilesWhileItCannotSeal() throws Exception {
+        FollowedSource source = pool.takeSource("lines");
+        Path keys = cluster.getDirectory().getMember(0).getSealingDirectory().path();
+        Path movedKeys = Files.move(keys, root.resolve("moved-keys"));
+        try {
+            source.appendText("a.log", "one\n");
+            waitUntil("the problem", () -> gateway.readLog().contains(source.name() + ": cannot seal records"));
+            Path deleted = source.appendText("b.log", "two\n").toRealPath();
+            waitUntil("the file is open", () -> gateway.listOpenFiles().contains(deleted.toString()));
+            Files.delete(deleted);
+        } finally {
+            Files.move(movedKeys, keys);
+        }
+
+        gateway.expectSource(source, List.of("one", "two"));
+    }
+
+    /** The format {@code lines} stores the fingerprints that earlier releases stored for a torn CSV record. */
+    @Test
+    void acceptsFingerprintsOfTheSingleLinesOfATornCsvRecord() throws Exception {
+        FollowedSource source = SourcePool.createSource(root, "torn", "lines");
+        List<String> lines = List.of("1,\"torn2027-01-09 10:00:00.123 UTC,\"ann\",\"db\",12,,6a.c,1,\"a", "b\",0", "2");
+        source.appendLines("a.log", lines);
+        try (GatewayProcess earlier = new GatewayProcess(cluster, 3, FollowedSource.formatSettings(List.of(source))).start()) {
+            earlier.expectEntries(source.name(), lines);
+        }
+        source.appendText("a.log", "3\n");
+        FollowedSource csv = new FollowedSource(source.name(), source.directory(), source.pattern(), "csvlog");
+
+        try (GatewayProcess later = new GatewayProcess(cluster, 3, FollowedSource.formatSettings(List.of(csv))).start()) {
+            later.expectSource(csv, concatenateLists(lines, List.of("3")));
+        }
+    }
+
+    /** Each unread file beyond the open ones gets a gap entry when it is deleted. */
+    private static void fillSpoolWithGaps(GatewayProcess follower, FollowedSource source) throws Exception {
+        List<Path> files = new ArrayList<>();
+        for (int index = 0; index < 2500; index++) {
+            files.add(source.appendText(index + ".log", "\n"));
+        }
+        for (String name : List.of("first-poll.log", "second-poll.log")) {
+            Files.createSymbolicLink(source.getFile(name), Path.of("absent"));
+            waitUntil("a poll", () -> follower.readLog().contains(name));
+        }
+        for (Path file : files) {
+            Files.delete(file);
+        }
     }
 
     private static List<JsonNode> readDuplicateGaps(FollowedSource source) throws Exception {
