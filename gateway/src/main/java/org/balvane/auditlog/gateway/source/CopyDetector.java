@@ -180,10 +180,10 @@ final class CopyDetector {
         boolean isCopy = inheritedEnd > 0
                 && !cursor.headFingerprints.isEmpty()
                 && file.openContent()
-                                .openRecords(inheritedEnd, 1, tail.offset())
+                                .openRecords(/* offset= */ inheritedEnd, 1, /* end= */ tail.offset())
                                 .readTerminated()
                         == null;
-        boolean isReplaced = hadSameName(file, other);
+        boolean isReplaced = hadSameName(/* other= */ file, /* file= */ other);
         boolean mayBeCopy = isCopy || isReplaced || (isOvertaken && !cursor.hasOwnRecords());
         boolean isContinued = mayBeCopy
                 && (other.isOpen() || (isCopy && other.isListed()))
