@@ -1,10 +1,10 @@
 package org.balvane.auditlog.gateway.source;
 
-import java.util.Optional;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.UnaryOperator;
 import org.balvane.auditlog.client.input.RecordReader;

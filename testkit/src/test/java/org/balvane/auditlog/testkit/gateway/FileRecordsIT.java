@@ -1,6 +1,5 @@
 package org.balvane.auditlog.testkit.gateway;
 
-import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.balvane.auditlog.testkit.gateway.FollowedSource.concatenateLists;
 import static org.balvane.auditlog.testkit.gateway.FollowedSource.createRecords;
@@ -14,6 +13,7 @@ import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.FileTime;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -339,13 +339,15 @@ class FileRecordsIT {
         FollowedSource source = SourcePool.createSource(root, "torn", "lines");
         List<String> lines = List.of("1,\"torn2027-01-09 10:00:00.123 UTC,\"ann\",\"db\",12,,6a.c,1,\"a", "b\",0", "2");
         source.appendLines("a.log", lines);
-        try (GatewayProcess earlier = new GatewayProcess(cluster, 3, FollowedSource.formatSettings(List.of(source))).start()) {
+        try (GatewayProcess earlier =
+                new GatewayProcess(cluster, 3, FollowedSource.formatSettings(List.of(source))).start()) {
             earlier.expectEntries(source.name(), lines);
         }
         source.appendText("a.log", "3\n");
         FollowedSource csv = new FollowedSource(source.name(), source.directory(), source.pattern(), "csvlog");
 
-        try (GatewayProcess later = new GatewayProcess(cluster, 3, FollowedSource.formatSettings(List.of(csv))).start()) {
+        try (GatewayProcess later =
+                new GatewayProcess(cluster, 3, FollowedSource.formatSettings(List.of(csv))).start()) {
             later.expectSource(csv, concatenateLists(lines, List.of("3")));
         }
     }
