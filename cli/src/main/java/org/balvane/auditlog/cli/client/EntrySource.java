@@ -1,5 +1,6 @@
 package org.balvane.auditlog.cli.client;
 
+import java.time.Duration;
 import java.io.BufferedInputStream;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -81,12 +82,12 @@ final class EntrySource {
         return new InputPreview(known, lines.withInput(known), regularFile != null);
     }
 
-    /** Like {@link #openPreview}, but waits for a pipe's first {@link #MAX_SAMPLE_BYTES}. It must be closed before the first {@link #peek}. */
-    InputPreview openBlockingPreview() throws IOException {
+    /** Like {@link #openPreview}, but waits for a pipe's first {@link #MAX_SAMPLE_BYTES}, or until it pauses for {@code idleTimeout}. It must be closed before the first {@link #peek}. */
+    InputPreview openBlockingPreview(@Nullable Duration idleTimeout) throws IOException {
         if (regularFile != null) {
             return openPreview();
         }
-        InputStream known = new LookaheadInput(input, MAX_SAMPLE_BYTES);
+        InputStream known = new LookaheadInput(input, MAX_SAMPLE_BYTES, idleTimeout);
         return new InputPreview(known, lines.withInput(known), false);
     }
 

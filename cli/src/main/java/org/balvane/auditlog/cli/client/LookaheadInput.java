@@ -1,15 +1,22 @@
 package org.balvane.auditlog.cli.client;
 
+import org.jspecify.annotations.Nullable;
+import java.util.concurrent.locks.LockSupport;
+import java.time.Duration;
 import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 
-/** The next bytes of an input, up to a limit. Closing it returns them to that input. */
+/** The next bytes of an input, up to a limit or a pause of {@code idleTimeout}. Closing it returns them to that input. */
 final class LookaheadInput extends InputStream {
-    private final BufferedInputStream input;
-    private int remainingBytes;
+    private static final long POLL_NANOS = 1_000_000;
 
-    LookaheadInput(BufferedInputStream input, int maxBytes) {
+ private final BufferedInputStream input;
+    private final @Nullable Duration idleTimeout;
+ private int remainingBytes;
+
+    LookaheadInput(BufferedInputStream input, int maxBytes, @Nullable Duration idleTimeout) {
+ this.idleTimeout = idleTimeout;
         this.input = input;
         this.remainingBytes = maxBytes;
         input.mark(maxBytes);
@@ -17,7 +24,7 @@ final class LookaheadInput extends InputStream {
 
     @Override
     public int read() throws IOException {
-        if (remainingBytes == 0) {
+        if (!waitForInput()) {
             return -1;
         }
         remainingBytes--;
@@ -26,7 +33,7 @@ final class LookaheadInput extends InputStream {
 
     @Override
     public int read(byte[] array, int offset, int length) throws IOException {
-        int count = remainingBytes == 0 ? -1 : input.read(array, offset, Math.min(length, remainingBytes));
+        int count = !waitForInput() ? -1 : input.read(array, offset, Math.min(length, remainingBytes));
         remainingBytes -= Math.max(0, count);
         return count;
     }
@@ -34,5 +41,16 @@ final class LookaheadInput extends InputStream {
     @Override
     public void close() throws IOException {
         input.reset();
+    }
+
+    private boolean waitForInput() throws IOException {
+        long startNanos = System.nanoTime();
+        while (idleTimeout != null && remainingBytes > 0 && input.available() == 0) {
+            if (System.nanoTime() - startNanos >= idleTimeout.toNanos()) {
+                remainingBytes = 0;
+            }
+            LockSupport.parkNanos(POLL_NANOS);
+        }
+        return remainingBytes > 0;
     }
 }

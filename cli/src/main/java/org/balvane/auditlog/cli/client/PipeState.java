@@ -1,5 +1,6 @@
 package org.balvane.auditlog.cli.client;
 
+import java.time.Duration;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -16,29 +17,40 @@ import org.jspecify.annotations.Nullable;
 record PipeState(Path file, FileChannel lock) implements Closeable {
     private static final String SUFFIX = ".append";
 
-    /** Locks the state of an interrupted append that {@code input} repeats as far as it is known, or else a new one. */
+ /** A producer may wait for a receipt before it writes its next line. */
+ private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(5);
+
+    /** Locks the state of the longest interrupted append that {@code input} repeats as far as it is known, or else a new one. */
     static PipeState acquire(Path clientDirectory, EntrySource input) throws IOException {
         // It is private, because a file name confirms a guess of the first record.
         Path directory = Files.createDirectories(clientDirectory).resolve("appends");
         Files.createDirectories(
                 directory, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
         Bytes first;
-        try (InputPreview preview = input.openBlockingPreview()) {
+        try (InputPreview preview = input.openBlockingPreview(null)) {
             first = Objects.requireNonNullElse(preview.lines().readLine(), Bytes.EMPTY);
         }
         String prefix = "%016x-".formatted(InputJournal.computeDigest(input.computeStoredKey(), first));
-        try (DirectoryStream<Path> candidates = Files.newDirectoryStream(directory, prefix + "*" + SUFFIX)) {
+        PipeState longest = null;
+ long longestCount = -1;
+ try (DirectoryStream<Path> candidates = Files.newDirectoryStream(directory, prefix + "*" + SUFFIX)) {
             for (Path candidate : candidates) {
                 PipeState state = isUnfinished(candidate) ? tryLock(candidate) : null;
                 if (state != null) {
-                    if (isUnfinished(candidate) && isRepeatedBy(candidate, input)) {
-                        return state;
+                    long recordCount = isUnfinished(candidate) ? countRecords(candidate) : -1;
+                    PipeState unused = state;
+                    if (recordCount > longestCount && isRepeatedBy(candidate, input)) {
+                        unused = longest;
+                        longest = state;
+                        longestCount = recordCount;
                     }
-                    state.close();
+                    if (unused != null) {
+                        unused.close();
+                    }
                 }
             }
         }
-        return Objects.requireNonNull(tryLock(Files.createTempFile(directory, prefix, SUFFIX)));
+        return longest != null ? longest : Objects.requireNonNull(tryLock(Files.createTempFile(directory, prefix, SUFFIX)));
     }
 
     @Override
@@ -63,9 +75,15 @@ record PipeState(Path file, FileChannel lock) implements Closeable {
         return new PipeState(file, channel);
     }
 
+    private static long countRecords(Path file) throws IOException {
+        try (InputJournal journal = InputJournal.open(new ResumeFiles(file).getJournal())) {
+            return journal.getRecordCount();
+        }
+    }
+
     private static boolean isRepeatedBy(Path file, EntrySource input) throws IOException {
         try (InputJournal journal = InputJournal.open(new ResumeFiles(file).getJournal());
-                InputPreview preview = input.openBlockingPreview()) {
+                InputPreview preview = input.openBlockingPreview(IDLE_TIMEOUT)) {
             for (long ordinal = 0; ordinal < journal.getRecordCount(); ordinal++) {
                 Bytes data = preview.readRecord();
                 if (data == null) {

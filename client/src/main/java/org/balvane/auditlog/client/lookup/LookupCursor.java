@@ -1,5 +1,6 @@
 package org.balvane.auditlog.client.lookup;
 
+import org.balvane.auditlog.format.FormatException;
 import org.balvane.auditlog.format.Decoder;
 import org.balvane.auditlog.format.Encodable;
 import org.balvane.auditlog.format.Encoder;
@@ -14,9 +15,12 @@ public record LookupCursor(
         MemberSet unopenedMembers,
         MemberSet unkeyedMembers)
         implements Encodable {
-    public static final LookupCursor START = new LookupCursor(0, 0, 0, 0, MemberSet.EMPTY, MemberSet.EMPTY);
+    private static final int VERSION = 2;
+
+ public static final LookupCursor START = new LookupCursor(0, 0, 0, 0, MemberSet.EMPTY, MemberSet.EMPTY);
 
     public static LookupCursor readFrom(Decoder decoder) {
+ FormatException.checkRange("lookup cursor version", decoder.readU8(), VERSION, VERSION);
         return new LookupCursor(
                 decoder.readU64(),
                 decoder.readU64(),
@@ -28,7 +32,7 @@ public record LookupCursor(
 
     @Override
     public void writeTo(Encoder encoder) {
-        encoder.writeI64(nextIndex)
+        encoder.writeU8(VERSION).writeI64(nextIndex)
                 .writeI64(matchCount)
                 .writeI64(earlyMatchCount)
                 .writeI64(unopenedCount)

@@ -1,0 +1,80 @@
+package org.balvane.auditlog.cli.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.BufferedInputStream;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.PipedInputStream;
+import java.io.PipedOutputStream;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.balvane.auditlog.client.input.RecordFormat;
+import org.balvane.auditlog.format.Bytes;
+import org.balvane.auditlog.format.ExpectedFailure;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(30)
+final class PipeStateTest {
+    private static final Bytes KEY = Bytes.fromUtf8("k");
+
+    @TempDir
+    Path directory;
+
+    @Test
+    void longestRepeatedAppendContinues() throws IOException {
+        Path longest = interruptAppend("row\n".repeat(20));
+        for (int lineCount = 19; lineCount > 0; lineCount--) {
+            interruptAppend("row\n".repeat(lineCount));
+        }
+
+        assertThat(findState(openText("row\n".repeat(21)))).isEqualTo(longest);
+    }
+
+    @Test
+    void producerThatWaitsForEachReceiptContinues() throws IOException {
+        Path interrupted = interruptAppend("one\ntwo\n");
+        try (PipedOutputStream producer = new PipedOutputStream()) {
+            InputStream input = new PipedInputStream(producer);
+            producer.write("one\n".getBytes(StandardCharsets.UTF_8));
+
+            assertThat(findState(input)).isEqualTo(interrupted);
+        }
+    }
+
+    @Test
+    @ExpectedFailure(message = "state of another input")
+    void inputThatDiffersInAnUnterminatedLineIsNew() throws IOException {
+        Path interrupted = interruptAppend("header\na1\na2\n");
+
+        assertThat(findState(openText("header\nb1"))).as("state of another input").isNotEqualTo(interrupted);
+    }
+
+    private Path interruptAppend(String text) throws IOException {
+        try (PipeState state = acquireState(openText(text));
+                InputJournal journal = InputJournal.create(new ResumeFiles(state.file()).getJournal(), KEY)) {
+            journal.appendDigests(text.lines().mapToLong(line -> InputJournal.computeDigest(KEY, Bytes.fromUtf8(line))).toArray());
+            Files.createFile(new ResumeFiles(state.file()).getMarker());
+            return state.file();
+        }
+    }
+
+    private Path findState(InputStream input) throws IOException {
+        try (PipeState state = acquireState(input)) {
+            return state.file();
+        }
+    }
+
+    private PipeState acquireState(InputStream input) throws IOException {
+        BufferedInputStream buffered = new BufferedInputStream(input);
+        return PipeState.acquire(directory, new EntrySource(new LineReader(buffered, "input", RecordFormat.LINES), buffered, null, KEY, null));
+    }
+
+    private static InputStream openText(String text) {
+        return new ByteArrayInputStream(text.getBytes(StandardCharsets.UTF_8));
+    }
+}
