@@ -1,5 +1,7 @@
 package org.balvane.auditlog.cli.client;
 
+import java.util.ArrayList;
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.BufferedInputStream;
@@ -27,10 +29,14 @@ final class PipeStateTest {
 
     @Test
     void longestRepeatedAppendContinues() throws IOException {
-        Path longest = interruptAppend("row\n".repeat(20));
-        for (int lineCount = 19; lineCount > 0; lineCount--) {
-            interruptAppend("row\n".repeat(lineCount));
+        List<PipeState> states = new ArrayList<>();
+        for (int index = 0; index < 20; index++) {
+            states.add(acquireState(openText("row\n")));
         }
+        for (int index = 0; index < 20; index++) {
+            interruptAppend(states.get(index), "row\n".repeat(index == 10 ? 21 : index + 1));
+        }
+        Path longest = states.get(10).file();
 
         assertThat(findState(openText("row\n".repeat(21)))).isEqualTo(longest);
     }
@@ -55,7 +61,11 @@ final class PipeStateTest {
     }
 
     private Path interruptAppend(String text) throws IOException {
-        try (PipeState state = acquireState(openText(text));
+        return interruptAppend(acquireState(openText(text)), text);
+    }
+
+    private static Path interruptAppend(PipeState state, String text) throws IOException {
+        try (state;
                 InputJournal journal = InputJournal.create(new ResumeFiles(state.file()).getJournal(), KEY)) {
             journal.appendDigests(text.lines().mapToLong(line -> InputJournal.computeDigest(KEY, Bytes.fromUtf8(line))).toArray());
             Files.createFile(new ResumeFiles(state.file()).getMarker());
