@@ -13,10 +13,10 @@ record BlockingChannel(WritableByteChannel channel) implements WritableByteChann
     public int write(ByteBuffer source) throws IOException {
         int length = channel.write(source);
         while (length == 0 && source.hasRemaining()) {
- LockSupport.parkNanos(RETRY_NANOS);
- length = channel.write(source);
- }
- return length;
+            LockSupport.parkNanos(RETRY_NANOS);
+            length = channel.write(source);
+        }
+        return length;
     }
 
     @Override

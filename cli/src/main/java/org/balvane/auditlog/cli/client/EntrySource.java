@@ -1,12 +1,12 @@
 package org.balvane.auditlog.cli.client;
 
-import java.time.Duration;
 import java.io.BufferedInputStream;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.stream.Collectors;

@@ -1,22 +1,22 @@
 package org.balvane.auditlog.cli.client;
 
-import org.jspecify.annotations.Nullable;
-import java.util.concurrent.locks.LockSupport;
-import java.time.Duration;
 import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.time.Duration;
+import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
 
 /** The next bytes of an input, up to a limit or a pause of {@code idleTimeout}. Closing it returns them to that input. */
 final class LookaheadInput extends InputStream {
     private static final long POLL_NANOS = 1_000_000;
 
- private final BufferedInputStream input;
+    private final BufferedInputStream input;
     private final @Nullable Duration idleTimeout;
- private int remainingBytes;
+    private int remainingBytes;
 
     LookaheadInput(BufferedInputStream input, int maxBytes, @Nullable Duration idleTimeout) {
- this.idleTimeout = idleTimeout;
+        this.idleTimeout = idleTimeout;
         this.input = input;
         this.remainingBytes = maxBytes;
         input.mark(maxBytes);

@@ -1,6 +1,5 @@
 package org.balvane.auditlog.cli.client;
 
-import java.time.Duration;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -9,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Duration;
 import java.util.Objects;
 import org.balvane.auditlog.format.Bytes;
 import org.jspecify.annotations.Nullable;
@@ -17,8 +17,8 @@ import org.jspecify.annotations.Nullable;
 record PipeState(Path file, FileChannel lock) implements Closeable {
     private static final String SUFFIX = ".append";
 
- /** A producer may wait for a receipt before it writes its next line. */
- private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(5);
+    /** A producer may wait for a receipt before it writes its next line. */
+    private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(5);
 
     /** Locks the state of the longest interrupted append that {@code input} repeats as far as it is known, or else a new one. */
     static PipeState acquire(Path clientDirectory, EntrySource input) throws IOException {
@@ -32,8 +32,8 @@ record PipeState(Path file, FileChannel lock) implements Closeable {
         }
         String prefix = "%016x-".formatted(InputJournal.computeDigest(input.computeStoredKey(), first));
         PipeState longest = null;
- long longestCount = -1;
- try (DirectoryStream<Path> candidates = Files.newDirectoryStream(directory, prefix + "*" + SUFFIX)) {
+        long longestCount = -1;
+        try (DirectoryStream<Path> candidates = Files.newDirectoryStream(directory, prefix + "*" + SUFFIX)) {
             for (Path candidate : candidates) {
                 PipeState state = isUnfinished(candidate) ? tryLock(candidate) : null;
                 if (state != null) {
@@ -50,7 +50,9 @@ record PipeState(Path file, FileChannel lock) implements Closeable {
                 }
             }
         }
-        return longest != null ? longest : Objects.requireNonNull(tryLock(Files.createTempFile(directory, prefix, SUFFIX)));
+        return longest != null
+                ? longest
+                : Objects.requireNonNull(tryLock(Files.createTempFile(directory, prefix, SUFFIX)));
     }
 
     @Override

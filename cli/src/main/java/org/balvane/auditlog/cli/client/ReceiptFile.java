@@ -225,7 +225,8 @@ final class ReceiptFile implements Closeable {
     }
 
     void write(List<SavedEntry> entries) throws IOException {
-        OutputStream output = new BufferedOutputStream(Channels.newOutputStream(new BlockingChannel(channel)), BUFFER_BYTES);
+        OutputStream output =
+                new BufferedOutputStream(Channels.newOutputStream(new BlockingChannel(channel)), BUFFER_BYTES);
         for (SavedEntry entry : entries) {
             json.write(entry.getReceipt(), configurations.get(), output);
         }

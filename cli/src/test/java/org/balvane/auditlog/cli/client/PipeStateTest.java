@@ -1,7 +1,5 @@
 package org.balvane.auditlog.cli.client;
 
-import java.util.ArrayList;
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.BufferedInputStream;
@@ -13,6 +11,8 @@ import java.io.PipedOutputStream;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import org.balvane.auditlog.client.input.RecordFormat;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.ExpectedFailure;
@@ -57,7 +57,9 @@ final class PipeStateTest {
     void inputThatDiffersInAnUnterminatedLineIsNew() throws IOException {
         Path interrupted = interruptAppend("header\na1\na2\n");
 
-        assertThat(findState(openText("header\nb1"))).as("state of another input").isNotEqualTo(interrupted);
+        assertThat(findState(openText("header\nb1")))
+                .as("state of another input")
+                .isNotEqualTo(interrupted);
     }
 
     private Path interruptAppend(String text) throws IOException {
@@ -67,7 +69,9 @@ final class PipeStateTest {
     private static Path interruptAppend(PipeState state, String text) throws IOException {
         try (state;
                 InputJournal journal = InputJournal.create(new ResumeFiles(state.file()).getJournal(), KEY)) {
-            journal.appendDigests(text.lines().mapToLong(line -> InputJournal.computeDigest(KEY, Bytes.fromUtf8(line))).toArray());
+            journal.appendDigests(text.lines()
+                    .mapToLong(line -> InputJournal.computeDigest(KEY, Bytes.fromUtf8(line)))
+                    .toArray());
             Files.createFile(new ResumeFiles(state.file()).getMarker());
             return state.file();
         }
@@ -81,7 +85,9 @@ final class PipeStateTest {
 
     private PipeState acquireState(InputStream input) throws IOException {
         BufferedInputStream buffered = new BufferedInputStream(input);
-        return PipeState.acquire(directory, new EntrySource(new LineReader(buffered, "input", RecordFormat.LINES), buffered, null, KEY, null));
+        return PipeState.acquire(
+                directory,
+                new EntrySource(new LineReader(buffered, "input", RecordFormat.LINES), buffered, null, KEY, null));
     }
 
     private static InputStream openText(String text) {

@@ -12,8 +12,16 @@ import org.junit.jupiter.api.Test;
 final class LookupCursorTest {
     @Test
     void cursorOfAnEarlierReleaseIsRefused() {
-        Bytes encoded = new Encoder().writeI64(1).writeI64(1).writeI64(0).write(MemberSet.of(0)).writeI64(0).write(MemberSet.EMPTY).toBytes();
+        Bytes encoded = new Encoder()
+                .writeI64(1)
+                .writeI64(1)
+                .writeI64(0)
+                .write(MemberSet.of(0))
+                .writeI64(0)
+                .write(MemberSet.EMPTY)
+                .toBytes();
 
-        assertThatThrownBy(() -> Decoder.decode(encoded, LookupCursor::readFrom)).isInstanceOf(FormatException.class);
+        assertThatThrownBy(() -> Decoder.decode(encoded, LookupCursor::readFrom))
+                .isInstanceOf(FormatException.class);
     }
 }
