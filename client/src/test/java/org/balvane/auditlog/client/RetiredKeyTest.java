@@ -9,6 +9,7 @@ import org.balvane.auditlog.client.seal.Opener;
 import org.balvane.auditlog.format.BlockHeader;
 import org.balvane.auditlog.format.CertifiedRange;
 import org.balvane.auditlog.format.Entry;
+import org.balvane.auditlog.format.ExpectedFailure;
 import org.balvane.auditlog.format.Handover;
 import org.balvane.auditlog.format.Hash;
 import org.balvane.auditlog.format.Leadership;
@@ -19,6 +20,7 @@ import org.balvane.auditlog.format.PayloadDescriptor;
 import org.balvane.auditlog.format.ProducerState;
 import org.balvane.auditlog.format.merkle.RangeProof;
 import org.balvane.auditlog.transport.api.LogExcerpt;
+import org.balvane.auditlog.transport.api.RefusalReason;
 import org.balvane.auditlog.transport.api.Response;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -121,5 +123,15 @@ final class RetiredKeyTest extends ClientTestBase {
                 new PayloadDescriptor(Hash.ZERO, 0, 0, Hash.ZERO),
                 new LedgerSummary(treeSize, treeRoot, Hash.ZERO, timeMillis, 1, MemberSet.EMPTY, MemberSet.EMPTY),
                 Handover.NONE);
+    }
+
+    @Test
+    @ExpectedFailure(message = "PRUNED")
+    void entryOfTheRetiredEpochIsReadFromTheOnlyNodeThatRetainsIt() throws Exception {
+        for (int member = 0; member < 3; member++) {
+            setLie(member, Response.Page.class, _ -> new Response.Refusal(RefusalReason.PRUNED, "its archive is A"));
+        }
+
+        assertThat(readEntry(0).getData().toUtf8()).isEqualTo("a");
     }
 }
