@@ -146,7 +146,8 @@ class HospitalIT {
                 () -> gateway.readOwnEntries(sender).stream().anyMatch(entry -> entry.contains(expected.getLast())));
 
         List<String> messages = gateway.readOwnEntries(sender).stream()
-                .map(entry -> entry.substring(entry.indexOf("<AuditMessage>")).strip())
+                .filter(entry -> !entry.strip().endsWith("-- MARK --"))
+.map(entry -> entry.substring(entry.indexOf("<AuditMessage>")).strip())
                 .toList();
         assertThat(messages).isEqualTo(expected);
     }

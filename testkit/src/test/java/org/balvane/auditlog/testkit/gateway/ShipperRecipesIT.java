@@ -58,7 +58,7 @@ class ShipperRecipesIT {
 
     @Test
     void rsyslogKeepsItsQueueThroughAPowerLoss() throws Exception {
-        assumeTrue(Files.isWritable(Path.of("/dev/loop-control")), "needs loop devices");
+        ExternalPrograms.requireCondition(Files.isWritable(Path.of("/dev/loop-control")), "needs loop devices");
         ExternalPrograms.requireProgram("mkfs.ext4", "e2fsprogs");
         List<String> messages = IntStream.range(0, 20)
                 .mapToObj(number -> "event=" + number + ";")
