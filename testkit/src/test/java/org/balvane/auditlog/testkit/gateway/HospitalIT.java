@@ -147,7 +147,7 @@ class HospitalIT {
 
         List<String> messages = gateway.readOwnEntries(sender).stream()
                 .filter(entry -> !entry.strip().endsWith("-- MARK --"))
-.map(entry -> entry.substring(entry.indexOf("<AuditMessage>")).strip())
+                .map(entry -> entry.substring(entry.indexOf("<AuditMessage>")).strip())
                 .toList();
         assertThat(messages).isEqualTo(expected);
     }
