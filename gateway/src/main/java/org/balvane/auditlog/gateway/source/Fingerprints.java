@@ -130,6 +130,7 @@ final class Fingerprints {
                             outcome = record == null ? Outcome.SHORTER : Outcome.DIFFERENT;
                             return false;
                         }
+                        reader = content.openRecords(reader.getOffset(), 1, size);
                     }
                     end = reader.getOffset();
                     recordCount++;

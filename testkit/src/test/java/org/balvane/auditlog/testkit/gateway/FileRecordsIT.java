@@ -343,12 +343,65 @@ class FileRecordsIT {
                 new GatewayProcess(cluster, 3, FollowedSource.formatSettings(List.of(source))).start()) {
             earlier.expectEntries(source.name(), lines);
         }
-        source.appendText("a.log", "3\n");
+        List<String> parts = List.of("3,\"torn", "2027-01-09 11:00:00.123 UTC,\"ann\",\"db\",12,,6a.c,1,\"c\nd\",0");
+        source.appendLines("a.log", List.of(String.join("", parts)));
         FollowedSource csv = new FollowedSource(source.name(), source.directory(), source.pattern(), "csvlog");
 
         try (GatewayProcess later =
                 new GatewayProcess(cluster, 3, FollowedSource.formatSettings(List.of(csv))).start()) {
-            later.expectSource(csv, concatenateLists(lines, List.of("3")));
+            later.expectSource(csv, concatenateLists(lines, parts), "record_torn");
+            source.appendText("a.log", "4\n");
+            later.expectSource(csv, concatenateLists(lines, parts, List.of("4")), "record_torn");
+        }
+    }
+
+    @Test
+    @ExpectedFailure(message = "the log has the end of the oversize record")
+    void savesTheBytesOfAnOversizeRecord() throws Exception {
+        FollowedSource source = pool.takeSource("lines");
+
+        source.appendLines("a.log", List.of("x".repeat(300_000) + " oversize end", "last"));
+
+        waitUntil("the last record", () -> gateway.readOwnEntries(source.name()).contains("last"));
+        assertThat(String.join("", gateway.readOwnEntries(source.name()))).as("the log has the end of the oversize record").contains("oversize end");
+    }
+
+    @Test
+    @ExpectedFailure(message = "the records of an undated rotated file")
+    void readsTheRotatedCopyOfAFileThatWasEmptyBeforeAnUpgrade() throws Exception {
+        FollowedSource source = pool.takeSource("lines");
+        gateway.kill();
+        // Unlike a store of 0.2.0, this one dates the source from its first start.
+        Files.setLastModifiedTime(source.appendText("a.log.1", "one\n"), FileTime.fromMillis(1000));
+        PreviousStore.writeCursors(gateway.getFile("gateway-data/database"), source.name(), Map.of(source.appendText("a.log", "two\n"), ""));
+
+        gateway.start();
+
+        waitUntil("the last record", () -> gateway.readOwnEntries(source.name()).contains("two"));
+        assertThat(gateway.readOwnEntries(source.name())).as("the records of an undated rotated file").contains("one");
+    }
+
+    @Test
+    @ExpectedFailure(message = "the gap entries of an unwatched directory")
+    void reportsTheReplacementOfAnUnreadableAncestorUnderAnUnreadableParent() throws Exception {
+        Path parent = root.resolve("outer");
+        Path ancestor = Files.createDirectories(parent.resolve("inner"), PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("-wx------")));
+        FollowedSource source = SourcePool.createSource(ancestor, "unwatched", "lines");
+        source.appendText("a.log", "one\n");
+        try (GatewayProcess own = new GatewayProcess(cluster, 2, FollowedSource.formatSettings(List.of(source))).enforcePermissions().start()) {
+            own.expectEntries(source.name(), List.of("one"));
+
+            own.sendSignal("STOP");
+            Thread.sleep(Duration.ofSeconds(1));
+            Path original = Files.move(ancestor, parent.resolve("original"));
+            Files.writeString(Files.createDirectories(source.directory()).resolve("b.log"), "lost\n");
+            Files.move(ancestor, parent.resolve("removed"));
+            Files.move(original, ancestor);
+            source.appendText("a.log", "two\n");
+            own.sendSignal("CONT");
+
+            own.expectEntries(source.name(), List.of("one", "two"));
+            assertThat(own.readGapCauses(source.name())).as("the gap entries of an unwatched directory").contains("not_watching");
         }
     }
 

@@ -1,0 +1,8 @@
+# A CSV file with torn records before and after an upgrade was saved again
+
+- **Found by:** An independent tester (a model).
+- **Symptom:** A false `file_rewritten`, and 99 records saved twice.
+- **Cause:** The fix of intact-record-split-into-entries.md compared all later records with the earlier boundaries once one fingerprint had them.
+- **Fix:** The earlier boundaries apply to one record at a time.
+- **Test:** `FileRecordsIT.acceptsFingerprintsOfTheSingleLinesOfATornCsvRecord`.
+- **Cost:** None.
