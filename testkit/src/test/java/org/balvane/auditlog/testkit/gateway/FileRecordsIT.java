@@ -363,7 +363,9 @@ class FileRecordsIT {
         source.appendLines("a.log", List.of("x".repeat(300_000) + " oversize end", "last"));
 
         waitUntil("the last record", () -> gateway.readOwnEntries(source.name()).contains("last"));
-        assertThat(String.join("", gateway.readOwnEntries(source.name()))).as("the log has the end of the oversize record").contains("oversize end");
+        assertThat(String.join("", gateway.readOwnEntries(source.name())))
+                .as("the log has the end of the oversize record")
+                .contains("oversize end");
     }
 
     @Test
@@ -373,22 +375,31 @@ class FileRecordsIT {
         gateway.kill();
         // Unlike a store of 0.2.0, this one dates the source from its first start.
         Files.setLastModifiedTime(source.appendText("a.log.1", "one\n"), FileTime.fromMillis(1000));
-        PreviousStore.writeCursors(gateway.getFile("gateway-data/database"), source.name(), Map.of(source.appendText("a.log", "two\n"), ""));
+        PreviousStore.writeCursors(
+                gateway.getFile("gateway-data/database"),
+                source.name(),
+                Map.of(source.appendText("a.log", "two\n"), ""));
 
         gateway.start();
 
         waitUntil("the last record", () -> gateway.readOwnEntries(source.name()).contains("two"));
-        assertThat(gateway.readOwnEntries(source.name())).as("the records of an undated rotated file").contains("one");
+        assertThat(gateway.readOwnEntries(source.name()))
+                .as("the records of an undated rotated file")
+                .contains("one");
     }
 
     @Test
     @ExpectedFailure(message = "the gap entries of an unwatched directory")
     void reportsTheReplacementOfAnUnreadableAncestorUnderAnUnreadableParent() throws Exception {
         Path parent = root.resolve("outer");
-        Path ancestor = Files.createDirectories(parent.resolve("inner"), PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("-wx------")));
+        Path ancestor = Files.createDirectories(
+                parent.resolve("inner"),
+                PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("-wx------")));
         FollowedSource source = SourcePool.createSource(ancestor, "unwatched", "lines");
         source.appendText("a.log", "one\n");
-        try (GatewayProcess own = new GatewayProcess(cluster, 2, FollowedSource.formatSettings(List.of(source))).enforcePermissions().start()) {
+        try (GatewayProcess own = new GatewayProcess(cluster, 2, FollowedSource.formatSettings(List.of(source)))
+                .enforcePermissions()
+                .start()) {
             own.expectEntries(source.name(), List.of("one"));
 
             own.sendSignal("STOP");
@@ -401,7 +412,9 @@ class FileRecordsIT {
             own.sendSignal("CONT");
 
             own.expectEntries(source.name(), List.of("one", "two"));
-            assertThat(own.readGapCauses(source.name())).as("the gap entries of an unwatched directory").contains("not_watching");
+            assertThat(own.readGapCauses(source.name()))
+                    .as("the gap entries of an unwatched directory")
+                    .contains("not_watching");
         }
     }
 
