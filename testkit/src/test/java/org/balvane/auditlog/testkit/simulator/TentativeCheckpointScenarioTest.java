@@ -1,5 +1,7 @@
 package org.balvane.auditlog.testkit.simulator;
 
+import org.balvane.auditlog.consensus.message.EarlyPrepare;
+import org.balvane.auditlog.format.ExpectedFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.HashSet;
@@ -50,6 +52,25 @@ class TentativeCheckpointScenarioTest {
 
         scenario.assertStableFor(5000);
         assertThat(scenario.shard.hasNewReceipt()).isTrue();
+    }
+
+    /** Each such signature lowers the number of keys that forge a receipt, should the block be replaced. */
+    @Test
+    @ExpectedFailure(message = "signed checkpoints of uncommitted blocks")
+    void uncommittedBlockHasNoHonestCheckpointSignature() {
+        Scenario scenario = Scenario.start(4);
+        int signer = scenario.shard.getLeader();
+        Set<Checkpoint> signed = new HashSet<>();
+        scenario.network.setFilter((_, recipient, message) -> {
+            if (message instanceof TentativeCheckpointVote vote) {
+                signed.add(vote.checkpoint());
+            }
+            return recipient == signer || !(message instanceof Prepare || message instanceof EarlyPrepare);
+        });
+        scenario.runFor(1000);
+
+        signed.removeIf(checkpoint -> checkpoint.height() <= scenario.shard.getNewestHeader().height());
+        assertThat(signed).as("signed checkpoints of uncommitted blocks").isEmpty();
     }
 
     /** The checkers fail the run if the signer takes its own and the liar's signature for proof of a commit. */
