@@ -49,6 +49,27 @@ final class BatchParserTest {
     }
 
     @Test
+    @ExpectedFailure(message = "keys of the records between two unescaped quotes")
+    void keepsTheLinesBetweenTwoUnescapedQuotesSeparate() {
+        String body = "{'id':1,'height':'70''}\n{'id':2,'p':'a'}\n{'id':3,'height':'71''}\n";
+
+        assertThat(listKeys(parseBatch(SAVING_QUERY, Reply.JSON, body)))
+                .as("keys of the records between two unescaped quotes")
+                .containsExactly("caller", "a", "caller");
+    }
+
+    @Test
+    @ExpectedFailure(message = "keys of an id with an encoded slash")
+    void doesNotTruncateAPatientIdAtAnEncodedSlash() {
+        String event = "{'resourceType':'AuditEvent','entity':[{'what':{'reference':'Patient/12%2F345'}}]}";
+
+        assertThat(listKeys(parseBatch("", Reply.NDJSON, event)))
+                .as("keys of an id with an encoded slash")
+                .contains("Patient/12%2F345")
+                .doesNotContain("Patient/12");
+    }
+
+    @Test
     void splitsAnOversizeArrayLineIntoItsElements() {
         String line = Collections.nCopies(300, "{'p':'a','x':'" + "x".repeat(1000) + "'}")
                 .toString();

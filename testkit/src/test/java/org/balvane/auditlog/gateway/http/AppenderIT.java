@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http.DefaultHttpHeaders;
+import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -20,6 +21,8 @@ import org.balvane.auditlog.client.ClientOptions;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.Encoder;
 import org.balvane.auditlog.format.Entry;
+import org.balvane.auditlog.format.ExpectedFailure;
+import org.balvane.auditlog.format.Limits;
 import org.balvane.auditlog.format.json.Toml;
 import org.balvane.auditlog.gateway.GatewayFiles;
 import org.balvane.auditlog.gateway.GatewaySetup;
@@ -106,6 +109,47 @@ final class AppenderIT {
     }
 
     @Test
+    @ExpectedFailure(message = "Expecting code to raise a throwable")
+    void refusesAReusedIdempotencyKeyWithOtherRoutingKeys() throws Exception {
+        String event = "{\"resourceType\":\"AuditEvent\",\"patient\":{\"reference\":\"Patient/1\"}}";
+        // As text, the event is stored only under the caller's name.
+        appendBatch(60, "text/plain", "reused", event);
+
+        assertThatThrownBy(() -> appendBatch(60, Reply.NDJSON, "reused", event))
+                .hasMessageContaining("used for other entries or routing keys");
+    }
+
+    /** The earlier release identified each part by its predecessor. */
+    @Test
+    @ExpectedFailure(message = "receipt count after the retry")
+    void recognizesAnOversizeRecordThatAnEarlierReleaseStored() throws Exception {
+        String first = "{\"id\":1}";
+        String oversize = "{\"id\":2,\"text\":\"" + "x".repeat(Limits.MAX_ENTRY_BYTES) + "\"}";
+        Idempotency identity = null;
+        for (String part : List.of(
+                first, oversize.substring(0, Limits.MAX_ENTRY_BYTES), oversize.substring(Limits.MAX_ENTRY_BYTES))) {
+            Bytes data = Bytes.fromUtf8(part);
+            identity = identity == null
+                    ? Idempotency.computeForRecord(CALLER.toUtf8(), data)
+                    : identity.computeSuccessor(data);
+            spool.offer(List.of(new Spool.Group(List.of(new Entry(CALLER, data)), identity.computeForKey(CALLER))))
+                    .thenCompose(spool::awaitSaved)
+                    .get();
+        }
+        long receiptCount = receipts.getStoredCount();
+
+        appendBatch(
+                60,
+                new DefaultHttpHeaders().set("Content-Type", Reply.NDJSON),
+                "/?id_pointer=/id&on_invalid=save",
+                first + "\n" + oversize);
+
+        assertThat(receipts.getStoredCount())
+                .as("receipt count after the retry")
+                .isEqualTo(receiptCount);
+    }
+
+    @Test
     void timesOutAndBoundsItsQueueWhileASyncIsBlocked() throws Exception {
         // Each sync takes this monitor.
         Object monitor = database;
@@ -141,14 +185,21 @@ final class AppenderIT {
 
     private static Reply appendBatch(int timeoutSeconds, String type, String idempotencyKey, String text)
             throws Exception {
+        HttpHeaders headers =
+                new DefaultHttpHeaders().set("Content-Type", type).set(Appender.IDEMPOTENCY_KEY, idempotencyKey);
+        return appendBatch(timeoutSeconds, headers, "/", text);
+    }
+
+    private static Reply appendBatch(int timeoutSeconds, HttpHeaders headers, String uri, String text)
+            throws Exception {
         MemoryBudget.Reservation reservation =
                 new MemoryBudget().openAccount(() -> {}).createReservation();
         RequestBody body = new RequestBody(reservation);
         body.append(Unpooled.wrappedBuffer(Bytes.fromUtf8(text).toByteArray()));
         Call call = new Call(
                 CALLER.toUtf8(),
-                new DefaultHttpHeaders().set("Content-Type", type).set(Appender.IDEMPOTENCY_KEY, idempotencyKey),
-                new QueryStringDecoder("/"),
+                headers,
+                new QueryStringDecoder(uri),
                 Pattern.compile("").matcher(""),
                 body,
                 reservation);
