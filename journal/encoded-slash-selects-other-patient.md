@@ -6,4 +6,6 @@
 
 **Cause.** `FhirPatients.parseLiteralKeys` decodes the whole path before it selects the id, so the decoded slash ends the id.
 
+**Fix.** The id is selected first, and decoded afterwards.
+
 **Test.** `BatchParserTest.doesNotTruncateAPatientIdAtAnEncodedSlash`.

@@ -6,4 +6,6 @@
 
 **Cause.** After a refusal, `Appender.appendOrReplay` compares the request under the rules of release 0.2.0, even if a later release stored it. Those rules select none of these keys, so the hash matches.
 
+**Fix.** Those rules match only the hash that 0.2.0 stored, and a request with `record_pointer` is compared only under the current rules.
+
 **Test.** `AppenderIT.refusesAReusedIdempotencyKeyWithOtherRoutingKeys`.

@@ -6,4 +6,6 @@
 
 **Cause.** `MalformedJsonSplitter.skipValue` lets a string span lines, so the second quote balances the first. The earlier parser split such a body by lines.
 
+**Fix.** A newline inside a string ends the split by brackets, so the rest is split by lines.
+
 **Test.** `BatchParserTest.keepsTheLinesBetweenTwoUnescapedQuotesSeparate`.

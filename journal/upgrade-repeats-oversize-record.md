@@ -6,4 +6,6 @@
 
 **Cause.** `BatchParser.addRecord` identifies the first part by the record's id. The earlier release identified it by its predecessor, and that identity is not looked up.
 
+**Fix.** None yet. The upgrade steps let such retries finish first.
+
 **Test.** `AppenderIT.recognizesAnOversizeRecordThatAnEarlierReleaseStored`.

@@ -109,7 +109,8 @@ public final class Appender {
     CompletableFuture<Reply> appendOrReplay(Call call, Function<ParserVersion, CompletableFuture<Reply>> append) {
         CompletableFuture<Reply> result =
                 CompletableFuture.completedFuture(ParserVersion.CURRENT).thenCompose(append);
-        if (!call.headers().contains(IDEMPOTENCY_KEY)) {
+        // No earlier parser accepted record_pointer.
+ if (!call.headers().contains(IDEMPOTENCY_KEY) || call.uri().parameters().containsKey("record_pointer")) {
             return result;
         }
         for (ParserVersion version : List.of(ParserVersion.MULTIPLE_KEYS, ParserVersion.SINGLE_KEY)) {
@@ -173,7 +174,7 @@ public final class Appender {
                 limitWait(
                                 version == ParserVersion.CURRENT
                                         ? spoolRecords(call, records, notices, idempotency)
-                                        : findStoredPositions(Objects.requireNonNull(idempotency)),
+                                        : findStoredPositions(Objects.requireNonNull(idempotency), version),
                                 deadlineNanos,
                                 () -> "the entries still wait for the gateway's disk")
                         .thenCompose(positions -> limitWait(
@@ -227,8 +228,8 @@ public final class Appender {
                 .thenApply(_ -> results.stream().map(CompletableFuture::join).toList());
     }
 
-    private CompletableFuture<List<Position>> findStoredPositions(Idempotency idempotency) {
-        List<Position> positions = spool.findPositions(idempotency);
+    private CompletableFuture<List<Position>> findStoredPositions(Idempotency idempotency, ParserVersion version) {
+        List<Position> positions = spool.findPositions(version == ParserVersion.SINGLE_KEY ? idempotency.withOnlyEarlierHash() : idempotency);
         if (positions == null) {
             throw new HttpError(HttpResponseStatus.UNPROCESSABLE_ENTITY, "the stored request has other entries");
         }

@@ -1,5 +1,6 @@
 package org.balvane.auditlog.gateway.http;
 
+import java.util.regex.Matcher;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -126,10 +127,13 @@ final class FhirPatients {
     /** An id with percent-encoding has both readings. */
     private List<String> parseLiteralKeys(String url) {
         Pattern literal = isCurrent ? LITERAL_REFERENCE : EARLIER_LITERAL_REFERENCE;
-        return Stream.of(url, isCurrent ? createDecoder(url).path() : url)
-                .flatMap(reading -> literal.matcher(reading).results().limit(1))
-                .map(match -> match.group(1))
-                .toList();
+        Matcher encoded = literal.matcher(url);
+        if (encoded.find()) {
+            String key = encoded.group(1);
+            return isCurrent ? List.of(key, createDecoder(key).path()) : List.of(key);
+        }
+        Matcher decoded = literal.matcher(isCurrent ? createDecoder(url).path() : url);
+        return decoded.find() ? List.of(decoded.group(1)) : List.of();
     }
 
     private List<String> parseSearchKeys(String url) {

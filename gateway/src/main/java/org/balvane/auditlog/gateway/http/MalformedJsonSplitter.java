@@ -69,7 +69,7 @@ final class MalformedJsonSplitter {
         }
     }
 
-    /** Returns false if the text ends inside the value, or if the value is neither an object nor an array element. */
+    /** Returns false if the text ends inside the value or a line inside a string, or if the value is neither an object nor an array element. */
     private boolean skipValue() {
         if (!isInArray && !isObjectStart(offset)) {
             return false;
@@ -78,7 +78,9 @@ final class MalformedJsonSplitter {
         boolean isInString = false;
         for (; offset < text.length(); offset++) {
             byte next = getByte(offset);
-            if (isInString) {
+            if (isInString && next == '\n') {
+ return false;
+ } else if (isInString) {
                 offset += next == '\\' ? 1 : 0;
                 isInString = next != '"';
             } else if (next == '"') {

@@ -43,6 +43,11 @@ public record Idempotency(Hash keyHash, Hash contentHash, Hash earlierContentHas
                 new Encoder().writeString("").writeString("key").write(keyHash).write(Hash.compute(routingKey)));
     }
 
+    /** Matches only a request that release 0.2.0 stored. */
+    public Idempotency withOnlyEarlierHash() {
+        return new Idempotency(keyHash, earlierContentHash, earlierContentHash);
+    }
+
     boolean hasContentHash(Hash stored) {
         return stored.equals(contentHash) || stored.equals(earlierContentHash);
     }

@@ -49,7 +49,6 @@ final class BatchParserTest {
     }
 
     @Test
-    @ExpectedFailure(message = "keys of the records between two unescaped quotes")
     void keepsTheLinesBetweenTwoUnescapedQuotesSeparate() {
         String body = "{'id':1,'height':'70''}\n{'id':2,'p':'a'}\n{'id':3,'height':'71''}\n";
 
@@ -59,7 +58,6 @@ final class BatchParserTest {
     }
 
     @Test
-    @ExpectedFailure(message = "keys of an id with an encoded slash")
     void doesNotTruncateAPatientIdAtAnEncodedSlash() {
         String event = "{'resourceType':'AuditEvent','entity':[{'what':{'reference':'Patient/12%2F345'}}]}";
 

@@ -109,7 +109,6 @@ final class AppenderIT {
     }
 
     @Test
-    @ExpectedFailure(message = "Expecting code to raise a throwable")
     void refusesAReusedIdempotencyKeyWithOtherRoutingKeys() throws Exception {
         String event = "{\"resourceType\":\"AuditEvent\",\"patient\":{\"reference\":\"Patient/1\"}}";
         // As text, the event is stored only under the caller's name.
