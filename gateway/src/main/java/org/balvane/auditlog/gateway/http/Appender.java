@@ -110,7 +110,7 @@ public final class Appender {
         CompletableFuture<Reply> result =
                 CompletableFuture.completedFuture(ParserVersion.CURRENT).thenCompose(append);
         // No earlier parser accepted record_pointer.
- if (!call.headers().contains(IDEMPOTENCY_KEY) || call.uri().parameters().containsKey("record_pointer")) {
+        if (!call.headers().contains(IDEMPOTENCY_KEY) || call.uri().parameters().containsKey("record_pointer")) {
             return result;
         }
         for (ParserVersion version : List.of(ParserVersion.MULTIPLE_KEYS, ParserVersion.SINGLE_KEY)) {
@@ -229,7 +229,8 @@ public final class Appender {
     }
 
     private CompletableFuture<List<Position>> findStoredPositions(Idempotency idempotency, ParserVersion version) {
-        List<Position> positions = spool.findPositions(version == ParserVersion.SINGLE_KEY ? idempotency.withOnlyEarlierHash() : idempotency);
+        List<Position> positions = spool.findPositions(
+                version == ParserVersion.SINGLE_KEY ? idempotency.withOnlyEarlierHash() : idempotency);
         if (positions == null) {
             throw new HttpError(HttpResponseStatus.UNPROCESSABLE_ENTITY, "the stored request has other entries");
         }

@@ -1,11 +1,11 @@
 package org.balvane.auditlog.gateway.http;
 
-import java.util.regex.Matcher;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.balvane.auditlog.format.Bytes;

@@ -79,8 +79,8 @@ final class MalformedJsonSplitter {
         for (; offset < text.length(); offset++) {
             byte next = getByte(offset);
             if (isInString && next == '\n') {
- return false;
- } else if (isInString) {
+                return false;
+            } else if (isInString) {
                 offset += next == '\\' ? 1 : 0;
                 isInString = next != '"';
             } else if (next == '"') {

@@ -1,10 +1,10 @@
 package org.balvane.auditlog.testkit.simulator;
 
-import org.balvane.auditlog.format.ExpectedFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.balvane.auditlog.format.ExpectedFailure;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -38,11 +38,14 @@ class CampaignTest {
     @ExpectedFailure(message = "exit code of seed")
     void healthyLeadersOfKnownSeedsStay() {
         for (String seed : List.of("910066314", "910094334")) {
-            assertThat(new CommandLine(new SimulateCommand()).execute("--seed", seed, "--count", "1")).as("exit code of seed %s", seed).isZero();
+            assertThat(new CommandLine(new SimulateCommand()).execute("--seed", seed, "--count", "1"))
+                    .as("exit code of seed %s", seed)
+                    .isZero();
         }
     }
 
-    @Test void seedDeterminesEveryMessage() {
+    @Test
+    void seedDeterminesEveryMessage() {
         for (long seed = 1; seed <= 10; seed++) {
             assertThat(recordTrace(seed)).isNotEmpty().isEqualTo(recordTrace(seed));
         }

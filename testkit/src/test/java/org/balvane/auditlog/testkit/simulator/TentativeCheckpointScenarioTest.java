@@ -1,16 +1,16 @@
 package org.balvane.auditlog.testkit.simulator;
 
-import org.balvane.auditlog.consensus.message.EarlyPrepare;
-import org.balvane.auditlog.format.ExpectedFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.HashSet;
 import java.util.Set;
 import org.balvane.auditlog.consensus.message.CheckpointVote;
 import org.balvane.auditlog.consensus.message.Commit;
+import org.balvane.auditlog.consensus.message.EarlyPrepare;
 import org.balvane.auditlog.consensus.message.Prepare;
 import org.balvane.auditlog.consensus.message.TentativeCheckpointVote;
 import org.balvane.auditlog.format.Checkpoint;
+import org.balvane.auditlog.format.ExpectedFailure;
 import org.balvane.auditlog.format.Hash;
 import org.balvane.auditlog.format.MemberSet;
 import org.balvane.auditlog.testkit.liar.Lie;
@@ -69,7 +69,8 @@ class TentativeCheckpointScenarioTest {
         });
         scenario.runFor(1000);
 
-        signed.removeIf(checkpoint -> checkpoint.height() <= scenario.shard.getNewestHeader().height());
+        signed.removeIf(checkpoint ->
+                checkpoint.height() <= scenario.shard.getNewestHeader().height());
         assertThat(signed).as("signed checkpoints of uncommitted blocks").isEmpty();
     }
 

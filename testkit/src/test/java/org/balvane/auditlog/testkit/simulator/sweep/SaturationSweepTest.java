@@ -1,8 +1,8 @@
 package org.balvane.auditlog.testkit.simulator.sweep;
 
-import org.balvane.auditlog.format.ExpectedFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.balvane.auditlog.format.ExpectedFailure;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -79,11 +79,15 @@ final class SaturationSweepTest {
     @ExpectedFailure(message = "light-p99")
     void fourMembersOnLongLossyLinksKeepTheLightP99() {
         for (long seed : new long[] {2, 3}) {
-            assertThat(SweepRun.runCase(new SweepCase(Variant.NARROW, 4, 50, 300, 5, 250, 1.5, 1, seed), new RunOptions()).findFailures()).isEmpty();
+            assertThat(SweepRun.runCase(
+                                    new SweepCase(Variant.NARROW, 4, 50, 300, 5, 250, 1.5, 1, seed), new RunOptions())
+                            .findFailures())
+                    .isEmpty();
         }
     }
 
-    @ParameterizedTest @CsvSource({"50, 50", "100, 250"})
+    @ParameterizedTest
+    @CsvSource({"50, 50", "100, 250"})
     void leaderWhoseLinkAloneNarrowsHandsOverBeforeAnyTimeout(int linkMegabits, int queueMillis) {
         SweepResult result = SweepRun.runCase(
                 new SweepCase(Variant.LEADER, 7, linkMegabits, 70, 2, queueMillis, 2.5, 1, 1), createShortRun(1));
