@@ -80,6 +80,14 @@ final class CopyDetector {
             return true;
         }
         List<Candidate> candidates = findCandidates(file, head, others);
+        // An earlier release may have stored other boundaries for a torn CSV record among the first ones.
+        List<Long> unjoinedHead = readHeadFingerprints(content, content.openUnjoinedRecords(0, 1, cursor.size));
+        for (int i = 0; i < Math.min(head.size(), unjoinedHead.size()); i++) {
+            if (!head.get(i).equals(unjoinedHead.get(i))) {
+                candidates.addAll(findCandidates(file, unjoinedHead.subList(0, i + 1), others));
+                break;
+            }
+        }
         FollowedFile possibleOriginal = compareWithPredecessor(file, head, others, candidates);
         retryNanosByFile.put(file, startNanos + BACKOFF_FACTOR * (System.nanoTime() - startNanos));
         if (candidates.stream().anyMatch(candidate -> isUndecided(file, candidate))) {
@@ -351,7 +359,10 @@ final class CopyDetector {
     }
 
     private static List<Long> readHeadFingerprints(FileContent content, long size) throws IOException {
-        RecordReader reader = content.openRecords(0, 1, size);
+        return readHeadFingerprints(content, content.openRecords(0, 1, size));
+    }
+
+    private static List<Long> readHeadFingerprints(FileContent content, RecordReader reader) throws IOException {
         List<Long> fingerprints = new ArrayList<>();
         for (InputRecord record;
                 fingerprints.size() < FileCursor.MAX_HEAD_RECORD_COUNT

@@ -352,6 +352,8 @@ class FileRecordsIT {
             later.expectSource(csv, concatenateLists(lines, parts), "record_torn");
             source.appendText("a.log", "4\n");
             later.expectSource(csv, concatenateLists(lines, parts, List.of("4")), "record_torn");
+            Files.copy(source.getFile("a.log"), source.getFile("b.log"));
+            later.expectSource(csv, concatenateLists(lines, parts, List.of("4")), "record_torn", "assumed_duplicate");
         }
     }
 
