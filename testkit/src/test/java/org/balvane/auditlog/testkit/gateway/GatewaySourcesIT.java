@@ -26,6 +26,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLSocket;
 import org.balvane.auditlog.format.Bytes;
+import org.balvane.auditlog.format.ExpectedFailure;
 import org.balvane.auditlog.format.Hash;
 import org.balvane.auditlog.format.Samples;
 import org.balvane.auditlog.launcher.LaunchHooks;
@@ -280,6 +281,26 @@ class GatewaySourcesIT {
 
             assertThat(socket.getInputStream()).hasContent("2 rsp 6 200 OK\n3 rsp 6 200 OK\n4 rsp 6 200 OK\n");
             assertThat(gateway.readOwnEntries("CN=client-10,O=gateway")).containsExactly("<13>a", "<13>b");
+        }
+    }
+
+    @Test
+    @ExpectedFailure(message = "(?s).*timeout of: a connection_broken gap entry.*")
+    void reportsARelpSessionWithoutAProcessIdThatBreaksBeforeAnAcknowledgement(@TempDir Path directory)
+            throws Exception {
+        try (LocalCluster ownCluster = LocalCluster.startNew(directory.resolve("cluster"), 4, 1, LaunchHooks.NONE);
+                GatewayProcess gateway = new GatewayProcess(ownCluster, 0, "files = []").start()) {
+            List<NodeId> half = ownCluster.selectNodes(node -> node.member() < 2);
+            long sentMillis;
+            try (SSLSocket socket = openRelp(gateway, gateway.getFile("sender.pem"))) {
+                ownCluster.kill(half);
+                sentMillis = System.currentTimeMillis();
+                socket.getOutputStream().write("2 syslog 10 id=1 <13>a\n".getBytes(StandardCharsets.UTF_8));
+            }
+            ownCluster.start(half);
+            ownCluster.waitUntilReady(ownCluster.getNodes(), Duration.ofMinutes(2));
+
+            SyslogGapsIT.waitUntilCovered(gateway, "connection_broken", sentMillis);
         }
     }
 
