@@ -4,9 +4,11 @@
 
 **Cause.** A node signs a checkpoint with its commit vote, so a block that a later term replaces keeps up to 14 honest signatures.
 
-**Tried.** `TentativeCheckpointVote` was removed, with its code in `CheckpointVoter` and `CheckpointTally`, and `Deadline.CHECKPOINT` got one more hop. The same build had
-two more changes that are not merged: a node with suspended timers joins `f + 1` suspicions, and the slow leader of a bare quorum hands over. It failed about 25
-existing test cases, in `TimeoutFunctionTest`, `TimeoutsTest`, `FalseMeasurementScenarioTest`, `SlowQuorumScenarioTest`, `SplitScenarioTest`, `RegressionTest` and others.
-They were not traced, so it is not known which change broke which. This does not show that the fix is wrong.
+**Tried.** Commit 7ed6795b removes `TentativeCheckpointVote` and gives `Deadline.CHECKPOINT` a sixth hop. It fails 20 of 699 test cases. Six only expect five hops. The others were not traced:
+
+- Nine of `FalseMeasurementScenarioTest`: 4 to 9 terms end after liars outrun narrow nodes and stop voting. One guess is that `StragglerDetector.isQuorumCatchingUp` excuses a block
+  with too few holders, but not one that lacks the stragglers' votes. Another is that `Peers.committedHeight` no longer gets the sender's root height.
+- `SplitScenarioTest.fourteenLiarsThatSaveOnlyEscalatedBundlesAreAllDeposed` takes 10,040 ms, so the fix needs shorter timers to keep P8.
+- Five of `SlowLeaderScenarioTest`, `SaturationSweepTest`, `RegressionTest` and `TimeoutScenarioTest`.
 
 **Test.** `TentativeCheckpointScenarioTest.uncommittedBlockHasNoHonestCheckpointSignature`, an expected failure.
