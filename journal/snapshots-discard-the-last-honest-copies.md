@@ -20,5 +20,5 @@ each member's final log to be unbroken and to hold its receipts; no schedule of 
 
 **Cost.** A SNAPSHOT record, a hard link and a copy of the uncommitted blocks per snapshot.
 
-**Regression.** A second tester (a model) found that the link kept expired entries on the disk while a gap stayed open. The store now records
+**Regression.** A second tester (a model) read from the source that the link kept expired entries on the disk while a gap stayed open; only a unit test shows it. The store now records
 the old root's snapshot, and rewrites the file from there once the log covers the rest: `DiskFaultTest.retainedFileKeepsOnlyTheBlocksThatTheLogLacks`.
