@@ -1,0 +1,148 @@
+package org.balvane.auditlog.testkit.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Set;
+import org.balvane.auditlog.consensus.message.Chunk;
+import org.balvane.auditlog.consensus.message.Escalation;
+import org.balvane.auditlog.consensus.message.EscalationChunks;
+import org.balvane.auditlog.consensus.message.Forward;
+import org.balvane.auditlog.consensus.message.HeaderReply;
+import org.balvane.auditlog.consensus.message.Message;
+import org.balvane.auditlog.consensus.message.RecordOffer;
+import org.balvane.auditlog.consensus.message.Suspicion;
+import org.balvane.auditlog.format.BlockHeader;
+import org.balvane.auditlog.format.Bytes;
+import org.balvane.auditlog.format.ExpectedFailure;
+import org.balvane.auditlog.format.Handover;
+import org.balvane.auditlog.format.Hash;
+import org.balvane.auditlog.format.PayloadDescriptor;
+import org.balvane.auditlog.format.Signature;
+import org.balvane.auditlog.format.SignedHeader;
+import org.balvane.auditlog.format.merkle.MemoryTree;
+import org.balvane.auditlog.format.merkle.MerkleHashes;
+import org.balvane.auditlog.format.merkle.MerkleProofs;
+import org.balvane.auditlog.testkit.liar.Lie;
+import org.junit.jupiter.api.Test;
+
+/** Leaders that try to disable the followers' means of deposing or banning them. */
+class LyingLeaderScenarioTest {
+    private static final Signature INVALID_SIGNATURE = new Signature(Bytes.wrap(new byte[64]));
+
+    @Test
+    void substituteChunkIsRelayedWithTheVerifiedSignature() {
+        Scenario scenario = startWithLyingLeader();
+        int follower = scenario.getFollower();
+        Bytes data = Bytes.wrap(new byte[16]);
+        MemoryTree tree = new MemoryTree(Collections.nCopies(3, MerkleHashes.hashLeaf(data)));
+        SignedHeader valid = signHeader(
+                scenario, 8, new PayloadDescriptor(Hash.ZERO, 3 * data.length(), 3, MerkleProofs.computeRoot(tree, 3)));
+        List<SignedHeader> relayedHeaders = new ArrayList<>();
+        scenario.network.setFilter((sender, _, message) -> {
+            if (sender == follower && message instanceof Chunk chunk) {
+                relayedHeaders.add(chunk.header());
+            }
+            return true;
+        });
+
+        sendFromLeader(scenario, new HeaderReply(List.of(valid)));
+        SignedHeader invalid = new SignedHeader(valid.header(), INVALID_SIGNATURE);
+        // The first follower's own chunk has index 0.
+        sendFromLeader(scenario, new Chunk(invalid, 1, MerkleProofs.buildInclusionProof(tree, 1, 3), data));
+
+        assertThat(relayedHeaders).containsOnly(valid);
+    }
+
+    @Test
+    void mutedLeaderIsBannedForAConflictingHeader() {
+        Scenario scenario = startWithLyingLeader();
+        int leader = scenario.shard.getLeader();
+        PayloadDescriptor payload = scenario.shard.getNewestHeader().payload();
+        SignedHeader invalid = new SignedHeader(signHeader(scenario, 20, payload).header(), INVALID_SIGNATURE);
+
+        sendFromLeader(scenario, new HeaderReply(List.of(invalid)));
+        sendFromLeader(scenario, new HeaderReply(List.of(signHeader(scenario, 0, payload))));
+        scenario.runFor(10_000);
+
+        assertThat(scenario.getStanding(leader).banned()).as("the leader is banned").isTrue();
+    }
+
+    @Test
+    void headersThatClaimLargePayloadsDoNotKeepAStarvingLeader() {
+        Scenario scenario = startWithSlowFollower(200);
+        PayloadDescriptor payload = new PayloadDescriptor(Hash.ZERO, 8_300_000, 0, Hash.ZERO);
+        // The heights differ by 2, so no two headers prove an equivocation.
+        for (int heightOffset = 110; heightOffset < 122; heightOffset += 2) {
+            sendFromLeader(scenario, new HeaderReply(List.of(signHeader(scenario, heightOffset, payload))));
+        }
+
+        assertThat(measureStarvation(scenario)).as("milliseconds until deposal").isLessThan(10_000);
+    }
+
+    @Test
+    @ExpectedFailure(message = "milliseconds until deposal")
+    void slowFollowerDiskDoesNotKeepAStarvingLeader() {
+        Scenario scenario = startWithSlowFollower(500);
+        scenario.shard.getWorkload().addProducer(scenario.shard.getLeader(), 25);
+
+        assertThat(measureStarvation(scenario)).as("milliseconds until deposal").isLessThan(10_000);
+    }
+
+    @Test
+    @ExpectedFailure(message = "milliseconds until an honest leader")
+    void fourteenStallingLeadersAreDeposedWithin10SecondsWithOneSlowDisk() {
+        Scenario scenario = Scenario.startWithLiars(45, 2);
+        scenario.shard.getNode(scenario.getFollower()).setExtraSyncMillis(30);
+        scenario.runFor(2000);
+        scenario.shard.setLies(Set.of(Lie.STALL_AFTER_SECOND_BLOCK));
+        scenario.handOver();
+
+        long outageMillis = scenario.waitUntil(
+                () -> scenario.getTerm() > 1 && !scenario.settings.liars.contains(scenario.shard.getLeader()));
+
+        assertThat(outageMillis).as("milliseconds until an honest leader").isLessThan(10_000);
+    }
+
+    private static Scenario startWithLyingLeader() {
+        Settings settings = Scenario.createSettings(4);
+        settings.network = NetworkProfile.LAN;
+        settings.liars = Scenario.findCandidates(settings, 1, 1);
+        return new Scenario(settings);
+    }
+
+    private static Scenario startWithSlowFollower(int extraSyncMillis) {
+        Scenario scenario = startWithLyingLeader();
+        scenario.shard.getNode(scenario.getFollower()).setExtraSyncMillis(extraSyncMillis);
+        scenario.assertStableFor(3000);
+        return scenario;
+    }
+
+    /** Has the leader ignore bundles, records and suspicions. Returns the time until the next term, up to 10 s. */
+    private static long measureStarvation(Scenario scenario) {
+        int leader = scenario.shard.getLeader();
+        scenario.network.setFilter((sender, recipient, message) -> switch (message) {
+            case Forward _, Escalation _, EscalationChunks _, RecordOffer _ -> recipient != leader;
+            case Suspicion _ -> sender != leader && recipient != leader;
+            default -> true;
+        });
+        long deadlineMillis = scenario.getTimeMillis() + 10_000;
+        return scenario.waitUntil(() -> scenario.getTerm() > 1 || scenario.getTimeMillis() >= deadlineMillis);
+    }
+
+    /** Signs a header with an unknown parent, {@code heightOffset} blocks above the newest one. */
+    private static SignedHeader signHeader(Scenario scenario, int heightOffset, PayloadDescriptor payload) {
+        BlockHeader newest = scenario.shard.getNewestHeader();
+        long height = newest.height() + heightOffset;
+        return SignedHeader.sign(
+                new BlockHeader(newest.origin(), newest.leadership(), height, new Hash(height, 0, 0, 0), payload, newest.summary(), Handover.NONE),
+                scenario.simulation.getConsortium().getSigningKeys(newest.leader()).getFirst());
+    }
+
+    private static void sendFromLeader(Scenario scenario, Message message) {
+        scenario.shard.getNode(scenario.getFollower()).deliver(scenario.shard.getLeader(), message);
+        scenario.runFor(10);
+    }
+}
