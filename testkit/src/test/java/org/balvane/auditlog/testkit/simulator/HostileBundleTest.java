@@ -151,6 +151,31 @@ class HostileBundleTest {
         assertThat(requested).hasSizeBetween(1, 2000);
     }
 
+    @Test
+    void bundleAtTheEntryLimitIsLoggedBesideALightLoad() {
+        scenario.shard.getWorkload().addProducer(leader, 1);
+        submit(follower, sign(producer, ProducerState.INITIAL, Limits.MAX_BLOCK_ENTRY_COUNT, createEntry(0, 9)));
+
+        scenario.assertStableFor(1000);
+        assertThat(getProducerState(follower, producer).nextSequence()).isEqualTo(Limits.MAX_BLOCK_ENTRY_COUNT);
+    }
+
+    @Test
+    void backlogOfSessionNoncesCausesNoElection() {
+        for (int member = 0; member < scenario.settings.memberCount; member++) {
+            ProducerId id = new ProducerId(liar, CLIENT_NUMBER, member);
+            ProducerState end = ProducerState.INITIAL;
+            for (int nonce = 1; nonce <= 2000; nonce++) {
+                Bundle bundle = sign(id, end.withSessionNonce(nonce), 1, createEntry(0, 1));
+                submit(member, bundle);
+                end = bundle.getEnd();
+            }
+        }
+
+        scenario.assertStableFor(8000);
+        assertThat(getProducerState(follower, producer).nextSequence()).isPositive();
+    }
+
     private static Scenario startScenario() {
         Settings settings = Scenario.createSettings(4);
         settings.shardCount = SHARD_COUNT;
