@@ -1,6 +1,5 @@
 package org.balvane.auditlog.consensus.congestion;
 
-import org.balvane.auditlog.consensus.safety.PendingBlock;
 import java.util.Arrays;
 import org.balvane.auditlog.consensus.ReplicaHost;
 import org.balvane.auditlog.consensus.message.Commit;
@@ -13,6 +12,7 @@ import org.balvane.auditlog.consensus.progress.Peers;
 import org.balvane.auditlog.consensus.progress.ProgressTracker;
 import org.balvane.auditlog.consensus.runtime.Context;
 import org.balvane.auditlog.consensus.safety.BlockTree;
+import org.balvane.auditlog.consensus.safety.PendingBlock;
 import org.balvane.auditlog.format.MemberSet;
 
 /** Carries every message that the replica sends. It paces them at the controller's rate, and adds the heartbeats. */

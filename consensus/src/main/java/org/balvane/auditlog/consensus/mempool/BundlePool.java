@@ -1,16 +1,16 @@
 package org.balvane.auditlog.consensus.mempool;
 
-import java.util.LinkedHashSet;
-import java.util.SequencedSet;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.Deque;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.PriorityQueue;
+import java.util.SequencedSet;
 import java.util.TreeMap;
 import org.balvane.auditlog.consensus.congestion.DeliveryWindow;
 import org.balvane.auditlog.consensus.message.Forward;
@@ -300,7 +300,8 @@ public final class BundlePool {
                     Run run = findLongestRun(entry.getKey(), entry.getValue(), tip, byteLimit);
                     if (run != null) {
                         Share share = shares.computeIfAbsent(
-                                entry.getKey().member(), member -> new Share(member, shares.size(), excessCosts[member]));
+                                entry.getKey().member(),
+                                member -> new Share(member, shares.size(), excessCosts[member]));
                         if (share.runs.size() < MAX_RUNS_PER_MEMBER) {
                             share.runs.add(run);
                         } else {

@@ -21,7 +21,6 @@ import org.balvane.auditlog.consensus.pacemaker.Timeouts;
 import org.balvane.auditlog.consensus.runtime.Alarm;
 import org.balvane.auditlog.consensus.runtime.Context;
 import org.balvane.auditlog.consensus.safety.BlockTree;
-import org.balvane.auditlog.consensus.safety.PendingBlock;
 import org.balvane.auditlog.consensus.safety.VoteJournal;
 import org.balvane.auditlog.format.Bundle;
 import org.balvane.auditlog.format.ClientCertificate;
@@ -265,7 +264,9 @@ public final class Forwarder {
                 backlogs.add(new Backlog(
                         bundle,
                         now - Math.max(first.queuedMillis, queue.blockedMillis),
-                        first.sentMillis == Context.NEVER ? 0 : now - Math.max(first.firstSentMillis, queue.blockedMillis)));
+                        first.sentMillis == Context.NEVER
+                                ? 0
+                                : now - Math.max(first.firstSentMillis, queue.blockedMillis)));
             }
         });
         backlogs.sort(Comparator.comparingLong(Backlog::queuedAgeMillis).reversed());

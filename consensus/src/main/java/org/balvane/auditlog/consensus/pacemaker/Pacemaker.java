@@ -15,7 +15,6 @@ import org.balvane.auditlog.consensus.safety.BlockValidator;
 import org.balvane.auditlog.consensus.safety.CertifiedHead;
 import org.balvane.auditlog.consensus.safety.Convictions;
 import org.balvane.auditlog.consensus.safety.Elector;
-import org.balvane.auditlog.consensus.safety.PendingBlock;
 import org.balvane.auditlog.consensus.safety.TermKeeper;
 import org.balvane.auditlog.consensus.safety.VoteJournal;
 import org.balvane.auditlog.consensus.sync.StatusExchange;

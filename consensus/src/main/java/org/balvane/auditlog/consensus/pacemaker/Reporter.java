@@ -13,7 +13,6 @@ import org.balvane.auditlog.consensus.recovery.Recovery;
 import org.balvane.auditlog.consensus.runtime.Context;
 import org.balvane.auditlog.consensus.safety.BlockTree;
 import org.balvane.auditlog.consensus.safety.CertifiedHead;
-import org.balvane.auditlog.consensus.safety.PendingBlock;
 import org.balvane.auditlog.consensus.safety.VoteJournal;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.MemberSet;

@@ -61,13 +61,16 @@ class LyingLeaderScenarioTest {
         Scenario scenario = startWithLyingLeader();
         int leader = scenario.shard.getLeader();
         PayloadDescriptor payload = scenario.shard.getNewestHeader().payload();
-        SignedHeader invalid = new SignedHeader(signHeader(scenario, 20, payload).header(), INVALID_SIGNATURE);
+        SignedHeader invalid =
+                new SignedHeader(signHeader(scenario, 20, payload).header(), INVALID_SIGNATURE);
 
         sendFromLeader(scenario, new HeaderReply(List.of(invalid)));
         sendFromLeader(scenario, new HeaderReply(List.of(signHeader(scenario, 0, payload))));
         scenario.runFor(10_000);
 
-        assertThat(scenario.getStanding(leader).banned()).as("the leader is banned").isTrue();
+        assertThat(scenario.getStanding(leader).banned())
+                .as("the leader is banned")
+                .isTrue();
     }
 
     @Test
@@ -137,8 +140,18 @@ class LyingLeaderScenarioTest {
         BlockHeader newest = scenario.shard.getNewestHeader();
         long height = newest.height() + heightOffset;
         return SignedHeader.sign(
-                new BlockHeader(newest.origin(), newest.leadership(), height, new Hash(height, 0, 0, 0), payload, newest.summary(), Handover.NONE),
-                scenario.simulation.getConsortium().getSigningKeys(newest.leader()).getFirst());
+                new BlockHeader(
+                        newest.origin(),
+                        newest.leadership(),
+                        height,
+                        new Hash(height, 0, 0, 0),
+                        payload,
+                        newest.summary(),
+                        Handover.NONE),
+                scenario.simulation
+                        .getConsortium()
+                        .getSigningKeys(newest.leader())
+                        .getFirst());
     }
 
     private static void sendFromLeader(Scenario scenario, Message message) {
