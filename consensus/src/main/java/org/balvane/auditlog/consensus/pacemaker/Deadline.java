@@ -6,8 +6,8 @@ public enum Deadline {
     ELECTION(3),
     /** The election, with which the first two blocks leave; the relay of their chunks; the votes that show that 2f + 1 nodes hold the second. */
     TERM_START(5),
-    /** From one block's cut to the next checkpoint: its chunks, their relay, two rounds of votes and one repeated vote. */
-    CHECKPOINT(5),
+    /** From one block's cut to the next checkpoint: its chunks, their relay, three rounds of votes and one repeated vote. */
+    CHECKPOINT(6),
     /** A bundle or record on its way to the leader, the block's chunks, their relay and the votes. */
     INCLUSION(4);
 
