@@ -98,14 +98,15 @@ public final class BlockReceiver implements BlockTree.Observer {
             return;
         }
         PendingBlock block = admit(registration);
+        // Only the registered signature is verified, and a recipient mutes the relay of an invalid one.
+        Chunk relayed = new Chunk(registration.signedHeader, chunk.index(), chunk.proof(), chunk.data());
         if (isSubstituted) {
             if (block != null && isFromLeader) {
                 chunkStates.get(block).substitutes = MemberSet.of(context.self);
-                context.send(getFollowersWithout(header), chunk);
+                context.send(getFollowersWithout(header), relayed);
             }
         } else if (isFromLeader && !registration.relayed) {
             registration.relayed = true;
-            Chunk relayed = new Chunk(registration.signedHeader, chunk.index(), chunk.proof(), chunk.data());
             context.send(relayBudget.selectRecipients(getFollowersWithout(header), header), relayed);
             if (block != null) {
                 chunkStates.get(block).sentChunks = List.of(relayed);
