@@ -1,5 +1,8 @@
 package org.balvane.auditlog.consensus;
 
+import org.balvane.auditlog.consensus.message.Chunk;
+import org.balvane.auditlog.consensus.message.Proposal;
+import org.balvane.auditlog.format.SignedHeader;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -336,7 +339,12 @@ public final class Replica {
     }
 
     public void onMessage(int sender, Message message) {
-        if (!context.others.contains(sender) || context.isMuted(sender)) {
+        if (!context.others.contains(sender)) {
+            return;
+        }
+        if (context.isMuted(sender)) {
+            listSignedHeaders(message).forEach(header -> headers.compareFromMutedPeer(sender, header));
+            context.finishEvent();
             return;
         }
         progress.recordMessage(sender);
@@ -354,6 +362,17 @@ public final class Replica {
         } else {
             context.finishEventLater();
         }
+    }
+
+    private static List<SignedHeader> listSignedHeaders(Message message) {
+        return switch (message) {
+            case Proposal proposal -> List.of(proposal.header());
+            case Chunk chunk -> List.of(chunk.header());
+            case HeaderOffer offer -> List.of(offer.header());
+            case PayloadReply reply -> List.of(reply.header());
+            case HeaderReply reply -> reply.headers();
+            default -> List.of();
+        };
     }
 
     private void routeMessage(int sender, Message message) {
