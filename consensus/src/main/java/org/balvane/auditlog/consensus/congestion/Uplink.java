@@ -1,5 +1,6 @@
 package org.balvane.auditlog.consensus.congestion;
 
+import org.balvane.auditlog.consensus.safety.PendingBlock;
 import java.util.Arrays;
 import org.balvane.auditlog.consensus.ReplicaHost;
 import org.balvane.auditlog.consensus.message.Commit;
@@ -165,6 +166,11 @@ public final class Uplink {
     /** Returns whether this node, or a part of every quorum, sends about as much as the paths to the quorum carry. */
     public boolean isSaturated() {
         return isOwnLinkSaturated() || arePeersSaturated;
+    }
+
+    /** Returns the payload bytes of the proposed blocks. The leader chooses their lengths, so at most this node's block window counts. */
+    public long getInFlightBytes() {
+        return Math.min(tree.sumPayloadBytes(PendingBlock::isProposed), window.getBytes());
     }
 
     /** Returns whether this node has just begun to send far more than its paths have delivered. */

@@ -199,7 +199,7 @@ public final class Forwarder {
 
     /** Returns what an honest leader may log before {@code byteCount} bytes of one member: the blocks in flight, and as much for every member. */
     long computePrecedingBytes(long byteCount) {
-        return tree.sumPayloadBytes(PendingBlock::isProposed) + weightByMember.length * byteCount;
+        return timeouts.getInFlightBytes() + weightByMember.length * byteCount;
     }
 
     /** Drops the bundles of a producer that has left. It submits them elsewhere, and two copies would be forwarded. */

@@ -194,7 +194,7 @@ public final class InclusionTimers {
         LedgerState prepared = tree.getPreparedState(votes.getTerm());
         // A node that is behind cannot know what the log holds.
         boolean isCurrent = tree.getBlocks().stream().noneMatch(block -> block.findCheckpointSignatures() != null);
-        long inFlightBytes = tree.sumPayloadBytes(PendingBlock::isProposed);
+        long inFlightBytes = timeouts.getInFlightBytes();
         List<Timer> dueTimers = new ArrayList<>();
         for (Timer timer : timers) {
             timer.inFlightBytes = Math.max(timer.inFlightBytes, inFlightBytes);

@@ -145,7 +145,7 @@ public final class Pacemaker {
         // A header travels with its chunk, so a block with the largest entry may be under way unseen.
         backlogTimeoutMillis = Math.max(
                 backlogStartMillis == progressMillis ? backlogTimeoutMillis : 0,
-                getTimeoutMillis(Math.max(Limits.MAX_ENTRY_BYTES, tree.sumPayloadBytes(PendingBlock::isProposed))));
+                getTimeoutMillis(Math.max(Limits.MAX_ENTRY_BYTES, timeouts.getInFlightBytes())));
         backlogStartMillis = progressMillis;
         return backlogTimeoutMillis;
     }

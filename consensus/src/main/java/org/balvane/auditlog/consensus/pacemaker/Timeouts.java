@@ -84,6 +84,11 @@ public final class Timeouts {
         return 2 * (Context.TICK_MILLIS + estimator.getHopMillis());
     }
 
+    /** Returns the payload bytes in flight for which a leader is given time. */
+    public long getInFlightBytes() {
+        return uplink.getInFlightBytes();
+    }
+
     /** Returns the time that the quorum's links, processors and disks may need for {@code payloadBytes}. */
     public long getTransferMillis(long payloadBytes) {
         return getTransferMillis(payloadBytes, uplink.getQuorumRate());
