@@ -1,5 +1,7 @@
 package org.balvane.auditlog.consensus.mempool;
 
+import java.util.LinkedHashSet;
+import java.util.SequencedSet;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -61,6 +63,7 @@ public final class BundlePool {
 
     /** One member's part of a selection in progress. */
     private static final class Share {
+        final int member;
         final Deque<Run> runs = new ArrayDeque<>();
         /** Breaks ties in favor of the longest wait, so that a large bundle is first in some block and fits. */
         final int rank;
@@ -71,7 +74,8 @@ public final class BundlePool {
         /** The first run is free: in small blocks its cost would exceed the entries of a member that sends little. */
         boolean hasRun;
 
-        Share(int rank, long cost) {
+        Share(int member, int rank, long cost) {
+            this.member = member;
             this.rank = rank;
             this.cost = cost;
         }
@@ -97,6 +101,12 @@ public final class BundlePool {
      * block holds too few large bundles to even that out.
      */
     private final long[] excessCosts;
+
+    /** The members that got nothing because their bundle exceeded the rest of a block's entry count, oldest first. */
+    private final SequencedSet<Integer> skippedMembers = new LinkedHashSet<>();
+
+    /** Whether the last selection began with one of {@link #skippedMembers}. */
+    private boolean wasSkippedMemberFirst;
 
     private long totalWeight;
     private boolean offered;
@@ -214,6 +224,7 @@ public final class BundlePool {
                 new PriorityQueue<>(Comparator.<Share>comparingLong(share -> share.cost + share.getNextBytes())
                         .thenComparingInt(share -> share.rank));
         waiting.addAll(shares.values());
+        Share first = selectSkippedShare(shares);
         List<Run> selected = new ArrayList<>();
         long byteCount = 0;
         long entryCount = 0;
@@ -221,13 +232,17 @@ public final class BundlePool {
         while (!waiting.isEmpty()
                 && byteCount < byteLimit
                 && selected.size() + waiting.size() < Limits.MAX_BLOCK_BUNDLE_COUNT) {
-            Share share = waiting.remove();
+            Share share = entryCount == 0 && first != null && waiting.remove(first) ? first : waiting.remove();
             Run run = share.runs.getFirst();
             Bundle bundle = run.bundles().get(share.takenCount);
             if (entryCount + bundle.getEntries().size() > Limits.MAX_BLOCK_ENTRY_COUNT) {
+                if (!share.hasRun) {
+                    skippedMembers.add(share.member);
+                }
                 offered = true;
                 continue;
             }
+            skippedMembers.remove(share.member);
             commonCost = Math.max(commonCost, share.cost);
             share.cost += bundle.getEncodedLength() + (share.takenCount == 0 && share.hasRun ? RUN_COST_BYTES : 0);
             share.hasRun = true;
@@ -269,6 +284,13 @@ public final class BundlePool {
                 : state.canAppend(producer, certificate);
     }
 
+    /** A bundle near the entry limit fits only in first position. It may fill the block, so at most every second block begins with one. */
+    private @Nullable Share selectSkippedShare(Map<Integer, Share> shares) {
+        skippedMembers.retainAll(shares.keySet());
+        wasSkippedMemberFirst = !wasSkippedMemberFirst && !skippedMembers.isEmpty();
+        return wasSkippedMemberFirst ? shares.get(skippedMembers.getFirst()) : null;
+    }
+
     private Map<Integer, Share> collectShares(LedgerState tip, long byteLimit) {
         offered = false;
         Map<Integer, Share> shares = new TreeMap<>();
@@ -278,7 +300,7 @@ public final class BundlePool {
                     Run run = findLongestRun(entry.getKey(), entry.getValue(), tip, byteLimit);
                     if (run != null) {
                         Share share = shares.computeIfAbsent(
-                                entry.getKey().member(), member -> new Share(shares.size(), excessCosts[member]));
+                                entry.getKey().member(), member -> new Share(member, shares.size(), excessCosts[member]));
                         if (share.runs.size() < MAX_RUNS_PER_MEMBER) {
                             share.runs.add(run);
                         } else {
