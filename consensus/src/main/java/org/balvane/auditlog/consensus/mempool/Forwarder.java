@@ -43,7 +43,7 @@ public final class Forwarder {
     private static final long EXPIRY_MILLIS = 30_000;
     private static final long MAX_PACING_MILLIS = 2 * Timeouts.IDLE_INTERVAL_MILLIS;
 
-    /** The bundle of a producer that the log could take next, and how long ago it arrived and was first sent to a leader. */
+    /** The bundle of a producer that the log could take next, and how long ago it arrived and was first sent to a leader. Time behind a gap or an earlier run does not count. */
     record Backlog(Bundle bundle, long queuedAgeMillis, long sentAgeMillis) {}
 
     /** The bundles that wait to be sent, and the size of those that were sent and are not checkpointed. */
@@ -231,6 +231,9 @@ public final class Forwarder {
             Window window = getWindow(producer);
             long bytesBefore = window.outstandingBytes;
             long nextSequence = tree.getRoot().getProducerState(producer).nextSequence();
+            if (!queue.isSingleRunThrough(nextSequence)) {
+                queue.blockedMillis = context.getTimeMillis();
+            }
             queue.removeThrough(nextSequence);
             if (producer.member() == context.self
                     && window.outstandingBytes < bytesBefore
@@ -253,12 +256,16 @@ public final class Forwarder {
         long now = context.getTimeMillis();
         List<Backlog> backlogs = new ArrayList<>();
         queues.forEach((producer, queue) -> {
-            for (Bundle bundle : queue.findRun(tree.getRoot(), producer, 1)) {
+            List<Bundle> run = queue.findRun(tree.getRoot(), producer, 1);
+            if (run.isEmpty()) {
+                queue.blockedMillis = now;
+            }
+            for (Bundle bundle : run) {
                 QueuedBundle first = Objects.requireNonNull(queue.findByEnd(bundle.getEndSequence()));
                 backlogs.add(new Backlog(
                         bundle,
-                        now - first.queuedMillis,
-                        first.sentMillis == Context.NEVER ? 0 : now - first.firstSentMillis));
+                        now - Math.max(first.queuedMillis, queue.blockedMillis),
+                        first.sentMillis == Context.NEVER ? 0 : now - Math.max(first.firstSentMillis, queue.blockedMillis)));
             }
         });
         backlogs.sort(Comparator.comparingLong(Backlog::queuedAgeMillis).reversed());

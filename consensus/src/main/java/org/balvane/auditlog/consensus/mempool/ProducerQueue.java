@@ -42,6 +42,9 @@ final class ProducerQueue {
     /** At a home node: where the consecutive escalations up to {@link #escalatedEnd} begin. */
     long escalatedFirstSequence;
 
+    /** At a home node: when the first bundle was last behind a gap or the end of a run, where no leader could take it. */
+    long blockedMillis = Context.NEVER;
+
     private final NavigableMap<Long, QueuedBundle> bundlesByEnd = new TreeMap<>();
     private final Consumer<QueuedBundle> onRemove;
 
@@ -108,6 +111,21 @@ final class ProducerQueue {
             }
         }
         return run;
+    }
+
+    /** Returns whether the bundles up to the first that ends after {@code sequence} form one run. A block takes only one. */
+    boolean isSingleRunThrough(long sequence) {
+        ProducerState end = null;
+        for (QueuedBundle queued : bundlesByEnd.values()) {
+            if (end != null && queued.bundle.findContinuation(end) == null) {
+                return false;
+            }
+            if (queued.bundle.getEndSequence() > sequence) {
+                break;
+            }
+            end = queued.bundle.getEnd();
+        }
+        return true;
     }
 
     void removeThrough(long sequence) {
