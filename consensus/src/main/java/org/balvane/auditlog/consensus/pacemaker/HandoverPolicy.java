@@ -186,11 +186,10 @@ public final class HandoverPolicy {
         return lossy.size() > context.getCommittee().getFaultLimit();
     }
 
-    /** Most members reach their quorum, and sync, in under half of {@code ownMillis} and by a noticeable margin. */
+    /** Most active members reach their quorum, and sync, in under half of {@code ownMillis} and by a noticeable margin. */
     private boolean isSlowerThanMost(long ownMillis) {
         // Peers claim no longer hop, so beyond it equally slow nodes would appear faster.
         long limitMillis = Math.min(ownMillis, ProgressTracker.MAX_LAG_MILLIS) / 2 - Context.TICK_MILLIS;
-        return 2 * estimator.countPeers(heartbeat -> heartbeat.hopMillis() < limitMillis)
-                > context.getCommittee().getMemberCount();
+        return estimator.isMajority(heartbeat -> heartbeat.hopMillis() < limitMillis);
     }
 }

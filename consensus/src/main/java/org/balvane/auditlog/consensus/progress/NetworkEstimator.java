@@ -94,7 +94,7 @@ public final class NetworkEstimator {
                 nowMillis,
                 paths[recipient].findOwnEcho(),
                 committedHeight,
-                (int) hopMillis,
+                (int) computeHopMillisWithout(recipient, workMillis),
                 (int) Math.min(workMillis, ProgressTracker.MAX_LAG_MILLIS),
                 ownLoopDelay.getDelayMicros(),
                 (int) pacingRate,
@@ -229,6 +229,11 @@ public final class NetworkEstimator {
         ownPacingRate = rate;
     }
 
+    /** Returns whether the peers whose heartbeats satisfy {@code condition} are most of the active members, and of a quorum. */
+    public boolean isMajority(Predicate<Heartbeat> condition) {
+        return 2 * countPeers(condition) > Math.max(quorum, peers.size() + 1);
+    }
+
     /** Returns how many peers' newest heartbeats satisfy {@code condition}. */
     public int countPeers(Predicate<Heartbeat> condition) {
         return (int) Arrays.stream(peers.toArray())
@@ -285,6 +290,19 @@ public final class NetworkEstimator {
     public void startSample(long startMillis) {
         Arrays.stream(paths).forEach(path -> path.startSample(startMillis));
         delivery.startSample();
+    }
+
+    /** A bare quorum includes {@code member}, which could not tell from that quorum's hop that it is the slow one. */
+    private long computeHopMillisWithout(int member, long ownWorkMillis) {
+        if (peers.size() != quorum - 1) {
+            return hopMillis;
+        }
+        long longestMillis = 0;
+        for (int peer : peers.without(member)) {
+            long workMillis = Math.max(ownWorkMillis, getClaim(paths[peer], Heartbeat::workMillis, 0));
+            longestMillis = Math.max(longestMillis, paths[peer].getRoundTripMillis() / 2 + workMillis);
+        }
+        return Math.min(hopMillis, longestMillis);
     }
 
     private int getMajorityRank() {
