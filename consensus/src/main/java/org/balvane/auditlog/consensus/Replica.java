@@ -610,6 +610,7 @@ public final class Replica {
             reporter.resetTurnaround();
         }
         reporter.tick();
+        pacemaker.tick();
         handoverPolicy.tick();
     }
 

@@ -1,5 +1,7 @@
 package org.balvane.auditlog.consensus.pacemaker;
 
+import org.balvane.auditlog.consensus.progress.Debouncer;
+import org.balvane.auditlog.ledger.LedgerState;
 import org.balvane.auditlog.consensus.TermChange;
 import org.balvane.auditlog.consensus.mempool.InclusionTimers;
 import org.balvane.auditlog.consensus.message.Complaint;
@@ -53,6 +55,7 @@ public final class Pacemaker {
     private final BlockValidator validator;
     private final InclusionTimers inclusion;
     private final StatusExchange status;
+    private final Debouncer suspendedTimers = new Debouncer(LedgerState.WINDOW_MILLIS);
     private State state = State.ELECTING;
 
     // On the health clock.
@@ -117,6 +120,24 @@ public final class Pacemaker {
         state = State.ELECTING;
         enteredMillis = now;
         progressMillis = now;
+    }
+
+    public void tick() {
+        suspendedTimers.update(areTimersSuspended());
+    }
+
+    private boolean areTimersSuspended() {
+        return health.isDiskStalled() || inclusion.isBehind();
+    }
+
+    /**
+     * A deposal may need every honest node, so one that cannot time the leader relies on f + 1 that can. Other nodes must
+     * not: the faulty members and one lossy link would depose any leader.
+     */
+    private boolean shouldJoinSuspicions() {
+        return suspendedTimers.isSet()
+                && areTimersSuspended()
+                && terms.countSuspicions(createComplaint()) > context.getCommittee().getFaultLimit();
     }
 
     public void advance() {
@@ -215,6 +236,10 @@ public final class Pacemaker {
             // The health clock of a starved node runs slowly, and a minimal quorum would wait for it to notice a crash.
             return TermEndCause.NO_PROGRESS;
         }
+        if (shouldJoinSuspicions()) {
+            return TermEndCause.NO_PROGRESS;
+        }
+
         // A backlog explains late checkpoints, but not a leader that sends no message at all.
         if (!hasExpired(getTimeoutMillis(0)) || (!isSilent && !hasExpired(updateBacklogTimeoutMillis()))) {
             return state == State.RUNNING && (inclusion.hasExpiredTimer() || reporter.isLeaderPersistentlySlow())

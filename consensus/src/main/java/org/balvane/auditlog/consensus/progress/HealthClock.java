@@ -40,6 +40,10 @@ public final class HealthClock {
         return running;
     }
 
+    public boolean isDiskStalled() {
+        return context.getOldestWriteAgeMillis() >= ProgressTracker.MAX_CURRENT_LAG_MILLIS;
+    }
+
     /** Returns when, on this clock, a quorum was last missing. */
     public long getRejoinedMillis() {
         return rejoinedMillis;
@@ -75,7 +79,7 @@ public final class HealthClock {
         if (!hearsQuorum) {
             rejoinedMillis = healthyMillis;
         }
-        running = hearsQuorum && context.getOldestWriteAgeMillis() < ProgressTracker.MAX_CURRENT_LAG_MILLIS;
+        running = hearsQuorum && !isDiskStalled();
         if (running && !isQuorumCatchingUp) {
             healthyMillis += elapsedMillis;
         }
