@@ -387,7 +387,7 @@ final class AppendPipeline {
         }
         long signedMillis = sequence.getBundlesFrom(0).iterator().next().signedMillis;
         long waitedMillis = Futures.getTimeMillis() - Math.max(signedMillis, link.getConnectedMillis());
-        return stallDetector.isStalled(connection, signedMillis)
+        return stallDetector.isStalled(connection, signedMillis, window.getRecentDelayMillis())
                 ? new IOException("member " + connection.getMember() + " sent no receipt for " + waitedMillis + " ms")
                 : null;
     }

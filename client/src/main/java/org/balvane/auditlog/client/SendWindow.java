@@ -18,6 +18,9 @@ final class SendWindow {
     /** How long bundles may queue in the shard. The rest of a backlog waits unsigned, where it can still expire. */
     private static final long MAX_QUEUE_MILLIS = 700;
 
+    /** In a slower shard they may queue for as long as the base delay, up to this. */
+    private static final long MAX_SLOW_QUEUE_MILLIS = 3000;
+
     /** The estimate of the delay rises with time, but by no more than this per receipt, so that one outage does not raise it. */
     private static final long MAX_DELAY_STEP_MILLIS = 100;
 
@@ -66,8 +69,13 @@ final class SendWindow {
      */
     long getExpectedDelayMillis() {
         return Math.max(
-                Math.max(steadyDelayMillis, recentDelayMillis.getValue()),
+                getRecentDelayMillis(),
                 sent.isEmpty() ? 0 : sent.getFirst().sentMillis - sent.getFirst().signedMillis);
+    }
+
+    /** Returns the longest time from sending to the receipt that has recurred recently. */
+    long getRecentDelayMillis() {
+        return Math.max(steadyDelayMillis, recentDelayMillis.getValue());
     }
 
     long getSentBytes() {
@@ -123,7 +131,8 @@ final class SendWindow {
     }
 
     private long getTargetDelayMillis() {
-        return baseDelayMillis + MAX_QUEUE_MILLIS;
+        // The jitter of a slow shard grows with its delay, and must not be taken for a queue.
+        return baseDelayMillis + Math.max(MAX_QUEUE_MILLIS, Math.min(baseDelayMillis, MAX_SLOW_QUEUE_MILLIS));
     }
 
     /** The receipts of one window scale the limit by the target delay over their delay, and at most double it. */

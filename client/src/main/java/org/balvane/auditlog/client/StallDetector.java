@@ -13,7 +13,7 @@ final class StallDetector {
     /** A working shard adds a checkpoint within this time, even when it is idle. */
     static final long POLL_INTERVAL_MILLIS = 750;
 
-    /** A status is unproven, so it explains a wait only up to this length. */
+    /** The node controls its status and its receipt time, so they explain a wait only up to this length. */
     private static final long MAX_EXPLAINED_MILLIS = 6_500;
 
     private final ShardContext shard;
@@ -39,8 +39,8 @@ final class StallDetector {
         }
     }
 
-    /** Returns whether to leave {@code connection}, whose oldest bundle was signed at {@code signedMillis}. */
-    boolean isStalled(NodeConnection connection, long signedMillis) {
+    /** Returns whether to leave {@code connection}, whose oldest bundle was signed at {@code signedMillis}. The timeout begins after the usual {@code receiptMillis}, since no node of a slow shard is faster. */
+    boolean isStalled(NodeConnection connection, long signedMillis, long receiptMillis) {
         long now = Futures.getTimeMillis();
         long sentMillis = Math.max(signedMillis, link.getConnectedMillis());
         long idleSinceMillis = Math.max(sentMillis, link.getProgressMillis());
@@ -49,7 +49,7 @@ final class StallDetector {
             polledMillis = now;
             shard.handle(connection.call(new Request.GetStatus(), NodeStatus.class), this::recordStatus, _ -> {});
         }
-        long explainedMillis = Math.clamp(shardPausedMillis, sentMillis, sentMillis + MAX_EXPLAINED_MILLIS);
+        long explainedMillis = Math.clamp(Math.max(shardPausedMillis, sentMillis + receiptMillis), sentMillis, sentMillis + MAX_EXPLAINED_MILLIS);
         long timeoutMillis = TIMEOUT_MILLIS * (link.getConsecutiveFailureCount() < 3 ? 1 : 2);
 
         return now - Math.max(explainedMillis, idleSinceMillis) > timeoutMillis
