@@ -153,7 +153,16 @@ class HostileBundleTest {
 
     @Test
     void bundleAtTheEntryLimitIsLoggedBesideALightLoad() {
-        scenario.shard.getWorkload().addProducer(leader, 1);
+        // Each nonce ends a run, so every block has one small bundle of this member.
+        ProducerId light = new ProducerId(leader, CLIENT_NUMBER, 0);
+        ClientCertificate lightCertificate =
+                scenario.simulation.getConsortium().issueCertificate(light.getClientId(), key);
+        ProducerState end = ProducerState.INITIAL;
+        for (int nonce = 1; nonce <= 2000; nonce++) {
+            Bundle bundle = sign(light, end.withSessionNonce(nonce), 1, createEntry(0, 1));
+            scenario.shard.getNode(leader).getReplica().submitBundle(lightCertificate, bundle);
+            end = bundle.getEnd();
+        }
         submit(follower, sign(producer, ProducerState.INITIAL, Limits.MAX_BLOCK_ENTRY_COUNT, createEntry(0, 9)));
 
         scenario.assertStableFor(1000);
