@@ -99,6 +99,7 @@ func (d *decoder) readU8() int       { return int(d.readUnsigned(1, math.MaxUint
 func (d *decoder) readU16() int      { return int(d.readUnsigned(2, math.MaxUint16)) }
 func (d *decoder) readU32() int      { return int(d.readUnsigned(4, math.MaxInt32)) }
 func (d *decoder) readU64() uint64   { return d.readUnsigned(8, 1<<62-1) }
+func (d *decoder) readInt64() int    { return int(d.readU64()) }
 func (d *decoder) readBool() bool    { return d.readUnsigned(1, 1) == 1 }
 func (d *decoder) readHash() hash    { return *(*hash)(d.readRaw(sha256.Size)) }
 func (d *decoder) readBytes() []byte { return d.readRaw(d.readU32()) }
@@ -122,4 +123,29 @@ func readOptional[T any](d *decoder, read func(*decoder) T) *T {
 	}
 	value := read(d)
 	return &value
+}
+
+// encoder holds the bytes written so far.
+type encoder struct{ output []byte }
+
+func (e *encoder) writeRaw(value []byte) *encoder {
+	e.output = append(e.output, value...)
+	return e
+}
+
+func (e *encoder) writeInt(value, byteCount int) *encoder {
+	e.output = appendUnsigned(e.output, uint64(value), byteCount)
+	return e
+}
+
+func (e *encoder) writeBool(value bool) *encoder {
+	if value {
+		return e.writeInt(1, 1)
+	}
+	return e.writeInt(0, 1)
+}
+
+func (e *encoder) writeMemberSet(s memberSet) *encoder {
+	e.output = appendUnsigned(appendUnsigned(e.output, s[0], 8), s[1], 8)
+	return e
 }

@@ -2,6 +2,8 @@ package main
 
 const (
 	handoverNone          = 0
+	handoverVerdict       = 4
+	handoverRollback      = 5
 	handoverConfiguration = 6
 	handoverRemote        = 7
 )
@@ -30,7 +32,8 @@ type blockHeader struct {
 	origin                                             origin
 	height, treeSize                                   uint64
 	hash, parentHash, payloadHash, treeRoot, stateHash hash
-	payloadLength, handover                            int
+	payloadLength, timeMillis, window, handover        int
+	eligible, banned                                   memberSet
 }
 
 type signedHeader struct {
@@ -58,7 +61,7 @@ func (d *decoder) readHeader() (h blockHeader) {
 	h.payloadHash, h.payloadLength = d.readHash(), d.readU32()
 	_, _ = d.readU8(), d.readHash() // data_chunk_count, chunk_root
 	h.treeSize, h.treeRoot, h.stateHash = d.readU64(), d.readHash(), d.readHash()
-	_, _, _, _ = d.readU64(), d.readU64(), d.readMemberSet(), d.readMemberSet() // time_millis, window, eligible, banned
+	h.timeMillis, h.window, h.eligible, h.banned = d.readInt64(), d.readInt64(), d.readMemberSet(), d.readMemberSet()
 	h.handover = int(d.readUnsigned(1, handoverRemote))
 	h.message = buildMessage(tagHeader, d.getBytesSince(start))
 	h.hash = computeHash(h.message)
@@ -74,6 +77,10 @@ func (d *decoder) readCertifiedHeader() certifiedHeader {
 }
 
 func (h *blockHeader) getID() blockID { return blockID{h.epoch, h.term, h.height, h.hash} }
+
+func (h *blockHeader) isTermRenewedBy(nextLeader int) bool {
+	return h.handover == handoverRollback && h.leader == nextLeader
+}
 
 func (h *blockHeader) getCheckpoint() checkpoint {
 	return checkpoint{h.origin, h.treeSize, h.treeRoot, h.epoch, h.height, h.hash}

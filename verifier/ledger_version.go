@@ -1,11 +1,13 @@
 package main
 
 const (
-	newestLedgerVersion         = 3
-	firstVersionWithRevocations = 2
-	firstVersionWithRoundTrips  = 3
-	firstVersionWithNonces      = 3
-	genesisVersionPrefix        = "ledger-version"
+	newestLedgerVersion             = 3
+	firstVersionWithRevocations     = 2
+	firstVersionWithStreamQuota     = 2
+	firstVersionWithLeaderExemption = 2
+	firstVersionWithRoundTrips      = 3
+	firstVersionWithNonces          = 3
+	genesisVersionPrefix            = "ledger-version"
 )
 
 type ledgerUpgrade struct {
@@ -43,5 +45,12 @@ func (u ledgerUpgrade) applyRecord(state *shardState, header *blockHeader) {
 		"the upgrade has epoch %d and ledger version %d, expected %d and %d", u.epoch, u.version, header.epoch, state.ledgerVersion+1)
 	message := buildMessage(tagLedgerUpgrade, state.origin.encodeBinary(), u.signedPart)
 	state.chain.getConfiguration(u.epoch).signingKeys.verifyQuorum(message, u.signatures)
-	state.ledgerVersion = u.version
+	state.setLedgerVersion(u.version)
+}
+
+func (s *shardState) setLedgerVersion(version int) {
+	s.ledgerVersion = version
+	if version >= firstVersionWithRoundTrips && s.centrality == nil {
+		s.centrality = createCentrality(len(s.reputation.members), s.reputation.window)
+	}
 }

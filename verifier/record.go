@@ -39,9 +39,11 @@ type clientRevocation struct {
 }
 
 type report struct {
-	observer, epoch        int
-	roundTripCount         int
-	observation, signature []byte
+	observer, epoch, window, clockMillis     int
+	fresh, lagging                           memberSet
+	term                                     uint64
+	isLeaderSlow                             bool
+	roundTripsMillis, observation, signature []byte
 }
 
 type anchor struct {
@@ -84,18 +86,17 @@ func (d *decoder) readPrepareCertificate() prepareCertificate {
 	return prepareCertificate{d.readBlockID(), d.getBytesSince(start), d.readMemberSignatures()}
 }
 
-func (d *decoder) readReport() report {
-	observer := d.readU16()
+func (d *decoder) readReport() (r report) {
+	r.observer = d.readU16()
 	start := d.remaining
-	epoch := d.readU32()
-	_, _, _, _ = d.readU64(), d.readU64(), d.readMemberSet(), d.readMemberSet() // window, clock_millis, fresh, lagging
-	_, _ = d.readU64(), d.readBool()                                            // term, leader_slow
-	roundTripCount := 0
+	r.epoch, r.window, r.clockMillis = d.readU32(), d.readInt64(), d.readInt64()
+	r.fresh, r.lagging, r.term, r.isLeaderSlow = d.readMemberSet(), d.readMemberSet(), d.readU64(), d.readBool()
 	if flags := d.readUnsigned(1, 3); flags&2 != 0 {
-		roundTripCount = len(d.readRaw(int(d.readUnsigned(1, maximumMemberCount))))
-		require(roundTripCount > 0, "the report's round trip count is 0")
+		r.roundTripsMillis = d.readRaw(int(d.readUnsigned(1, maximumMemberCount)))
+		require(len(r.roundTripsMillis) > 0, "the report's round trip count is 0")
 	}
-	return report{observer, epoch, roundTripCount, d.getBytesSince(start), d.readSignature()}
+	r.observation, r.signature = d.getBytesSince(start), d.readSignature()
+	return r
 }
 
 func (e election) applyRecord(state *shardState, header *blockHeader) {
@@ -114,42 +115,67 @@ func (e election) applyRecord(state *shardState, header *blockHeader) {
 			"the lock of voter %d is above highest_lock", vote.voter)
 		keys.verifySignature(vote.voter, buildMessage(tagTermVote, encodedOrigin, e.encodedCandidacy, vote.encodedLock), vote.signature)
 	}
+	state.reputation.startTerm(&state.header, header.leader)
+	if state.centrality != nil && !state.header.isTermRenewedBy(header.leader) {
+		state.centrality.tenureStartWindow = state.reputation.window
+	}
 }
 
 func (c clientCertificate) applyRecord(state *shardState, header *blockHeader) {
 	configuration := state.chain.getConfiguration(header.epoch)
 	_, isRegistered := state.clientKeys[c.client]
-	isRevoked := configuration.revokedClients[c.client] || state.revokedClients[c.client]
+	_, isRevokedByMember := state.revocations[c.client]
+	isRevoked := configuration.revokedClients[c.client] || isRevokedByMember
 	require(!isRegistered && !isRevoked, "client %+v is already registered, or revoked", c.client)
 	message := buildMessage(tagClientCertificate, state.origin.genesisHash[:], c.signedPart)
 	configuration.adminKeys.verifySignature(c.client.member, message, c.signature)
+	state.verifyCapacityForClient(c.client.member)
 	state.clientKeys[c.client] = c.key
 }
 
 func (r clientRevocation) applyRecord(state *shardState, header *blockHeader) {
 	require(state.ledgerVersion >= firstVersionWithRevocations, "ledger version %d has no revocation records", state.ledgerVersion)
-	require(!state.revokedClients[r.client], "client %+v is already revoked", r.client)
+	_, isRevoked := state.revocations[r.client]
+	require(!isRevoked, "client %+v is already revoked", r.client)
 	message := buildMessage(tagClientRevocation, state.origin.genesisHash[:], r.signedPart)
 	adminKeys := state.chain.getConfiguration(header.epoch).adminKeys
 	adminKeys.verifySignature(r.client.member, message, r.signature)
 	require(r.adminKey == adminKeys[r.client.member], "the revocation names another admin key")
-	state.revokedClients[r.client] = true
+	state.addRevocation(r.client, header.epoch)
 	delete(state.clientKeys, r.client)
 }
 
 func (r report) applyRecord(state *shardState, header *blockHeader) {
 	require(r.epoch == header.epoch, "the report has epoch %d, expected %d", r.epoch, header.epoch)
-	require(r.roundTripCount == 0 || state.ledgerVersion >= firstVersionWithRoundTrips && r.roundTripCount == len(state.chain.getNewest().memberNames),
-		"the report has %d round trips at ledger version %d", r.roundTripCount, state.ledgerVersion)
+	require(len(r.roundTripsMillis) == 0 || state.ledgerVersion >= firstVersionWithRoundTrips && len(r.roundTripsMillis) == len(state.chain.getNewest().memberNames),
+		"the report has %d round trips at ledger version %d", len(r.roundTripsMillis), state.ledgerVersion)
 	message := buildMessage(tagReport, state.origin.encodeBinary(), r.observation)
-	state.chain.getConfiguration(r.epoch).signingKeys.verifySignature(r.observer, message, r.signature)
+	keys, openWindow := state.chain.getConfiguration(r.epoch).signingKeys, state.reputation.window
+	keys.verifySignature(r.observer, message, r.signature)
+	state.reputation.applyReport(r, header, keys.getQuorumSize())
+	if r.roundTripsMillis != nil {
+		state.centrality.roundTripsMillis[r.observer] = r.roundTripsMillis
+	}
+	if state.reputation.window > openWindow {
+		state.settleCentralLeader(header.leader)
+	}
 }
 
-func (e evidence) applyRecord(state *shardState, _ *blockHeader) { state.chain.verifyEvidence(e) }
+func (e evidence) applyRecord(state *shardState, _ *blockHeader) {
+	accused := state.chain.verifyEvidence(e)
+	isReplaced := state.chain[e.first.epoch].memberNames[accused] != state.chain.getNewest().memberNames[accused]
+	require(!isReplaced && !state.reputation.members[accused].isBanned, "member %d is replaced or already banned", accused)
+	state.reputation.members[accused].isBanned = true
+}
 
 func (next signedConfiguration) applyRecord(state *shardState, _ *blockHeader) {
 	previous := state.chain.getNewest()
 	state.chain = state.chain.addSuccessor(next)
+	for member, name := range next.memberNames {
+		if name != previous.memberNames[member] {
+			state.reputation.members[member] = memberReputation{score: initialScore}
+		}
+	}
 	for client := range state.clientKeys {
 		if next.revokedClients[client] || next.memberNames[client.member] != previous.memberNames[client.member] ||
 			next.adminKeys[client.member] != previous.adminKeys[client.member] {
@@ -161,4 +187,9 @@ func (next signedConfiguration) applyRecord(state *shardState, _ *blockHeader) {
 func (a anchor) applyRecord(state *shardState, _ *blockHeader) {
 	require(a.checkpoint.origin != state.origin, "the anchor is of this shard")
 	state.chain.verifyCheckpoint(a.checkpoint, a.signatures)
+	shard, next := a.checkpoint.origin.shard, anchorPosition{a.checkpoint.epoch, int(a.checkpoint.height)}
+	previous, exists := state.anchors[shard]
+	require(!exists || next.epoch > previous.epoch || next.epoch == previous.epoch && next.height > previous.height,
+		"the anchor of shard %d is not above the previous one", shard)
+	state.anchors[shard] = next
 }

@@ -2,7 +2,6 @@ package main
 
 import (
 	"crypto/ed25519"
-	"encoding/binary"
 	"math/big"
 )
 
@@ -35,19 +34,9 @@ func (d *decoder) readPublicKey() publicKey {
 
 func (d *decoder) readSignature() []byte { return d.readRaw(ed25519.SignatureSize) }
 
-func (d *decoder) readMemberSet() (members []int) {
-	words := d.readRaw(16)
-	for member := 0; member < 128; member++ {
-		if binary.BigEndian.Uint64(words[member/64*8:])>>(member%64)&1 == 1 {
-			members = append(members, member)
-		}
-	}
-	return members
-}
-
 func (d *decoder) readMemberSignatures() memberSignatures {
 	signatures := memberSignatures{}
-	for _, member := range d.readMemberSet() {
+	for _, member := range d.readMemberSet().listMembers() {
 		signatures[member] = d.readSignature()
 	}
 	return signatures

@@ -8,15 +8,23 @@ import (
 
 // shardState is the state after the block with the given header, whose height is 0 at genesis.
 type shardState struct {
-	origin         origin
-	header         blockHeader
-	chain          configurationChain
-	tree           merkleTree
-	clientKeys     map[clientID]publicKey
-	producers      map[producerID]producerState
-	ledgerVersion  int
-	revokedClients map[clientID]bool // By revocation records; a configuration has its own list.
+	origin        origin
+	header        blockHeader
+	chain         configurationChain
+	tree          merkleTree
+	clientKeys    map[clientID]publicKey
+	producers     map[producerID]producerState
+	ledgerVersion int
+	revocations   map[clientID]revocation // By revocation records; a configuration has its own list.
+	anchors       map[int]anchorPosition
+	reputation    *reputation
+	centrality    *centrality // Nil before ledger version 3.
 }
+
+// revocation has the epoch of its record, and the number of its member's earlier ones.
+type revocation struct{ epoch, index int }
+
+type anchorPosition struct{ epoch, height int }
 
 // readStart decodes and verifies the body of a START record.
 func readStart(d *decoder, genesis configurationChain) *shardState {
@@ -29,8 +37,11 @@ func readStart(d *decoder, genesis configurationChain) *shardState {
 
 func createGenesisState(genesis configurationChain, shardOrigin origin) *shardState {
 	s := &shardState{origin: shardOrigin, chain: genesis, clientKeys: map[clientID]publicKey{}, producers: map[producerID]producerState{}}
-	s.ledgerVersion, s.revokedClients = genesis.getInitialLedgerVersion(), map[clientID]bool{}
+	s.revocations, s.anchors = map[clientID]revocation{}, map[int]anchorPosition{}
+	s.reputation = createReputation(len(genesis[0].memberNames))
+	s.setLedgerVersion(genesis.getInitialLedgerVersion())
 	genesis.verifyOrigin(s.origin)
+	s.header = s.createGenesisHeader()
 	return s
 }
 
@@ -51,12 +62,7 @@ func (s *shardState) restoreSnapshot(d *decoder) *shardState {
 }
 
 func (s *shardState) restoreSections(sections [][]byte) {
-	message := buildMessage(tagLedgerState)
-	for _, section := range sections {
-		sectionHash := computeHash(section)
-		message = append(message, sectionHash[:]...)
-	}
-	require(computeHash(message) == s.header.stateHash, "the state does not match state_hash")
+	require(computeStateHash(sections) == s.header.stateHash, "the state does not match state_hash")
 	newest := s.chain.getNewest()
 	require(len(sections) > 0 && bytes.HasPrefix(sections[0], newest.hash[:]), "section 0 lacks the hash of epoch %d", newest.epoch)
 	s.ledgerVersion = decodeAll(sections[0][len(newest.hash):], (*decoder).readStateVersion)
@@ -70,10 +76,18 @@ func (s *shardState) restoreSections(sections [][]byte) {
 		expectedCount++
 	}
 	require(len(sections) == expectedCount, "the state has %d sections, expected %d", len(sections), expectedCount)
+	for d := (&decoder{sections[1]}); len(d.remaining) > 0; {
+		shard := d.readInt64()
+		s.anchors[shard] = anchorPosition{d.readU32(), d.readInt64()}
+	}
+	s.reputation = decodeAll(sections[2], func(d *decoder) *reputation { return d.readReputation(memberCount) })
+	if s.ledgerVersion >= firstVersionWithRoundTrips {
+		s.centrality = decodeAll(sections[memberSectionsEnd], func(d *decoder) *centrality { return d.readCentrality(memberCount) })
+	}
 	for member, section := range sections[3+2*memberCount : memberSectionsEnd] {
 		for d := (&decoder{section}); len(d.remaining) > 0; {
-			number, _, _ := d.readU64(), d.readU32(), d.readU32() // number, epoch, index
-			s.revokedClients[clientID{member, int(number)}] = true
+			client := clientID{member, d.readInt64()}
+			s.revocations[client] = revocation{d.readU32(), d.readU32()}
 		}
 	}
 	for member := range newest.memberNames {
@@ -83,6 +97,7 @@ func (s *shardState) restoreSections(sections [][]byte) {
 		}
 		for d := (&decoder{sections[4+2*member]}); len(d.remaining) > 0; {
 			producer := d.readProducerID()
+			require(producer.client.member == member, "the section of member %d holds producer %+v", member, producer)
 			s.producers[producer] = d.readProducerState()
 		}
 	}
@@ -97,7 +112,7 @@ func (s *shardState) verifyTree(header *blockHeader) {
 func (s *shardState) verifyHeader(header signedHeader) {
 	parent := &s.header
 	require(header.origin == s.origin, "the block is of %s, expected %s", header.origin, s.origin)
-	require(header.height == parent.height+1 && (parent.height == 0 || header.parentHash == parent.hash),
+	require(header.height == parent.height+1 && header.parentHash == parent.hash,
 		"the block is not the child of the block at height %d", parent.height)
 	require(header.epoch == s.chain.getNewest().epoch, "the block has epoch %d, expected %d", header.epoch, s.chain.getNewest().epoch)
 	s.chain.verifySignedHeader(header)
@@ -109,17 +124,23 @@ func (s *shardState) verifyHeader(header signedHeader) {
 	}
 }
 
-// applyPayload implements the rest of steps 3 to 7.
+// applyPayload implements the rest of steps 3 to 8.
 func (s *shardState) applyPayload(header *blockHeader, p *payload) {
 	startsTerm, hasConfiguration := header.height == header.startHeight, false
 	require(!startsTerm || len(p.records) > 0 && len(p.bundles) == 0, "the first block of a term has bundles or no records")
-	require(header.handover != handoverRemote || s.ledgerVersion >= firstVersionWithRoundTrips && !startsTerm,
-		"handover %d is invalid at ledger version %d or in the first block of a term", header.handover, s.ledgerVersion)
+	successor, isAnchored := noMember, map[origin]bool{}
+	if header.handover == handoverRemote && !startsTerm {
+		successor = s.findCentralSuccessor(header.leader, s.header.eligible)
+	}
 	for index, r := range p.records {
 		_, isElection := r.(election)
 		require(isElection == (startsTerm && index == 0), "record %d: exactly the first record of a term must be an election", index)
 		_, hasConfiguration = r.(signedConfiguration)
 		require(!hasConfiguration || index == len(p.records)-1 && len(p.bundles) == 0, "a record or bundle follows the configuration")
+		if a, isAnchor := r.(anchor); isAnchor {
+			require(!isAnchored[a.checkpoint.origin], "the block has two anchors of %s", a.checkpoint.origin)
+			isAnchored[a.checkpoint.origin] = true
+		}
 		r.applyRecord(s, header)
 	}
 	require(hasConfiguration == (header.handover == handoverConfiguration), "handover %d does not fit the records", header.handover)
@@ -130,10 +151,14 @@ func (s *shardState) applyPayload(header *blockHeader, p *payload) {
 		s.tree.appendLeaf(leafHash)
 	}
 	s.verifyTree(header)
+	s.verifySummary(header, p, successor)
 }
 
 func (s *shardState) applyBundle(b bundle) {
-	expected := s.producers[b.producer]
+	expected, exists := s.producers[b.producer]
+	if !exists {
+		s.verifyCapacityForProducer(b.producer.client)
+	}
 	if s.ledgerVersion >= firstVersionWithNonces {
 		copy(expected.previousLeafHash[sessionNonceOffset:], b.first.previousLeafHash[sessionNonceOffset:])
 	}

@@ -14,7 +14,6 @@ import org.balvane.auditlog.format.Block;
 import org.balvane.auditlog.format.BlockHeader;
 import org.balvane.auditlog.format.ClientId;
 import org.balvane.auditlog.format.ConfigurationChain;
-import org.balvane.auditlog.format.ExpectedFailure;
 import org.balvane.auditlog.format.Handover;
 import org.balvane.auditlog.format.Snapshot;
 import org.balvane.auditlog.format.json.EvidenceFile;
@@ -23,6 +22,7 @@ import org.balvane.auditlog.ledger.Draft;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** {@code verify log --all-signatures} and the independent verifier reach the same verdict. */
 final class VerifierAgreementIT extends OfflineTestBase {
@@ -58,8 +58,19 @@ final class VerifierAgreementIT extends OfflineTestBase {
                 .startsWith("20 ");
     }
 
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2})
+    void theIndependentVerifierReplaysEveryScoringRule(long seed) throws Exception {
+        RandomHistory history = new RandomHistory(seed);
+        assertThat(history.chain.getBlocks())
+                .extracting(block -> block.header().handover())
+                .contains(Handover.VERDICT, Handover.ROLLBACK, Handover.REMOTE, Handover.CONFIGURATION);
+        GenesisFile.write(genesis, history.cluster.chain);
+        assertThat(runGoVerifier("log", writeLog("data", history.chain)))
+                .startsWith(history.chain.getState().getHeader().treeSize() + " ");
+    }
+
     @Test
-    @ExpectedFailure(message = "the verdict of the independent verifier")
     void bothRejectACertifiedBlockWithAWrongStateHash() throws Exception {
         appendBlocks(chain, 1);
         BlockHeader parent = chain.getState().getHeader();
