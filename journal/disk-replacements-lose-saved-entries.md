@@ -20,3 +20,7 @@ see forged-history-holds-the-repair-thread.md.
 **Regression.** A second tester (a model) replaced three disks after all members had pruned. Too few nodes then remembered their pruning, and
 `status` counted all three as failed for good. One member's pruning now suffices if no answering node holds the range:
 `HistoryStatusTest.prunedHistoryThatNoNodeHoldsIsNoFailure`.
+
+With all four disks replaced, no node remembered the pruning. Waiting cannot help then, and no failure can take a copy, so `status` names the
+height and counts no failure. That needs an answer from every node, and none may have a retained or damaged file: after
+[a snapshot](snapshots-discard-the-last-honest-copies.md), such a file can hold the last copy. The same test has the case.

@@ -71,7 +71,7 @@ final class StatusQuery {
                 .thenCompose(status -> connection
                         .call(new Request.GetHistoryStatus(), Response.HistoryStatus.class)
                         // A node of an older release does not know the request.
-                        .exceptionally(_ -> new Response.HistoryStatus(0, 0))
+                        .exceptionally(_ -> new Response.HistoryStatus(0, 0, false))
                         .thenApply(history -> new Answer(status, history)));
     }
 
@@ -147,7 +147,7 @@ final class StatusQuery {
                 .toList();
         int spareCount = voters.size() - configuration.getQuorum();
         int incompleteCount = (int) voters.stream()
-                .filter(member -> findHistoryProblem(member) != null)
+                .filter(member -> findHistoryProblem(member) != null && !isGapBeyondRepair(member))
                 .count();
         return spareCount < 0 ? spareCount : Math.max(0, spareCount - incompleteCount);
     }
@@ -160,9 +160,20 @@ final class StatusQuery {
                 .count();
         boolean hasHolder = histories.values().stream()
                 .anyMatch(history -> Math.max(history.prunedHeight(), history.missingHeight()) < missingHeight);
-        return missingHeight == 0 || prunedCount > (hasHolder ? configuration.getFaultLimit() : 0)
-                ? null
+        if (missingHeight == 0 || prunedCount > (hasHolder ? configuration.getFaultLimit() : 0)) {
+            return null;
+        }
+        return isGapBeyondRepair(member)
+                ? "no node holds the block at height " + missingHeight + "; only an archive can supply it"
                 : "it counts as failed until it has fetched its history up to height " + missingHeight;
+    }
+
+    /** If every node has this gap and no part of its content, no further failure can take a copy. */
+    private boolean isGapBeyondRepair(int member) {
+        long missingHeight = Objects.requireNonNull(histories.get(member)).missingHeight();
+        return histories.size() == shard.getMemberCount()
+                && histories.values().stream()
+                        .allMatch(history -> history.missingHeight() >= missingHeight && !history.hasPartialCopies());
     }
 
     /** Without a quorum no term ends, so nodes go on naming a leader that has died or restarted. */

@@ -12,9 +12,9 @@ final class HistoryStatusTest extends ClientTestBase {
     void nodeWithoutHistoryIsAFailureUnlessAnHonestMemberPrunedIt(int pruningMemberCount, int expectedCount)
             throws Exception {
         shard.addEntries(OTHER_PRODUCER, createEntries("a"));
-        setLie(0, Response.HistoryStatus.class, _ -> new Response.HistoryStatus(40, 0));
+        setLie(0, Response.HistoryStatus.class, _ -> new Response.HistoryStatus(40, 0, false));
         for (int member = 1; member <= pruningMemberCount; member++) {
-            setLie(member, Response.HistoryStatus.class, _ -> new Response.HistoryStatus(0, 40));
+            setLie(member, Response.HistoryStatus.class, _ -> new Response.HistoryStatus(0, 40, false));
         }
 
         ShardStatus status = client.fetchStatus(0).get();
@@ -25,14 +25,21 @@ final class HistoryStatusTest extends ClientTestBase {
     }
 
     @ParameterizedTest
-    @CsvSource({"0, 0", "40, 1"})
-    void prunedHistoryThatNoNodeHoldsIsNoFailure(long prunedHeight, int expectedCount) throws Exception {
+    @CsvSource({"0, true, 0", "0, false, 1", "40, false, 1"})
+    void prunedHistoryThatNoNodeHoldsIsNoFailure(long prunedHeight, boolean hasPartialCopies, int expectedCount)
+            throws Exception {
         shard.addEntries(OTHER_PRODUCER, createEntries("a"));
-        setLie(0, Response.HistoryStatus.class, _ -> new Response.HistoryStatus(40 - prunedHeight, prunedHeight));
+        setLie(
+                0,
+                Response.HistoryStatus.class,
+                _ -> new Response.HistoryStatus(40 - prunedHeight, prunedHeight, hasPartialCopies));
         for (int member = 1; member <= 3; member++) {
-            setLie(member, Response.HistoryStatus.class, _ -> new Response.HistoryStatus(40, 0));
+            setLie(member, Response.HistoryStatus.class, _ -> new Response.HistoryStatus(40, 0, false));
         }
 
-        assertThat(client.fetchStatus(0).get().toleratedFailures()).isEqualTo(expectedCount);
+        ShardStatus status = client.fetchStatus(0).get();
+
+        assertThat(status.toleratedFailures()).isEqualTo(expectedCount);
+        assertThat(status.nodes().getLast().error() == null).isEqualTo(prunedHeight > 0);
     }
 }

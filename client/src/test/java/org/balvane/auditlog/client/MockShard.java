@@ -285,7 +285,7 @@ final class MockShard implements AutoCloseable {
                         MerkleProofs.buildInclusionProof(tree, index, leaves.size())));
             case Request.FindKey find -> List.of(findMatches(find));
             case Request.FindTime find -> List.of(findTimeBoundary(find.timeMillis()));
-            case Request.GetHistoryStatus _ -> List.of(new Response.HistoryStatus(0, 0));
+            case Request.GetHistoryStatus _ -> List.of(new Response.HistoryStatus(0, 0, false));
             case Request.GetStatus _ ->
                 List.of(new NodeStatus(
                         true,

@@ -102,6 +102,11 @@ public final class HistoryMaintenance {
         return low;
     }
 
+    /** Returns whether a retained or damaged file may hold blocks that the log lacks. */
+    public boolean hasPartialCopies() throws IOException {
+        return !suspects.isEmpty() || !salvageFiles.listFiles().isEmpty();
+    }
+
     /** Returns whether a gap may have appeared since the last call. */
     public boolean pollGapsChanged() {
         return gapsChanged.getAndSet(false);

@@ -31,10 +31,15 @@ final class SalvageFiles {
         this.layout = layout;
     }
 
-    /** Scans {@code segments} and the files that may hold one of the heights. A file that cannot be read is left out. */
-    List<SalvageScan> scanFiles(List<Path> segments, long firstHeight, long lastHeight) throws IOException {
+    List<Path> listFiles() throws IOException {
         List<Path> files = new ArrayList<>(Disk.list(layout.getRetainedDirectory()));
         files.addAll(Disk.list(layout.getDamagedDirectory()));
+        return files;
+    }
+
+    /** Scans {@code segments} and the files that may hold one of the heights. A file that cannot be read is left out. */
+    List<SalvageScan> scanFiles(List<Path> segments, long firstHeight, long lastHeight) throws IOException {
+        List<Path> files = listFiles();
         files.addAll(segments);
         heightsByFile.keySet().retainAll(Set.copyOf(files));
         List<SalvageScan> scans = new ArrayList<>();

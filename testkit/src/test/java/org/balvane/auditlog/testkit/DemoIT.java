@@ -8,6 +8,12 @@ import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 
 final class DemoIT {
+    /** The version names the archive's directory, which an upgrade unpacks beside the running release. */
+    @Test
+    void versionDiffersFromEveryRelease() throws Exception {
+        assertThat(Auditlog.runSuccessfully("--version")).doesNotContain(" 0.1.", " 0.2.", " 0.3.");
+    }
+
     @Test
     void demoRunsTheMainJobAndLeavesNothingBehind() throws Exception {
         String output = Auditlog.runSuccessfully("demo");

@@ -27,6 +27,9 @@ public final class HistoryService implements AutoCloseable {
     private final List<Thread> threads;
     private volatile long prunedHeight;
 
+    /** The missing height at the last poll if that found no partial copy, and otherwise -1. */
+    private volatile long heightWithoutCopies = -1;
+
     private interface Step {
         void run() throws IOException, InterruptedException;
     }
@@ -75,7 +78,8 @@ public final class HistoryService implements AutoCloseable {
     }
 
     public Response.HistoryStatus getStatus() {
-        return new Response.HistoryStatus(maintenance.getMissingHeight(), prunedHeight);
+        long missingHeight = maintenance.getMissingHeight();
+        return new Response.HistoryStatus(missingHeight, prunedHeight, missingHeight != heightWithoutCopies);
     }
 
     @Override
@@ -95,6 +99,8 @@ public final class HistoryService implements AutoCloseable {
     private void pollOperatorActions() throws IOException, InterruptedException {
         maintenance.pollSealRequest();
         prunedHeight = maintenance.findPrunedHeight();
+        long missingHeight = maintenance.getMissingHeight();
+        heightWithoutCopies = maintenance.hasPartialCopies() ? -1 : missingHeight;
         Thread.sleep(POLL_INTERVAL);
     }
 

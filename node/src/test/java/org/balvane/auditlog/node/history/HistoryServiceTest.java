@@ -175,6 +175,7 @@ class HistoryServiceTest {
         peer.installSnapshot(chain.createSnapshot(106), () -> {});
         commitBlocks(peer, 107, chain.getHeight());
         assertThat(reopened.getMaintenance().getMissingHeight()).isGreaterThanOrEqualTo(110);
+        assertThat(reopened.getMaintenance().hasPartialCopies()).isTrue();
 
         startService(0);
         startService(1);
@@ -183,6 +184,7 @@ class HistoryServiceTest {
         assertCompleteHistory(reopened);
         waitUntil(() -> services.get(0).getStatus().missingHeight() == 0);
         waitUntil(() -> getDirectory(0).resolve("retained").toFile().list().length == 0);
+        waitUntil(() -> !services.get(0).getStatus().hasPartialCopies());
     }
 
     @Test

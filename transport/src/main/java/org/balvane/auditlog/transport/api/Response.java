@@ -68,7 +68,10 @@ public sealed interface Response extends Encodable
             .register(13, LeafIndex.class, decoder -> new LeafIndex(decoder.readU64()))
             .register(14, PrunedConflict.class, decoder -> new PrunedConflict(decoder.readU64()))
             .register(15, ClientState.class, decoder -> new ClientState(decoder.readBoolean()))
-            .register(16, HistoryStatus.class, decoder -> new HistoryStatus(decoder.readU64(), decoder.readU64()));
+            .register(
+                    16,
+                    HistoryStatus.class,
+                    decoder -> new HistoryStatus(decoder.readU64(), decoder.readU64(), decoder.readBoolean()));
 
     /** Reads a node's free text, and replaces the control characters with which it could forge terminal or log output. */
     static String readText(Decoder decoder) {
@@ -224,11 +227,12 @@ public sealed interface Response extends Encodable
      *
      * @param missingHeight the highest height that is in a gap or a damaged segment of the node, or 0
      * @param prunedHeight the height up to which the node's member has archived and pruned the log, or expired it
+     * @param hasPartialCopies whether retained or damaged files may hold some of the missing blocks
      */
-    record HistoryStatus(long missingHeight, long prunedHeight) implements Response {
+    record HistoryStatus(long missingHeight, long prunedHeight, boolean hasPartialCopies) implements Response {
         @Override
         public void writeTo(Encoder encoder) {
-            encoder.writeI64(missingHeight).writeI64(prunedHeight);
+            encoder.writeI64(missingHeight).writeI64(prunedHeight).writeBoolean(hasPartialCopies);
         }
     }
 }
