@@ -59,7 +59,7 @@ public final class ProgressTracker {
         isDisconnected[member] = false;
     }
 
-    /** Notes that the connection of {@code member} has closed. One that was silent before says nothing new. */
+    /** Notes that {@code member} refuses connections. One that was silent before says nothing new. */
     public void recordDisconnection(int member) {
         isDisconnected[member] |= isReachable(member);
     }

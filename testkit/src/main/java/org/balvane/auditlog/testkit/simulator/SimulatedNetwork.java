@@ -154,8 +154,9 @@ public final class SimulatedNetwork {
         for (int endpoint = 0; endpoint < endpointCount; endpoint++) {
             SimulatedNode peer = shard.findNode(endpoint);
             if (peer != null && peer.getMember() != node.getMember() && !cutLinks[node.getEndpoint()][endpoint]) {
+                // The close, the peer's dial and its refusal.
                 loop.schedule(
-                        (long) profile.getDelayMillis(node.getMember(), peer.getMember()) + profile.jitterMillis() + 1,
+                        3L * profile.getDelayMillis(node.getMember(), peer.getMember()) + profile.jitterMillis() + 1,
                         () -> peer.execute(() -> peer.getReplica().onPeerDisconnected(node.getMember())));
             }
         }

@@ -166,7 +166,7 @@ public final class SimulatedShard {
         }
     }
 
-    /** Like {@link #crash}, and the peers that it could reach see its connections close. */
+    /** Like {@link #crash}, and the peers that it could reach find that it refuses connections. */
     public void kill(int endpoint) {
         SimulatedNode node = nodes[endpoint];
         if (node != null) {

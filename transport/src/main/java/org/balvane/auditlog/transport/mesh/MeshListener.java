@@ -25,7 +25,7 @@ public interface MeshListener {
     /** Signals new connections to {@code member}; earlier messages in either direction may have been lost. */
     void onPeerConnected(int member);
 
-    /** The control connection of {@code member} has closed, and none has replaced it. */
+    /** The control connection of {@code member} has closed, and its address refuses a new one. */
     default void onPeerDisconnected(int member) {}
 
     /** Receives a message from this member's node in {@code shard}. */

@@ -1,5 +1,6 @@
 package org.balvane.auditlog.transport.mesh;
 
+import java.net.ConnectException;
 import java.io.IOException;
 import java.util.List;
 import org.balvane.auditlog.format.Bytes;
@@ -29,7 +30,11 @@ final class Peer implements ConnectionHandler, SessionListener {
 
     private static final int DEFERRED_MESSAGE_OVERHEAD_BYTES = 128;
 
+    /** The listening socket of a process that ends may outlive its connections, and accept the first dial. */
+    private static final int PROBE_ATTEMPT_COUNT = 2;
+
     private final Endpoint endpoint;
+    private final Identity.Node node;
     private final MeshListener listener;
     private final int member;
     private final int peerCount;
@@ -42,12 +47,14 @@ final class Peer implements ConnectionHandler, SessionListener {
     private @Nullable Long rejectedBootId;
 
     private @Nullable Long reportedBootId;
+    private boolean isProbing;
 
     /** The memory of the datagram messages that wait for {@link #account}. */
     private int deferredBytes;
 
     Peer(Endpoint endpoint, Identity.Node node, MeshListener listener, @Nullable DatagramTransport transport) {
         this.endpoint = endpoint;
+        this.node = node;
         this.listener = listener;
         this.member = node.member();
         this.peerCount = endpoint.getConfigurations().getNewest().getMemberCount() - 1;
@@ -145,11 +152,7 @@ final class Peer implements ConnectionHandler, SessionListener {
     @Override
     public void onClosed(Connection connection, String reason) {
         Mesh.logClosure(connection, reason);
-        endpoint.getEventLoop().execute(() -> {
-            if (control.getConnection() == null) {
-                listener.onPeerDisconnected(member);
-            }
-        });
+        endpoint.getEventLoop().execute(() -> probeProcess(PROBE_ATTEMPT_COUNT));
         if (datagrams != null && control.getConnection() == null) {
             datagrams.closeSession();
         }
@@ -158,6 +161,26 @@ final class Peer implements ConnectionHandler, SessionListener {
     @Nullable
     PathMonitor findPath() {
         return datagrams == null ? null : datagrams.findPath();
+    }
+
+    /** A closed connection may be a reset on the path, so only a refused dial shows that the peer's process has ended. */
+    @SuppressWarnings("FutureReturnValueIgnored")
+    private void probeProcess(int attemptCount) {
+        if (attemptCount == 0 || isProbing || control.getConnection() != null || endpoint.isClosed()) {
+            return;
+        }
+        isProbing = true;
+        endpoint.connect(node, Purpose.CONTROL, () -> false, this::admitConnection)
+                .whenCompleteAsync((_, failure) -> finishProbe(attemptCount, failure), endpoint.getEventLoop());
+    }
+
+    private void finishProbe(int attemptCount, @Nullable Throwable failure) {
+        isProbing = false;
+        if (failure == null || !(failure.getCause() instanceof ConnectException)) {
+            probeProcess(attemptCount - 1);
+        } else if (control.getConnection() == null && !endpoint.isClosed()) {
+            listener.onPeerDisconnected(member);
+        }
     }
 
     private void deliverDatagramMessage(int channel, Bytes body) {

@@ -141,6 +141,23 @@ class MeshTest {
     }
 
     @Test
+    void reportsADisconnectionOnlyIfThePeerRefusesConnections() throws Exception {
+        String hiddenAddress = TestNetwork.findFreeAddresses(1).getFirst();
+        TestNode acceptor = new TestNode(network, 1, 0, new MeshSettings(hiddenAddress, false));
+        try (TcpProxy proxy = new TcpProxy(acceptor.endpoint.getAddress(acceptor.mesh.getSelf()), hiddenAddress)) {
+            TestNode dialer = startNode(0);
+            assertThat(takeNext(acceptor.connectedPeers)).isZero();
+
+            proxy.closeConnections();
+
+            assertThat(takeNext(acceptor.connectedPeers)).isZero();
+            assertThat(acceptor.disconnectedPeers).isEmpty();
+            dialer.endpoint.close();
+            assertThat(takeNext(acceptor.disconnectedPeers)).isZero();
+        }
+    }
+
+    @Test
     void keepsIdleConnectionsAcrossPauseOfTheEventLoop() throws Exception {
         TestNode dialer = startNode(0);
         startNode(1);

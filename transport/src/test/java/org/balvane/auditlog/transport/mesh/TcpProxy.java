@@ -43,13 +43,18 @@ final class TcpProxy implements AutoCloseable {
                 .forEach(stalledSources::add);
     }
 
+    /** Closes the existing connections, and keeps accepting new ones. */
+    void closeConnections() throws IOException {
+        for (Socket socket : sockets) {
+            socket.close();
+        }
+    }
+
     @Override
     public void close() throws IOException {
         closure.countDown();
         listener.close();
-        for (Socket socket : sockets) {
-            socket.close();
-        }
+        closeConnections();
     }
 
     private Void relayBytes(Socket source, Socket destination) throws Exception {

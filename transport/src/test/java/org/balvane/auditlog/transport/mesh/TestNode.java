@@ -19,6 +19,7 @@ final class TestNode implements MeshListener {
     final BlockingQueue<Received> messages = new LinkedBlockingQueue<>();
     final BlockingQueue<Received> siblingMessages = new LinkedBlockingQueue<>();
     final BlockingQueue<Integer> connectedPeers = new LinkedBlockingQueue<>();
+    final BlockingQueue<Integer> disconnectedPeers = new LinkedBlockingQueue<>();
     final BlockingQueue<Integer> connectedSiblings = new LinkedBlockingQueue<>();
     final BlockingQueue<Integer> duplicateMembers = new LinkedBlockingQueue<>();
     final Endpoint endpoint;
@@ -63,6 +64,11 @@ final class TestNode implements MeshListener {
     @Override
     public void onPeerConnected(int member) {
         connectedPeers.add(member);
+    }
+
+    @Override
+    public void onPeerDisconnected(int member) {
+        disconnectedPeers.add(member);
     }
 
     @Override
