@@ -412,7 +412,7 @@ public final class Replica {
         retransmitter.resend(MemberSet.of(member));
     }
 
-    /** A process that ends closes its connections at every peer at once, long before its silence would show. */
+    /** A process that ends closes its connections and refuses new ones, long before its silence would show. */
     public void onPeerDisconnected(int member) {
         context.asEvent(() -> progress.recordDisconnection(member)).run();
     }
@@ -612,6 +612,7 @@ public final class Replica {
             reporter.resetTurnaround();
         }
         reporter.tick();
+        pacemaker.tick();
         handoverPolicy.tick();
     }
 

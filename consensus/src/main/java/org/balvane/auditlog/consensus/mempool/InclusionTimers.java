@@ -140,6 +140,11 @@ public final class InclusionTimers {
         return expired;
     }
 
+    /** Returns whether this node lacks a certified block. It then cannot know what the log holds, and no timer expires. */
+    public boolean isBehind() {
+        return tree.getBlocks().stream().anyMatch(block -> block.findCheckpointSignatures() != null);
+    }
+
     public void onTermChange() {
         expired = false;
         overdueMillis = 0;
@@ -192,8 +197,7 @@ public final class InclusionTimers {
         }
         LedgerState tip = tree.getTipState(votes.getTerm());
         LedgerState prepared = tree.getPreparedState(votes.getTerm());
-        // A node that is behind cannot know what the log holds.
-        boolean isCurrent = tree.getBlocks().stream().noneMatch(block -> block.findCheckpointSignatures() != null);
+        boolean isCurrent = !isBehind();
         long inFlightBytes = timeouts.getInFlightBytes();
         List<Timer> dueTimers = new ArrayList<>();
         for (Timer timer : timers) {

@@ -5,6 +5,7 @@ import org.balvane.auditlog.consensus.mempool.InclusionTimers;
 import org.balvane.auditlog.consensus.message.Complaint;
 import org.balvane.auditlog.consensus.message.Suspicion;
 import org.balvane.auditlog.consensus.message.TermEndCause;
+import org.balvane.auditlog.consensus.progress.Debouncer;
 import org.balvane.auditlog.consensus.progress.HealthClock;
 import org.balvane.auditlog.consensus.progress.Peers;
 import org.balvane.auditlog.consensus.progress.ProgressTracker;
@@ -22,6 +23,7 @@ import org.balvane.auditlog.format.BlockHeader;
 import org.balvane.auditlog.format.Election;
 import org.balvane.auditlog.format.Handover;
 import org.balvane.auditlog.format.Limits;
+import org.balvane.auditlog.ledger.LedgerState;
 import org.jspecify.annotations.Nullable;
 
 /** Decides when this node suspects the current term. A suspicion binds nothing: the node keeps voting. */
@@ -52,6 +54,7 @@ public final class Pacemaker {
     private final BlockValidator validator;
     private final InclusionTimers inclusion;
     private final StatusExchange status;
+    private final Debouncer blockedDeposal = new Debouncer(LedgerState.WINDOW_MILLIS);
     private State state = State.ELECTING;
 
     // On the health clock.
@@ -118,6 +121,10 @@ public final class Pacemaker {
         progressMillis = now;
     }
 
+    public void tick() {
+        blockedDeposal.update(isBlockingDeposal());
+    }
+
     public void advance() {
         updateState();
         TermEndCause cause = context.canVote() && votes.isTermDurable() ? findCause() : null;
@@ -137,6 +144,15 @@ public final class Pacemaker {
         status.probeSome();
         context.broadcast(suspicion);
         terms.onSuspicion(context.self, suspicion);
+    }
+
+    /**
+     * A deposal may need every honest node, so one whose own disk, processors or lag suspend its timers relies on f + 1
+     * peers. Other nodes must not: the faulty members and one lossy link would depose any leader.
+     */
+    private boolean isBlockingDeposal() {
+        return terms.countSuspicions(createComplaint()) > context.getCommittee().getFaultLimit()
+                && (context.getWorkMillis() >= ProgressTracker.MAX_CURRENT_LAG_MILLIS || inclusion.isBehind());
     }
 
     /** A backlog that has just been worked off must not expire the wait that it caused, so within one wait this never falls. */
@@ -212,6 +228,9 @@ public final class Pacemaker {
                 && 2 * terms.countSuspicions(createComplaint())
                         > context.getCommittee().getMemberCount()) {
             // The health clock of a starved node runs slowly, and a minimal quorum would wait for it to notice a crash.
+            return TermEndCause.NO_PROGRESS;
+        }
+        if (blockedDeposal.isSet() && isBlockingDeposal()) {
             return TermEndCause.NO_PROGRESS;
         }
         // A backlog explains late checkpoints, but not a leader that sends no message at all.

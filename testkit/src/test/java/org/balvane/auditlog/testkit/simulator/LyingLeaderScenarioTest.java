@@ -27,6 +27,8 @@ import org.balvane.auditlog.format.merkle.MerkleHashes;
 import org.balvane.auditlog.format.merkle.MerkleProofs;
 import org.balvane.auditlog.testkit.liar.Lie;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Leaders that try to disable the followers' means of deposing or banning them. */
 class LyingLeaderScenarioTest {
@@ -85,10 +87,10 @@ class LyingLeaderScenarioTest {
         assertThat(measureStarvation(scenario)).as("milliseconds until deposal").isLessThan(10_000);
     }
 
-    @Test
-    @ExpectedFailure(message = "milliseconds until deposal")
-    void slowFollowerDiskDoesNotKeepAStarvingLeader() {
-        Scenario scenario = startWithSlowFollower(500);
+    @ParameterizedTest
+    @ValueSource(ints = {100, 200, 260, 300, 500, 1000, 3000})
+    void slowFollowerDiskDoesNotKeepAStarvingLeader(int extraSyncMillis) {
+        Scenario scenario = startWithSlowFollower(extraSyncMillis);
         scenario.shard.getWorkload().addProducer(scenario.shard.getLeader(), 25);
 
         assertThat(measureStarvation(scenario)).as("milliseconds until deposal").isLessThan(10_000);

@@ -1,7 +1,7 @@
 package org.balvane.auditlog.transport.mesh;
 
-import java.net.ConnectException;
 import java.io.IOException;
+import java.net.ConnectException;
 import java.util.List;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.Decoder;
