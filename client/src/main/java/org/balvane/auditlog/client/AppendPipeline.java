@@ -248,7 +248,10 @@ final class AppendPipeline {
         }
         // Entries are signed as late as possible: until then, a timeout can say that they are not saved.
         while (window.hasRoom() && !unsigned.isEmpty()) {
-            sendRun(connection, sequence, List.of(sequence.signNext(unsigned, window.getMaxBundleBytes())));
+            sendRun(
+                    connection,
+                    sequence,
+                    List.of(sequence.signNext(unsigned, window.getMaxBundleBytes(), Futures.getTimeMillis())));
         }
     }
 
@@ -297,6 +300,7 @@ final class AppendPipeline {
     private void handleReceipts(SignedSequence current, Response.Receipts receipts)
             throws VerificationException, UnavailableException {
         CertifiedCheckpoint certified = shard.getVerified().verifyCurrent(receipts.certified(), shard.getShard());
+        window.recordCheckpoint(certified.checkpoint().height());
         for (IncludedRun run : receipts.runs()) {
             current.verifyRun(run, certified);
             long firstUnsaved = current.getFirstUnsavedSequence();

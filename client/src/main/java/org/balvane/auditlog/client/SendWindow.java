@@ -7,7 +7,8 @@ import org.balvane.auditlog.client.SignedSequence.SignedBundle;
 
 /**
  * The bundles that the current node holds. The window grows with receipts and shrinks when they are late or the node
- * is overloaded, so that a large append does not resend most of what it sends.
+ * is overloaded, so that a large append does not resend most of what it sends. Time in which the shard added no
+ * checkpoint does not make a receipt late: a smaller window would not shorten it (journal/slow-shard-collapses-send-window.md).
  */
 final class SendWindow {
     private static final long INITIAL_LIMIT_BYTES = 4 << 20;
@@ -18,11 +19,18 @@ final class SendWindow {
     /** How long bundles may queue in the shard. The rest of a backlog waits unsigned, where it can still expire. */
     private static final long MAX_QUEUE_MILLIS = 700;
 
+    /** In a slower shard they may queue for as long as the base delay, up to this, since the jitter grows with the delay. */
+    private static final long MAX_SLOW_QUEUE_MILLIS = 3000;
+
     /** The estimate of the delay rises with time, but by no more than this per receipt, so that one outage does not raise it. */
     private static final long MAX_DELAY_STEP_MILLIS = 100;
 
+    /** After a pause of the shard, the limit is at most this multiple of the outstanding bytes, so that all backlogs do not arrive at once. */
+    private static final int MAX_GROWTH_AFTER_PAUSE = 4;
+
     private final Deque<SignedBundle> sent = new ArrayDeque<>();
     private final RecurringMax recentDelayMillis = new RecurringMax(MAX_QUEUE_MILLIS);
+    private final CheckpointIntervals intervals = new CheckpointIntervals();
     private final LongSupplier clock;
     private long sentBytes;
     private long limitBytes = INITIAL_LIMIT_BYTES;
@@ -31,6 +39,15 @@ final class SendWindow {
 
     /** The delay of a bundle that does not queue behind this producer's others. */
     private long baseDelayMillis = MAX_QUEUE_MILLIS;
+
+    /** The end of the pause that made {@link #baseDelayMillis} stale, or {@code Long.MAX_VALUE} if it is current. */
+    private long baseStaleSinceMillis = Long.MAX_VALUE;
+
+    /** The limit that {@link #shrink} has replaced since the last checkpoint, or 0. */
+    private long limitBeforeStallBytes;
+
+    /** The most bytes that were outstanding since the last checkpoint. */
+    private long peakSentBytes;
 
     SendWindow(LongSupplier clock) {
         this.clock = clock;
@@ -76,9 +93,36 @@ final class SendWindow {
 
     void add(SignedBundle signed) {
         signed.sentMillis = clock.getAsLong();
-        signed.precedingBytes = sentBytes;
+        signed.precedingBytes = Math.max(signed.precedingBytes, sentBytes);
         sent.addLast(signed);
         sentBytes += signed.bundle.getEncodedLength();
+        peakSentBytes = Math.max(peakSentBytes, sentBytes);
+    }
+
+    /** Takes the {@code height} of a verified checkpoint, before {@link #removeSaved} takes the bundles that it covers. */
+    void recordCheckpoint(long height) {
+        if (sent.isEmpty() || height <= intervals.getHeight()) {
+            return;
+        }
+        long now = clock.getAsLong();
+        long signedMillis = sent.getFirst().signedMillis;
+        long intervalMillis = intervals.recordCheckpoint(height, signedMillis, now);
+        boolean isPause = intervalMillis > getTargetDelayMillis();
+        if (isPause || now - signedMillis <= getTargetDelayMillis()) {
+            // No queue has caused the stall.
+            limitBytes = Math.max(limitBytes, limitBeforeStallBytes);
+        }
+        if (isPause && baseStaleSinceMillis == Long.MAX_VALUE) {
+            // The shard may have resumed with another latency. A full window drains first, so that the next sample has
+            // no queue.
+            baseStaleSinceMillis = now;
+            if (limitBytes > MAX_GROWTH_AFTER_PAUSE * peakSentBytes) {
+                limitBytes = Math.max(MIN_LIMIT_BYTES, MAX_GROWTH_AFTER_PAUSE * peakSentBytes);
+                baseDelayMillis = intervalMillis;
+            }
+        }
+        limitBeforeStallBytes = 0;
+        peakSentBytes = sentBytes;
     }
 
     void removeSaved(SignedBundle signed) {
@@ -90,11 +134,10 @@ final class SendWindow {
                     Math.min(delayMillis, steadyDelayMillis + Math.clamp(now - savedMillis, 0, MAX_DELAY_STEP_MILLIS));
             savedMillis = now;
             recentDelayMillis.recordSample(now, delayMillis);
-            if (delayMillis < baseDelayMillis
-                    || (limitBytes <= 2 * MIN_LIMIT_BYTES && signed.precedingBytes < MIN_LIMIT_BYTES)) {
-                baseDelayMillis = delayMillis;
-            }
-            adjustLimit(length, delayMillis);
+            // A resent bundle may be saved already, so its true delay lies between these two.
+            long totalDelayMillis = now - signed.signedMillis;
+            updateBaseDelay(signed, totalDelayMillis);
+            adjustLimit(signed, delayMillis, totalDelayMillis);
             sentBytes -= length;
         }
     }
@@ -114,6 +157,7 @@ final class SendWindow {
 
     /** Halves what is sent to the next node, since a stall may be overload, which resending would make worse. */
     void shrink() {
+        limitBeforeStallBytes = Math.max(limitBeforeStallBytes, limitBytes);
         limitBytes = Math.max(MIN_LIMIT_BYTES, Math.min(limitBytes, sentBytes) / 2);
     }
 
@@ -123,13 +167,27 @@ final class SendWindow {
     }
 
     private long getTargetDelayMillis() {
-        return baseDelayMillis + MAX_QUEUE_MILLIS;
+        return baseDelayMillis + Math.clamp(baseDelayMillis, MAX_QUEUE_MILLIS, MAX_SLOW_QUEUE_MILLIS);
+    }
+
+    /** The base rises only at the minimum limit or once after a pause: otherwise producers that share a queue would take it for the base. */
+    private void updateBaseDelay(SignedBundle signed, long totalDelayMillis) {
+        if (signed.signedMillis >= baseStaleSinceMillis
+                || (limitBytes <= 2 * MIN_LIMIT_BYTES && signed.precedingBytes < MIN_LIMIT_BYTES)) {
+            baseDelayMillis = totalDelayMillis;
+            baseStaleSinceMillis = Long.MAX_VALUE;
+        }
+        baseDelayMillis = Math.min(baseDelayMillis, totalDelayMillis);
     }
 
     /** The receipts of one window scale the limit by the target delay over their delay, and at most double it. */
-    private void adjustLimit(int savedBytes, long delayMillis) {
-        long changeBytes =
-                Math.min(savedBytes, savedBytes * getTargetDelayMillis() / Math.max(1, delayMillis) - savedBytes);
+    private void adjustLimit(SignedBundle signed, long delayMillis, long totalDelayMillis) {
+        int savedBytes = signed.bundle.getEncodedLength();
+        // A bundle waits for the checkpoint in progress, and then for its own.
+        long targetMillis =
+                Math.max(getTargetDelayMillis(), baseDelayMillis + 2 * intervals.getLongestSince(signed.sentMillis));
+        long estimateMillis = Math.max(1, Math.min(totalDelayMillis, Math.max(delayMillis, targetMillis)));
+        long changeBytes = Math.min(savedBytes, savedBytes * targetMillis / estimateMillis - savedBytes);
         if (changeBytes < 0) {
             limitBytes = Math.max(MIN_LIMIT_BYTES, Math.min(limitBytes, 2 * sentBytes) + changeBytes);
         } else if (limitBytes < Math.max(INITIAL_LIMIT_BYTES, 2 * sentBytes)) {

@@ -38,16 +38,17 @@ final class SignedSequence {
     static final class SignedBundle {
         final Bundle bundle;
         final List<PendingEntry> entries;
-        final long signedMillis = Futures.getTimeMillis();
+        final long signedMillis;
         long requestId;
 
         /** When the latest transmission began. */
         long sentMillis;
 
-        /** The bytes that were outstanding at that time. */
+        /** The most bytes that were outstanding at any of its transmissions. */
         long precedingBytes;
 
-        private SignedBundle(Bundle bundle, List<PendingEntry> entries) {
+        private SignedBundle(Bundle bundle, List<PendingEntry> entries, long signedMillis) {
+            this.signedMillis = signedMillis;
             this.bundle = bundle;
             this.entries = entries;
         }
@@ -114,7 +115,7 @@ final class SignedSequence {
     }
 
     /** Moves as many entries from {@code unsigned}, which is not empty, as fit into a bundle of {@code maxBytes}. */
-    SignedBundle signNext(Deque<PendingEntry> unsigned, long maxBytes) {
+    SignedBundle signNext(Deque<PendingEntry> unsigned, long maxBytes, long nowMillis) {
         List<PendingEntry> pending = new ArrayList<>();
         List<Entry> entries = new ArrayList<>();
         int length = 0;
@@ -126,7 +127,8 @@ final class SignedSequence {
             pending.add(unsigned.removeFirst());
             entries.add(pending.getLast().entry);
         }
-        SignedBundle signed = new SignedBundle(Bundle.sign(origin, producer, signedEnd, entries, key), pending);
+        SignedBundle signed =
+                new SignedBundle(Bundle.sign(origin, producer, signedEnd, entries, key), pending, nowMillis);
         bundlesByFirstSequence.put(signedEnd.nextSequence(), signed);
         signedEnd = signed.bundle.getEnd();
         return signed;
