@@ -36,6 +36,8 @@ public final class Endpoint implements AutoCloseable {
     /** The period of heartbeat checks, rate limits and reconnection. */
     public static final int TICK_MILLIS = 250;
 
+    private static final long NODE_REASSEMBLY_BYTES = 2L * Connection.MAX_MESSAGE_BYTES + (24 << 20);
+
     private final EventLoop eventLoop;
     private final long bootId;
     private final TlsContext tls;
@@ -43,7 +45,7 @@ public final class Endpoint implements AutoCloseable {
     private final Set<Connection> connections = new HashSet<>();
     private final List<Runnable> tickListeners = new CopyOnWriteArrayList<>();
     private final List<Runnable> closeListeners = new CopyOnWriteArrayList<>();
-    private final ReassemblyBudget nodeBudget = new ReassemblyBudget(2L * Connection.MAX_MESSAGE_BYTES + (24 << 20));
+    private final ReassemblyBudget nodeBudget = new ReassemblyBudget(NODE_REASSEMBLY_BYTES);
     private final LoopBudget loopBudget;
     private final Future<?> ticker;
     private final int timerScale;

@@ -28,6 +28,7 @@ final class Server {
     static final int MAX_FOREIGN_CLIENT_COUNT = 256;
     private static final long OWN_REASSEMBLY_BYTES = 64L * Connection.MAX_REQUEST_BYTES;
     private static final long FOREIGN_REASSEMBLY_BYTES = 8L * Connection.MAX_REQUEST_BYTES;
+    private static final long TOTAL_FOREIGN_REASSEMBLY_BYTES = 64L * Connection.MAX_REQUEST_BYTES;
 
     /** Bounds the event loop's time in TLS handshakes; the excess waits in the listen backlog. */
     private static final int MAX_ACCEPTS_PER_TICK = 512 * Endpoint.TICK_MILLIS / 1000;
@@ -43,6 +44,7 @@ final class Server {
     /** The clients of each member (by number) and auditor (by name), so that none can exhaust another's limits. */
     private final Map<Object, ClientGroup> clientGroups = new HashMap<>();
 
+    private final ReassemblyBudget.Total foreignTotal = new ReassemblyBudget.Total(TOTAL_FOREIGN_REASSEMBLY_BYTES);
     private final ServerChannel channel;
     private int tickAcceptCount;
 
@@ -106,7 +108,7 @@ final class Server {
                         : new ClientGroup(
                                 new HashSet<>(),
                                 MAX_FOREIGN_CLIENT_COUNT,
-                                new ReassemblyBudget(FOREIGN_REASSEMBLY_BYTES)));
+                                foreignTotal.createBudget(FOREIGN_REASSEMBLY_BYTES)));
         group.connections().removeIf(connection -> !connection.isOpen());
 
         return group;

@@ -231,6 +231,24 @@ class EndpointTest {
     }
 
     @Test
+    void closesAConnectionOfTheLargestBudgetWhenTheTotalIsExceeded() throws Exception {
+        List<Connection> connections =
+                List.of(connect(clientCredentials), connect(clientCredentials), connect(clientCredentials));
+        ReassemblyBudget.Total total = new ReassemblyBudget.Total(10);
+        ReassemblyBudget small = total.createBudget(8);
+        ReassemblyBudget large = total.createBudget(8);
+
+        network.runOnLoop(() -> {
+            small.charge(connections.get(0), 2);
+            large.charge(connections.get(1), 4);
+            large.charge(connections.get(2), 4);
+            small.charge(connections.get(0), 3);
+        });
+
+        assertThat(connections).extracting(Connection::isOpen).containsExactly(true, false, true);
+    }
+
+    @Test
     void limitsConnectionsPerMember() throws Exception {
         Endpoint client = network.createEndpoint(clientCredentials);
         for (int i = 0; i < Server.MAX_FOREIGN_CLIENT_COUNT; i++) {
