@@ -1,28 +1,24 @@
-# A node's limits add up to more than its heap
+# A node's limits added up to more than its heap
 
-Open. It comes from the project's own records ([processor-options.md](processor-options.md)). No node was seen to exhaust its heap this way.
+It comes from the project's own records ([processor-options.md](processor-options.md)). No node was seen to exhaust its heap this way.
 
-Each queue bounds one member, but nothing bounds their sum. With 45 members, from the source, in MiB:
+**Cause.** Each queue bounded one member, but nothing bounded their sum. The clients of 44 other members could hold 352 MiB of incomplete
+frames and 176 MiB of appends, and each auditor 8 MiB more. In one run a node without peers had 430 MiB of live heap from the frames alone.
 
-| Queue | Shared | Per other member | 14 members | All 44 |
-|---|---|---|---|---|
-| Incomplete frames of clients | 64 | 8 | 176 | 416 |
-| Appends outside the replica | 32 | 4 | 88 | 208 |
-| Undecoded long messages | | 4 | 56 | 176 |
-| Deferred messages of peers | | 2 | 28 | 88 |
-| Control and chunk queues to peers | 96 | 2 | 124 | 184 |
-| Unsent responses | 64 | | 64 | 64 |
-| Sum | 256 | 20 | 536 | 1,136 |
+**Fix.** Clients are not limited to `f` members, so their queues now have totals: 64 MiB of frames, and 32 MiB of appends plus 1 MiB per
+member. With 45 members all limits then add up to 1,796 MiB, and the heap may grow to 2 GiB instead of 1.
 
-That exceeds the heap of 1,024 before the incomplete frames of nodes (90), the leader's pool (128), the other queues of consensus, and blocks.
-`HeapLimitTest`, which is expected to fail, computes the table's sum.
-
-The first limit is reachable. In one run, a single node of a 45-member cluster, with no peers running, had 11 MiB of live heap when idle. It had 125 MiB
-while the clients of 14 members each held eight incomplete frames of 1 MiB, and 430 MiB while those of all 45 held their limit. It kept running. The
-other queues need a running shard and lying peers, and were not filled.
-
-| Option | Why not |
+| Rejected | Why |
 |---|---|
-| A larger heap | It breaks the memory figure of docs/sizing.md, and moves the failure to the machine, with every shard's node on it |
-| Smaller shares for clients | Not built. The first two rows are 624 MiB; the rest and the queues of consensus still come near the heap |
-| One budget, with a small reserve per member, from which every queue takes its bytes | The likely fix; not built. The censorship and escalation windows assume their full size at every honest node, so it is a change of the protocol |
+| Only a larger heap | The sum had no bound in the number of auditors |
+| One budget for all queues, within 1 GiB | Not built. Censorship timers need every honest node to hold a sender's whole window, and 44 such windows with their chunks are 352 MiB |
+
+**Test.** `HeapLimitTest` adds up the limits; it does not fill the queues. `AppendBudgetTest`, and
+`EndpointTest.closesAConnectionOfTheLargestBudgetWhenTheTotalIsExceeded`.
+
+**Cost.** Peak RSS of four nodes on a busy host, in MiB, one run each:
+
+| | 1 GiB | 2 GiB |
+|---|---|---|
+| Offered 60,000 entries/s | 366 to 540 | 500 to 709 |
+| 40,000 entries/s, and one node catches up | 360 to 610 | 441 to 577 |

@@ -40,14 +40,32 @@ tests:
   - name: the first duplicate warning fires, and an old one does not
     interval: 1m
     input_series:
-      - {series: 'auditlog_warnings_total{instance="a", kind="duplicate_node"}', values: _x18 1 1 1}
+      - {series: 'auditlog_warnings_total{instance="a", kind="duplicate_node", member="2"}', values: _x18 1 1 1}
       - {series: 'auditlog_warnings_total{instance="b", kind="duplicate_node"}', values: 1x30}
     alert_rule_test:
       - alertname: AuditlogDuplicateNode
         eval_time: 20m
         exp_alerts:
-          - exp_labels: {severity: critical, instance: a, kind: duplicate_node}
-            exp_annotations: {summary: "Two processes run as one node", runbook: a-ban}
+          - exp_labels: {severity: critical, instance: a, kind: duplicate_node, member: "2"}
+            exp_annotations: {summary: "Two processes run as the node of member 2", runbook: a-ban}
+  - name: a problem in a counter's first sample fires, and an old one does not
+    interval: 1m
+    input_series:
+      - {series: 'auditlog_damage_reports_total{instance="a"}', values: _x70 1x20}
+      - {series: 'auditlog_damage_reports_total{instance="b"}', values: 1x90}
+      - {series: 'auditlog_gateway_source_problems_total{instance="a"}', values: _x70 1x20}
+      - {series: 'auditlog_gateway_source_problems_total{instance="b"}', values: 1x90}
+    alert_rule_test:
+      - alertname: AuditlogDiskDamaged
+        eval_time: 80m
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: a}
+            exp_annotations: {summary: "The node found damaged data and repairs it from peers", runbook: a-lost-disk}
+      - alertname: AuditlogGatewayBadInput
+        eval_time: 80m
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: a}
+            exp_annotations: {summary: "A source has oversize, malformed or unreadable records", runbook: gateway-trouble}
   - name: a stalled gateway
     interval: 1m
     input_series:

@@ -50,7 +50,7 @@ groups:
           auditlog_warnings_total{kind="duplicate_node"} > 0
           unless auditlog_warnings_total{kind="duplicate_node"} offset 10m == auditlog_warnings_total{kind="duplicate_node"}
         labels: {severity: critical}
-        annotations: {summary: "Two processes run as one node", runbook: a-ban}
+        annotations: {summary: "Two processes run as the node of member {{ $labels.member }}", runbook: a-ban}
       - alert: AuditlogStorageFailed
         expr: >-
           auditlog_storage_failed == 1
@@ -66,6 +66,7 @@ groups:
       - alert: AuditlogDiskDamaged
         expr: >-
           increase(auditlog_damage_reports_total[1h]) > 0
+          or (auditlog_damage_reports_total > 0 unless auditlog_damage_reports_total offset 1h)
         labels: {severity: warning}
         annotations: {summary: "The node found damaged data and repairs it from peers", runbook: a-lost-disk}
       - alert: AuditlogDiskSlow
@@ -112,6 +113,7 @@ groups:
       - alert: AuditlogGatewayBadInput
         expr: >-
           increase(auditlog_gateway_source_problems_total[15m]) > 0
+          or (auditlog_gateway_source_problems_total > 0 unless auditlog_gateway_source_problems_total offset 15m)
         labels: {severity: warning}
         annotations: {summary: "A source has oversize, malformed or unreadable records", runbook: gateway-trouble}
       - alert: AuditlogGatewaySourceBlocked

@@ -60,6 +60,9 @@ public interface Archive extends Closeable {
         return listFiles(prefix).stream().map(StoredFile::key).toList();
     }
 
+    /** Deletes the temporary files below {@code prefix} that a killed writer has left. */
+    default void deleteAbandonedFiles(String prefix) throws IOException {}
+
     /** Deletes every stored version of a file. */
     void deleteFile(String key) throws IOException;
 }

@@ -19,9 +19,12 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.regex.Pattern;
 
 /** An archive in a local or mounted directory. */
 public final class DirectoryArchive implements Archive {
+    private static final Pattern TEMPORARY_NAME = Pattern.compile("[0-9a-f-]{36}\\.tmp");
+
     private final Disk disk;
     private final Path root;
 
@@ -139,6 +142,26 @@ public final class DirectoryArchive implements Archive {
     }
 
     @Override
+    public void deleteAbandonedFiles(String prefix) throws IOException {
+        for (Path path : Disk.list(root.resolve(prefix))) {
+            if (Files.isDirectory(path)) {
+                deleteAbandonedFiles(prefix + path.getFileName() + "/");
+            } else if (TEMPORARY_NAME
+                    .matcher(String.valueOf(path.getFileName()))
+                    .matches()) {
+                // A writer takes its lock before the first byte.
+                try (FileChannel channel = disk.open(path, StandardOpenOption.READ)) {
+                    if (channel.size() > 0 && channel.tryLock(0, Long.MAX_VALUE, true) != null) {
+                        disk.delete(path);
+                    }
+                } catch (NoSuchFileException _) {
+                    // Its writer has finished since the listing.
+                }
+            }
+        }
+    }
+
+    @Override
     public void close() {}
 
     @Override
@@ -152,11 +175,10 @@ public final class DirectoryArchive implements Archive {
         disk.createDirectories(Disk.getParent(target));
         Path temporary = target.resolveSibling(UUID.randomUUID() + ".tmp");
         boolean isPublished;
-        try {
-            try (FileChannel channel = disk.open(temporary, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE)) {
-                content.transferTo(Channels.newOutputStream(channel));
-                disk.sync(channel);
-            }
+        try (FileChannel channel = disk.open(temporary, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE)) {
+            channel.lock();
+            content.transferTo(Channels.newOutputStream(channel));
+            disk.sync(channel);
             isPublished = publisher.apply(temporary);
         } finally {
             disk.delete(temporary);

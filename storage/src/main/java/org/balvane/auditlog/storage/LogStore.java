@@ -121,10 +121,12 @@ public final class LogStore implements Closeable {
     }
 
     static void initialize(Disk disk, Path directory, Origin origin, int member) throws IOException {
-        if (!Disk.list(directory).stream().allMatch(path -> path.endsWith("lost+found"))) {
+        DataLayout layout = new DataLayout(directory);
+        // An interrupted call leaves the temporary directory.
+        if (!Disk.list(directory).stream()
+                .allMatch(path -> path.endsWith("lost+found") || path.equals(layout.getTemporaryDirectory()))) {
             throw new FileSystemException(directory.toString(), null, "the data directory is not empty");
         }
-        DataLayout layout = new DataLayout(directory);
         disk.createDirectories(layout.getTemporaryDirectory());
         VoteFile.create(disk, layout, new VoteSlot(origin, member, true, LogPosition.ZERO, Bytes.EMPTY));
     }

@@ -137,14 +137,15 @@ public final class Connection {
     public void send(int channelNumber, Bytes message, Scheduling scheduling) {
         Objects.checkIndex(channelNumber, CHANNEL_COUNT);
         FormatException.checkRange("message length", message.length(), 0, handshake.getMaxOutboundLength());
-        if (writer.getQueuedBytes() + message.length() > MAX_QUEUED_BYTES) {
+        if (writer.getQueueWeight() + message.length() > MAX_QUEUED_BYTES) {
             close("the send queue exceeds " + MAX_QUEUED_BYTES + " bytes");
         }
         sendFrame(channelNumber, message, scheduling);
     }
 
+    /** Counts each unsent message with the heap of its objects. */
     public long getQueuedBytes() {
-        return writer.getQueuedBytes();
+        return writer.getQueueWeight();
     }
 
     /** Returns the memory of the messages that the socket has not taken. */
@@ -154,7 +155,7 @@ public final class Connection {
     }
 
     public boolean isWritable() {
-        return isOpen && writer.getQueuedBytes() < WRITABLE_BYTES;
+        return isOpen && writer.getQueueWeight() < WRITABLE_BYTES;
     }
 
     public boolean isOpen() {

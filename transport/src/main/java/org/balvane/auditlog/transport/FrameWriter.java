@@ -17,6 +17,9 @@ final class FrameWriter {
     /** Four full TLS records. */
     private static final int MAX_BATCH_LENGTH = 64 * 1024;
 
+    /** The heap of a queued frame beside its bytes: its objects, and the spare capacity of an encoder's first array. */
+    static final int FRAME_OVERHEAD_BYTES = 384;
+
     private record Frame(int type, Bytes body, long expiryMillis) {}
 
     private final Queue<Frame> foreground = new ArrayDeque<>(4);
@@ -44,9 +47,14 @@ final class FrameWriter {
         return queuedBytes;
     }
 
-    /** Returns the queued bytes plus the written part of the current frame, which stays in memory with the rest. */
+    /** Returns the queued bytes plus the overhead of each frame, which dominates in a queue of short ones. */
+    long getQueueWeight() {
+        return queuedBytes + (long) FRAME_OVERHEAD_BYTES * (foreground.size() + background.size());
+    }
+
+    /** Returns the heap of the queue. The written part of the current frame stays in memory with the rest. */
     long getHeldBytes() {
-        return queuedBytes + (current == null ? 0 : bodyOffset);
+        return getQueueWeight() + (current == null ? 0 : bodyOffset);
     }
 
     void clear() {

@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.balvane.auditlog.format.Bytes;
+import org.balvane.auditlog.format.Encoder;
 import org.junit.jupiter.api.Test;
 
 class FrameWriterTest {
@@ -37,6 +38,15 @@ class FrameWriterTest {
         writer.advanceTick(counters);
         assertThat(readTypes(stream)).containsExactly(0, 2, 3);
         assertThat(counters.get(Counters.Counter.DROPPED_BYTES)).isEqualTo(BODY.length());
+    }
+
+    @Test
+    void countsTheHeapOfShortFrames() {
+        Bytes body = new Encoder().writeU8(1).toBytes();
+        IntStream.range(0, 1000).forEach(_ -> writer.add(0, body, Scheduling.RELIABLE));
+        assertThat(writer.getHeldBytes()).isGreaterThan(1000L * body.array().length);
+        writeBatch(Unpooled.buffer());
+        assertThat(writer.getHeldBytes()).isZero();
     }
 
     private void writeBatch(ByteBuf stream) {

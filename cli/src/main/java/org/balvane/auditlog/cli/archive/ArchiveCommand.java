@@ -75,6 +75,7 @@ public final class ArchiveCommand implements Callable<Integer> {
                 archive.getGenesis(),
                 spec.commandLine().getErr());
         transfer.getListing().registerMember(expiries.memberName());
+        archive.deleteAbandonedFiles(shard);
         Expiry ownExpiry = expiries.own();
         for (SegmentFile file : files) {
             SegmentRange range = Objects.requireNonNull(file.range());

@@ -132,6 +132,7 @@ public final class ExpireCommand implements Callable<Integer> {
     /** Deletes the files that {@code expiry} covers and no other member relies on, and returns the result as text. */
     private String deleteExpiredFiles(VerifiedArchive archive, ArchivedShard source, Expiry expiry) throws IOException {
         int shard = expiry.header().origin().shard();
+        archive.deleteAbandonedFiles(shard);
         ArchiveListing listing = archive.readListing(shard);
         Set<String> ignoredNames = listFormerMembers(source.getConfigurations());
         ignoredNames.add(expiry.signer().name());

@@ -93,6 +93,10 @@ final class VerifiedArchive implements Closeable {
         archive.deleteFile(key);
     }
 
+    void deleteAbandonedFiles(int shard) throws IOException {
+        archive.deleteAbandonedFiles(Archive.getPrefix(shard));
+    }
+
     /** Returns false if the archive has a file of that name, which stays. */
     boolean upload(int shard, SegmentFile file) throws IOException {
         return archive.upload(Archive.getKey(shard, Objects.requireNonNull(file.range())), file.path());

@@ -16,11 +16,15 @@ import org.balvane.auditlog.format.ConfigurationChain;
 import org.balvane.auditlog.format.Ed25519;
 import org.balvane.auditlog.format.FormatException;
 import org.balvane.auditlog.format.Member;
+import org.balvane.auditlog.format.Origin;
 import org.balvane.auditlog.format.PublicKey;
+import org.balvane.auditlog.format.json.AtomicFiles;
 import org.balvane.auditlog.format.json.GenesisFile;
 import org.balvane.auditlog.launcher.MemberDirectory;
 import org.balvane.auditlog.launcher.NodeId;
+import org.balvane.auditlog.storage.DataDirectory;
 import org.balvane.auditlog.storage.LogStore;
+import org.balvane.auditlog.storage.SegmentFiles;
 import org.balvane.auditlog.transport.tls.Identity;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -81,30 +85,41 @@ public final class MemberCommand {
         if (newCluster && chain.getEpoch() > 0) {
             throw new FormatException("--new-cluster is given, but the cluster has reached epoch " + chain.getEpoch());
         }
-        if (Files.exists(directory.getNodeSettingsFile(0))) {
+        Path marker = directory.path().resolve("join.incomplete");
+        boolean isRepeated = Files.exists(marker);
+        if (!isRepeated && Files.exists(directory.getNodeSettingsFile(0))) {
             throw new FileAlreadyExistsException(
                     directory.getNodeSettingsFile(0).toString());
         }
+        AtomicFiles.write(marker, "");
         Path genesisFile = directory.path().resolve("genesis.json");
         GenesisFile.write(genesisFile, chain);
         directory.createOperator(genesisFile);
-        // Shard 0 comes last, so that a failed run can be repeated.
-        for (int shard = listed.addresses().size() - 1; shard >= 0; shard--) {
+        for (int shard = 0; shard < listed.addresses().size(); shard++) {
             String address = listed.addresses().get(shard);
             int port = Integer.parseInt(address.substring(address.lastIndexOf(':') + 1));
             directory.createNode(
                     genesisFile, new NodeId(number, shard), port + 1, Objects.requireNonNullElse(settings, List.of()));
-        }
-        for (int shard = 0; shard < listed.addresses().size(); shard++) {
-            if (newCluster) {
-                LogStore.initialize(directory.readDataDirectory(shard), chain.getOrigin(shard), number);
+            Path data = directory.readDataDirectory(shard);
+            if (newCluster && !(isRepeated && isInitialized(data, chain.getOrigin(shard), number))) {
+                LogStore.initialize(data, chain.getOrigin(shard), number);
             }
             printLine(directory.getNodeSettingsFile(shard));
         }
+        Files.delete(marker);
+        AtomicFiles.syncDirectory(directory.path());
         spec.commandLine()
                 .getErr()
                 .println("joined as member " + number + "; compare the genesis hash " + chain.getGenesisHash()
                         + " with the other members");
+    }
+
+    private static boolean isInitialized(Path path, Origin origin, int member) throws IOException {
+        if (!SegmentFiles.isDataDirectory(path)) {
+            return false;
+        }
+        DataDirectory data = DataDirectory.open(path);
+        return data.getOrigin().equals(origin) && data.getMember() == member;
     }
 
     @Command(name = "client", description = "Issues a client credential: a client.toml, with its keys beside it.")

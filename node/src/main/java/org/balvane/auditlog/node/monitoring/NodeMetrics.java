@@ -33,7 +33,8 @@ public final class NodeMetrics {
     private final Counter blocks = createCounter("blocks", "Blocks checkpointed");
     private final Counter payloadBytes = createCounter("payload_bytes", "Payload bytes checkpointed");
     private final Counter termChanges = createCounter("term_changes", "Terms ended", "cause");
-    private final Counter warnings = createCounter("warnings", "Rejected peer messages and other anomalies", "kind");
+    private final Counter warnings =
+            createCounter("warnings", "Rejected peer messages and other anomalies", "kind", "member");
     private final Counter refusals = createCounter("refusals", "Client requests refused", "reason");
     private final Counter replicaFailures =
             createCounter("replica_failures", "Storage or internal failures that stopped the replica", "cause");
@@ -75,8 +76,8 @@ public final class NodeMetrics {
                 .inc();
     }
 
-    public void recordWarning(String kind) {
-        warnings.labelValues(kind).inc();
+    public void recordWarning(String kind, int member) {
+        warnings.labelValues(kind, Integer.toString(member)).inc();
     }
 
     public void recordRefusal(RefusalReason reason) {

@@ -21,7 +21,7 @@ public final class WarningLog {
     }
 
     public void report(String kind, int member, String detail) {
-        metrics.recordWarning(kind);
+        metrics.recordWarning(kind, member);
         Source source = new Source(kind, member);
         Long lastNanos = lastLogNanos.get(source);
         if (lastNanos == null || System.nanoTime() - lastNanos >= REPEAT_INTERVAL.toNanos()) {

@@ -38,6 +38,8 @@ final class AppendBudget {
         if (member == ownMember) {
             return OWN_MEMBER_BYTES;
         }
-        return totalBytes - usedBytes[ownMember] + addedBytes > SHARED_BYTES ? RESERVED_MEMBER_BYTES : OTHER_MEMBER_BYTES;
+        return totalBytes - usedBytes[ownMember] + addedBytes > SHARED_BYTES
+                ? RESERVED_MEMBER_BYTES
+                : OTHER_MEMBER_BYTES;
     }
 }

@@ -127,7 +127,8 @@ final class ClientSession {
     }
 
     private void queueFrame(Bytes frame) {
+        long previousBytes = connection.getQueuedBytes();
         connection.send(frame);
-        responseBudget.recordResponse(this, frame.length());
+        responseBudget.recordResponse(this, Math.max(frame.length(), connection.getQueuedBytes() - previousBytes));
     }
 }

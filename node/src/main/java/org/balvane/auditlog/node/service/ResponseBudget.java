@@ -30,7 +30,7 @@ final class ResponseBudget {
     /** An upper bound, since a connection has no event for a response that has left. */
     private long heldBytes;
 
-    void recordResponse(ClientSession session, int length) {
+    void recordResponse(ClientSession session, long length) {
         if (session.isOpen()) {
             sessions.add(session);
             heldBytes += length;

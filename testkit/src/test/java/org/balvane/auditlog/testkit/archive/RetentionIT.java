@@ -4,11 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.UUID;
 import java.util.stream.Stream;
 import org.balvane.auditlog.audit.TestLogs;
 import org.balvane.auditlog.format.Ed25519;
@@ -248,6 +251,21 @@ final class RetentionIT extends OfflineTestBase {
                     .doesNotContainKey(
                             Archive.getKey(0, SegmentFiles.list(data).getFirst().range()));
         }
+    }
+
+    @Test
+    void aKilledUploadLeavesNoCopyOfExpiredEntries() throws Exception {
+        Path segment = findSegment(archive, 0);
+        Path abandoned = Files.copy(segment, segment.resolveSibling(UUID.randomUUID() + ".tmp"));
+        Path inProgress = Files.copy(segment, segment.resolveSibling(UUID.randomUUID() + ".tmp"));
+        try (FileChannel writer = FileChannel.open(inProgress, StandardOpenOption.WRITE)) {
+            writer.lock();
+            runExpire("expire --delete --before-index=100");
+        }
+        assertThat(abandoned).doesNotExist();
+        assertThat(inProgress).exists();
+        runOnArchive("archive", data).expectExitCode(0);
+        assertThat(inProgress).doesNotExist();
     }
 
     @Test

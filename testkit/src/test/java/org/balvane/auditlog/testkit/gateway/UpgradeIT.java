@@ -113,7 +113,8 @@ final class UpgradeIT {
                 // A node that discarded its data would fetch the same entries from its peers.
                 assertThat(cluster.getProbe(new NodeId(member, shard)).readMetricValues())
                         .containsEntry("auditlog_damage_reports_total", 0.0)
-                        .doesNotContainKey("auditlog_warnings_total{kind=\"rollback\"}");
+                        .allSatisfy((name, _) ->
+                                assertThat(name).doesNotStartWith("auditlog_warnings_total{kind=\"rollback\""));
             }
         }
     }

@@ -59,6 +59,21 @@ final class CeremonyIT {
     }
 
     @Test
+    void onlyAFailedJoinCanBeRepeated() throws Exception {
+        Object[] join = {"member", "join", "--directory", getHome(0), "--genesis", assembleGenesis(), "--new-cluster"};
+        Path data = getHome(0).resolve("shards/0/data");
+        Files.createDirectories(data.resolve("tmp"));
+        Path obstacle = Files.createFile(data.resolve("other-file"));
+        Auditlog.run(join).expectExitCode(2);
+
+        Files.delete(obstacle);
+        runSuccessfully(join);
+
+        assertThat(data.resolve("votes")).exists();
+        assertThat(Auditlog.run(join).expectExitCode(2).errors()).contains("node.toml");
+    }
+
+    @Test
     void refusesToOverwriteKeysOrJoinWithAForeignEntry() throws Exception {
         Path genesis = assembleGenesis();
         String adminKey = Files.readString(getHome(0).resolve("admin.key"));

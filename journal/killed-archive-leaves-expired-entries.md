@@ -1,0 +1,10 @@
+# A killed `archive` left a copy that `expire` missed
+
+An independent tester (a model) found it on real processes.
+
+- **Symptom:** After SIGTERM during an upload, a whole segment stayed as `<uuid>.tmp`, so its entries outlived their expiry.
+- **Cause:** Listings skip temporary files, and only their writer deleted them.
+- **Fix:** A writer locks its temporary file. `archive` and `expire` delete those that are not locked. A range in the name would have
+  missed the files that earlier releases left.
+- **Test:** `RetentionIT.aKilledUploadLeavesNoCopyOfExpiredEntries`.
+- **Cost:** One more listing per run. The archive's file system must have locks.
