@@ -78,17 +78,17 @@ final class RelpReceiver {
         Bytes id = Bytes.wrap(data.readNBytes(SyslogFrames.matchPrefix(data, ID_PREFIX)));
         SyslogConnection.Message message = connection.readMessage(data);
         readTrailer();
-        if (message.data().length() == 0) {
-            return null;
-        }
-        if (id.length() == 0) {
-            connection.recordMessage(SyslogSession.State.UNRELIABLE, "");
-        } else if (processPrefix.isEmpty()) {
-            connection.recordMessage(SyslogSession.State.RELIABLE, "");
-        } else {
+        boolean isEmpty = message.data().length() == 0;
+        if (!processPrefix.isEmpty() && (isEmpty || id.length() > 0)) {
             connection.recordMessage(
                     SyslogSession.State.RESUMABLE,
                     processPrefix.substring(PROCESS_FIELD.length()).strip());
+        } else if (!isEmpty) {
+            // Without a process id, no later session shows whether the sender has kept its unacknowledged messages.
+            connection.recordMessage(SyslogSession.State.UNRELIABLE, "");
+        }
+        if (isEmpty) {
+            return null;
         }
         Bytes identity = new Encoder().write(id).write(message.hash()).toBytes();
         CompletableFuture<Position> position = context.spool()

@@ -13,8 +13,6 @@ final class SyslogSession implements Encodable {
         UNRELIABLE,
         /** Open RELP session. Its unacknowledged messages last as long as the sender's process. */
         RESUMABLE,
-        /** Open RELP session with ids and no process id, whose sender keeps each message until its acknowledgement. Not stored. */
-        RELIABLE,
         /** A {@link #RESUMABLE} session has ended uncleanly, and its process may still reconnect. */
         SUSPENDED,
         /** It has a gap entry, but its sender may write to it until it reconnects. */

@@ -16,7 +16,7 @@ import org.balvane.auditlog.gateway.source.SyslogSession.State;
  * succeeds. Sessions are stored, so both hold across a restart. No method waits for room in the spool. Thread-safe.
  */
 final class SyslogSessions {
-    /** An idle rsyslog with the documented settings reconnects within three of its mark messages, which are 20 s apart. */
+    /** The documented sender detects a dead connection within 80 s, also when it is idle. */
     private static final Duration RESUME_TIMEOUT = Duration.ofMinutes(2);
 
     /** Bounds the sessions in each of the states {@code BROKEN} and {@code HANDSHAKE_FAILED}, since a sender may never reconnect. */
@@ -66,13 +66,8 @@ final class SyslogSessions {
         if (newState != session.state || !newProcessId.equals(session.processId)) {
             session.state = newState;
             session.processId = newProcessId;
-            if (newState == State.RELIABLE) {
-                deleteSession(session);
-            } else {
-                storeSession(session);
-            }
+            storeSession(session);
         }
-        // rsyslog has no process id until its first new message.
         if (!session.hasResolvedPredecessors && (state != State.RESUMABLE || !processId.isEmpty())) {
             session.hasResolvedPredecessors = true;
             resolvePredecessors(session);

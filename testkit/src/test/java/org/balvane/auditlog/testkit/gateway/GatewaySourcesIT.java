@@ -26,7 +26,6 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLSocket;
 import org.balvane.auditlog.format.Bytes;
-import org.balvane.auditlog.format.ExpectedFailure;
 import org.balvane.auditlog.format.Hash;
 import org.balvane.auditlog.format.Samples;
 import org.balvane.auditlog.launcher.LaunchHooks;
@@ -203,11 +202,10 @@ class GatewaySourcesIT {
     }
 
     @Test
-    void savesEachMessageOfRsyslogOnceThroughRestartsAndKills(
-            @TempDir(factory = Rsyslog.MemoryDirectoryFactory.class) Path queueDirectory) throws Exception {
+    void savesEachMessageOfRsyslogOnceThroughRestartsAndKills() throws Exception {
         List<String> messages = FollowedSource.createRecords("relp", 15_000);
         try (GatewayProcess gateway = new GatewayProcess(cluster, 0, "files = []").start();
-                Rsyslog rsyslog = Rsyslog.startRelp(queueDirectory, gateway, issueSender(gateway, 4))) {
+                Rsyslog rsyslog = Rsyslog.startRelp(logs, gateway, issueSender(gateway, 4))) {
             for (int phase = 0; phase < 3; phase++) {
                 rsyslog.sendMessages(messages.subList(phase * 5000, phase * 5000 + 3000));
                 GatewayProcess.waitUntil(
@@ -236,13 +234,13 @@ class GatewaySourcesIT {
         try (GatewayProcess gateway = new GatewayProcess(cluster, 2, "files = []").start()) {
             Path credentials = issueSender(gateway, 5);
             try (SSLSocket socket = openRelp(gateway, credentials)) {
-                sendRelp(socket, "syslog", "id=1 <13>same", "id=2 <13>same");
+                sendRelp(socket, "syslog", "process=A id=1 <13>same", "process=A id=2 <13>same");
                 gateway.kill();
             }
             try (SSLSocket abandoned = openRelp(gateway.start(), credentials);
                     SSLSocket socket = openRelp(gateway, credentials)) {
-                sendRelp(socket, "syslog", "id=2 <13>same", "id=2 <13>reused id", "id=3 <13>third", "id=1 <13>same");
-                sendRelp(abandoned, "syslog", "id=3 <13>third");
+                sendRelp(socket, "syslog", "process=A id=2 <13>same", "process=A id=2 <13>reused id", "process=A id=3 <13>third", "process=A id=1 <13>same");
+                sendRelp(abandoned, "syslog", "process=A id=3 <13>third");
                 sendRelp(socket, "syslog", "<13>no id");
                 sendRelp(socket, "close", "");
             }
@@ -285,7 +283,6 @@ class GatewaySourcesIT {
     }
 
     @Test
-    @ExpectedFailure(message = "(?s).*timeout of: a connection_broken gap entry.*")
     void reportsARelpSessionWithoutAProcessIdThatBreaksBeforeAnAcknowledgement(@TempDir Path directory)
             throws Exception {
         try (LocalCluster ownCluster = LocalCluster.startNew(directory.resolve("cluster"), 4, 1, LaunchHooks.NONE);

@@ -1,29 +1,16 @@
 package org.balvane.auditlog.testkit.gateway;
 
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.stream.Stream;
 import org.balvane.auditlog.format.ExternalPrograms;
-import org.junit.jupiter.api.extension.AnnotatedElementContext;
-import org.junit.jupiter.api.extension.ExtensionContext;
-import org.junit.jupiter.api.io.TempDirFactory;
 
 /** A real rsyslogd that forwards the lines of a file to a gateway. */
 final class Rsyslog implements AutoCloseable {
-    /** For a long queue: the documented settings sync several times for each message. */
-    static final class MemoryDirectoryFactory implements TempDirFactory {
-        @Override
-        public Path createTempDirectory(AnnotatedElementContext element, ExtensionContext context) throws IOException {
-            Path memory = Path.of("/dev/shm");
-            return Files.isWritable(memory)
-                    ? Files.createTempDirectory(memory, "rsyslog")
-                    : Files.createTempDirectory("rsyslog");
-        }
-    }
-
     private static final Path PROGRAM = Path.of("/usr/sbin/rsyslogd");
 
     private final Path directory;
@@ -31,8 +18,23 @@ final class Rsyslog implements AutoCloseable {
 
     /** Uses the settings of docs/sources.md. */
     static Rsyslog startRelp(Path directory, GatewayProcess gateway, Path credentials) throws IOException {
+        ExternalPrograms.requireCondition(Files.isExecutable(Path.of("/usr/bin/python3")), "needs /usr/bin/python3");
         return new Rsyslog(
-                directory, gateway, credentials, "omrelp.so", Documentation.readCodeBlock("sources.md", "omrelp"));
+                directory, gateway, credentials, "omprog.so", Documentation.readCodeBlock("sources.md", "omprog"));
+    }
+
+    /** Uses rsyslog's own RELP action with ids, as earlier releases documented it. */
+    static Rsyslog startBuiltinRelp(Path directory, GatewayProcess gateway, Path credentials) throws IOException {
+        return new Rsyslog(directory, gateway, credentials, "omrelp.so", """
+                global(workDirectory="/var/spool/rsyslog")
+                module(load="omrelp" tls.tlslib="openssl")
+                set $.id = $uuid;
+                template(name="auditlog" type="string" string="id=%$.id% <%PRI%>1 %msg%")
+                action(type="omrelp" target="gateway.example.org" port="6514" template="auditlog" tls="on"
+                       tls.caCert="/etc/rsyslog.d/authority.crt" tls.myCert="/etc/rsyslog.d/sender.pem"
+                       tls.myPrivKey="/etc/rsyslog.d/sender.pem" tls.authMode="name"
+                       tls.permittedPeer="gateway.example.org" queue.type="LinkedList" action.resumeRetryCount="-1")
+                """);
     }
 
     /** Sends RFC 5425, without acknowledgements. */
@@ -59,17 +61,13 @@ final class Rsyslog implements AutoCloseable {
         }
         Files.writeString(
                 directory.resolve("rsyslog.conf"),
-                settings.replace("/var/spool/rsyslog", directory.toString())
+                settings.replace("6514", String.valueOf(gateway.readSettings().syslog().port()))
+.replace("/var/spool/rsyslog", directory.toString())
                                 .replace(
                                         "/etc/rsyslog.d/authority.crt",
                                         gateway.getFile("authority.crt").toString())
                                 .replace("/etc/rsyslog.d/sender.pem", credentials.toString())
-                                .replace(
-                                        "target=\"gateway.example.org\" port=\"6514\"",
-                                        "target=\"127.0.0.1\" port=\""
-                                                + gateway.readSettings()
-                                                        .syslog()
-                                                        .port() + "\"")
+                                .replace("target=\"gateway.example.org\"", "target=\"127.0.0.1\"")
                                 .replace("gateway.example.org", "localhost")
                         + "module(load=\"imfile\")\ninput(type=\"imfile\" file=\"" + directory.resolve("input")
                         + "\" tag=\"ehr\")\n");
@@ -93,8 +91,25 @@ final class Rsyslog implements AutoCloseable {
                 StandardOpenOption.APPEND);
     }
 
+    /** Returns whether the documented settings have written {@code message} to their spool. */
+    boolean hasSpooled(String message) throws IOException {
+        Path log = directory.resolve("auditlog.db-wal");
+        return Files.exists(log)
+                && Files.readString(log, StandardCharsets.ISO_8859_1).contains(message);
+    }
+
+    void terminate() throws InterruptedException {
+        process.destroy();
+        process.waitFor();
+    }
+
     @Override
     public void close() throws InterruptedException {
+        List<ProcessHandle> children = process.descendants().toList();
         process.destroyForcibly().waitFor();
+        for (ProcessHandle child : children) {
+            child.destroyForcibly();
+            var _ = child.onExit().join();
+        }
     }
 }

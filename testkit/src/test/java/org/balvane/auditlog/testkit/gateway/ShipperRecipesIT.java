@@ -6,9 +6,9 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.FileTime;
 import java.util.List;
 import java.util.stream.IntStream;
-import org.balvane.auditlog.format.ExpectedFailure;
 import org.balvane.auditlog.format.ExternalPrograms;
 import org.balvane.auditlog.launcher.LaunchHooks;
 import org.balvane.auditlog.launcher.LocalCluster;
@@ -39,19 +39,65 @@ class ShipperRecipesIT {
     }
 
     @Test
-    void idleRsyslogKeepsSendingAndItsKillHasAGapEntry() throws Exception {
+    void idleRsyslogResendsAndItsKillHasAGapEntry() throws Exception {
         try (GatewayProcess gateway = new GatewayProcess(cluster, 0).start()) {
             long connectedMillis;
-            try (Rsyslog _ = Rsyslog.startRelp(directory, gateway, gateway.getFile("sender.pem"))) {
-                // rsyslog notices a broken session only when it sends.
-                waitUntilSaved(gateway, "-- MARK --");
+            try (Rsyslog rsyslog = Rsyslog.startRelp(directory, gateway, gateway.getFile("sender.pem"))) {
+                rsyslog.sendMessages(List.of("first message"));
+                waitUntilSaved(gateway, "first message");
                 connectedMillis = System.currentTimeMillis();
+                gateway.sendSignal("STOP");
+                rsyslog.sendMessages(List.of("last message"));
+                GatewayProcess.waitUntil("the spooled message", () -> rsyslog.hasSpooled("last message"));
+                gateway.kill();
+                waitUntilSaved(gateway.start(), "last message");
             }
             try (Rsyslog rsyslog = Rsyslog.startRelp(directory, gateway, gateway.getFile("sender.pem"))) {
                 rsyslog.sendMessages(List.of("after the kill"));
 
                 SyslogGapsIT.waitUntilCovered(gateway, "connection_broken", connectedMillis);
             }
+        }
+    }
+
+    @Test
+    void rsyslogKeepsItsUnacknowledgedMessagesThroughAStop() throws Exception {
+        List<String> messages = IntStream.range(0, 300)
+                .mapToObj(number -> "stopped=" + number + ";")
+                .toList();
+        try (GatewayProcess gateway = new GatewayProcess(cluster, 2).start()) {
+            try (Rsyslog rsyslog = Rsyslog.startRelp(directory, gateway, gateway.getFile("sender.pem"))) {
+                rsyslog.sendMessages(List.of("before the outage"));
+                waitUntilSaved(gateway, "before the outage");
+                gateway.sendSignal("STOP");
+                rsyslog.sendMessages(messages);
+                GatewayProcess.waitUntil("the spooled messages", () -> rsyslog.hasSpooled(messages.getLast()));
+                gateway.kill();
+                rsyslog.terminate();
+            }
+
+            try (Rsyslog _ = Rsyslog.startRelp(directory, gateway.start(), gateway.getFile("sender.pem"))) {
+                waitUntilSaved(gateway, messages.getLast());
+
+                assertThat(readMessages(gateway).lines().filter(line -> line.contains("stopped=")))
+                        .map(line -> line.substring(line.indexOf("stopped=")))
+                        .isEqualTo(messages);
+                assertThat(gateway.readGapCauses("syslog")).doesNotContain("connection_broken");
+            }
+        }
+    }
+
+    @Test
+    void aKillOfRsyslogWithItsBuiltinActionHasAGapEntry() throws Exception {
+        try (GatewayProcess gateway = new GatewayProcess(cluster, 3).start()) {
+            long connectedMillis;
+            try (Rsyslog rsyslog = Rsyslog.startBuiltinRelp(directory, gateway, gateway.getFile("sender.pem"))) {
+                rsyslog.sendMessages(List.of("built in"));
+                waitUntilSaved(gateway, "built in");
+                connectedMillis = System.currentTimeMillis();
+            }
+
+            SyslogGapsIT.waitUntilCovered(gateway, "connection_broken", connectedMillis);
         }
     }
 
@@ -67,11 +113,10 @@ class ShipperRecipesIT {
         try (GatewayProcess gateway = new GatewayProcess(cluster, 1)) {
             try (Rsyslog rsyslog = Rsyslog.startRelp(disk.mountPoint(), gateway, gateway.getFile("sender.pem"))) {
                 rsyslog.sendMessages(messages);
-                Path queueFile = disk.mountPoint().resolve("auditlog.00000001");
-                GatewayProcess.waitUntil(
-                        "the queued messages",
-                        () -> Files.exists(queueFile)
-                                && Files.readString(queueFile).contains(messages.getLast()));
+                GatewayProcess.waitUntil("the spooled messages", () -> rsyslog.hasSpooled(messages.getLast()));
+                // This batch is written only after the sync of the previous one.
+                rsyslog.sendMessages(List.of("next batch"));
+                GatewayProcess.waitUntil("the next batch", () -> rsyslog.hasSpooled("next batch"));
             }
             disk.discardUnsyncedWrites();
             disk.remount();
@@ -83,8 +128,7 @@ class ShipperRecipesIT {
                     rsyslog.sendMessages(List.of("after the power loss"));
                     return readMessages(gateway).contains("after the power loss");
                 });
-                // The kill may precede the sync of the last message.
-                assertThat(readMessages(gateway)).containsSubsequence(messages.subList(0, messages.size() - 1));
+                assertThat(readMessages(gateway)).containsSubsequence(messages);
             }
         } finally {
             disk.convertToDirectory();
@@ -124,9 +168,8 @@ class ShipperRecipesIT {
     }
 
     @Test
-    @ExpectedFailure(message = "the first line of both files")
     void syslogNgSavesALineWithoutATimeThatStartsTwoFiles() throws Exception {
-        List<String> lines = IntStream.range(0, 3)
+        List<String> lines = IntStream.range(0, 4)
                 .mapToObj(number -> "{\"patient\":\"b\",\"n\":" + number + ",\"action\":\"read\"}")
                 .toList();
         Files.write(directory.resolve("audit.jsonl.1"), lines.subList(0, 2));
@@ -140,6 +183,37 @@ class ShipperRecipesIT {
                 assertThat(GatewayRecordsIT.readShippedLines(gateway, "b"))
                         .as("the first line of both files")
                         .hasSize(4);
+
+                shipper.destroyForcibly().waitFor();
+                Files.copy(input, directory.resolve("audit.jsonl.2"));
+                Files.write(input, List.of(lines.get(0), lines.get(3)));
+                shipper = GatewayRecordsIT.startShipper(gateway, input);
+                waitUntilShipped(gateway, lines.get(3));
+
+                assertThat(GatewayRecordsIT.readShippedLines(gateway, "b"))
+                        .as("the lines after a copy and a truncation")
+                        .containsExactlyElementsOf(IntStream.of(0, 1, 0, 2, 0, 3).mapToObj(lines::get).toList());
+            } finally {
+                shipper.destroyForcibly().waitFor();
+            }
+        }
+    }
+
+    @Test
+    void syslogNgSavesTheUnterminatedLastLineOfARotatedFile() throws Exception {
+        List<String> lines = IntStream.range(0, 3)
+                .mapToObj(number -> "{\"patient\":\"b\",\"n\":" + number + ",\"action\":\"read\"}")
+                .toList();
+        Files.setLastModifiedTime(
+                Files.writeString(directory.resolve("audit.jsonl.1"), lines.get(0) + "\n" + lines.get(1)),
+                FileTime.fromMillis(1000));
+        Path input = Files.write(directory.resolve("audit.jsonl"), lines.subList(2, 3));
+        try (GatewayProcess gateway = new GatewayProcess(cluster, 0).start()) {
+            Process shipper = GatewayRecordsIT.startShipper(gateway, input);
+            try {
+                waitUntilShipped(gateway, lines.get(2));
+
+                assertThat(GatewayRecordsIT.readShippedLines(gateway, "b")).isEqualTo(lines);
             } finally {
                 shipper.destroyForcibly().waitFor();
             }
