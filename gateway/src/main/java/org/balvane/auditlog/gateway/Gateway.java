@@ -111,6 +111,7 @@ public final class Gateway {
         sources = new Sources(
                 files,
                 sourceSpool,
+                database.getPreviousWriteMillis(),
                 new ForeignEntrySearch(spoolClient, receipts, earlierProducers),
                 metrics,
                 supervisor);
@@ -158,7 +159,7 @@ public final class Gateway {
 
     /** Answers the requests in progress, and spools what syslog senders have sent. */
     private void drain() {
-        if (supervisor.hasFailed()) {
+        if (supervisor.hasFailed() || database.findSpaceShortage().isPresent()) {
             return;
         }
         try {

@@ -28,7 +28,7 @@ public record GapNotice(
         FILE_MISSING("a file disappeared before it was known to be read to its end"),
         RECORD_TORN("a writer left a record incomplete"),
         RECORD_CONTINUED("a record was saved without its newline, and again after it grew"),
-        RECORD_TOO_LARGE("only the hash of a record over the entry limit was saved"),
+        RECORD_TOO_LARGE("a record over the entry limit was replaced by a notice"),
         ASSUMED_DUPLICATE("records that equal saved ones were not saved again"),
         POSSIBLE_DUPLICATE("records that may be copies of saved ones were saved again"),
         CONNECTION_BROKEN("a connection broke, and its sender may not have sent each message once"),

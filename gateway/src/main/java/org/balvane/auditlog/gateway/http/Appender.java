@@ -76,7 +76,7 @@ public final class Appender {
     CompletableFuture<List<Receipt>> appendRecord(Call call, KeyedRecord record, ParserVersion version) {
         Idempotency idempotency = computeIdempotency(call, List.of(record));
         // Nothing about a single entry without a key has to survive a restart, so it skips the spool's disk sync.
-        return idempotency == null && record.entries().size() == 1
+        return idempotency == null && record.entries().size() == 1 && call.hasValidRoutingKey()
                 ? appendUnspooled(record.entries().getFirst()).thenApply(List::of)
                 : appendSpooled(call, List.of(record), List.of(), idempotency, version, this::awaitReceipts);
     }
@@ -88,7 +88,7 @@ public final class Appender {
     CompletableFuture<Iterator<Receipt>> appendBatch(Call call, BatchParser.Batch batch, ParserVersion version) {
         Idempotency idempotency = computeIdempotency(call, batch.records());
         List<Spool.Group> notices =
-                version == ParserVersion.CURRENT ? createNotices(batch.unkeyedRecords(), idempotency) : List.of();
+                version == ParserVersion.CURRENT && call.hasValidRoutingKey() ? createNotices(batch.unkeyedRecords(), idempotency) : List.of();
         return appendSpooled(
                         call,
                         batch.records(),
@@ -237,9 +237,32 @@ public final class Appender {
         return CompletableFuture.completedFuture(positions);
     }
 
+    /** Earlier releases took any bytes as a routing key, so a retry of what they stored gets its receipts. Nothing new is appended. */
+    private List<Position> findPositionsUnderInvalidKey(List<KeyedRecord> records, @Nullable Idempotency idempotency) {
+        List<@Nullable Idempotency> identities = new ArrayList<>();
+        if (idempotency != null) {
+            identities.add(idempotency);
+        } else {
+            records.forEach(record -> record.entries().forEach(entry -> identities.add(record.identifyEntry(entry))));
+        }
+        List<Position> positions = new ArrayList<>();
+        for (Idempotency identity : identities) {
+            List<Position> stored = identity == null ? null : spool.findPositions(identity);
+            if (stored == null) {
+                throw new HttpError(HttpResponseStatus.BAD_REQUEST, Call.ROUTING_KEY + " is not valid UTF-8");
+            }
+            positions.addAll(stored);
+        }
+        return positions;
+    }
+
     /** Writes all entries of {@code records} and {@code notices} to the spool atomically. */
     private CompletableFuture<List<Position>> spoolRecords(
             Call call, List<KeyedRecord> records, List<Spool.Group> notices, @Nullable Idempotency idempotency) {
+        if (!call.hasValidRoutingKey()) {
+            return CompletableFuture.supplyAsync(
+                    () -> findPositionsUnderInvalidKey(records, idempotency), Thread::startVirtualThread);
+        }
         long copiedBytes = records.stream()
                 .mapToLong(record -> (record.entries().size() - 1L)
                         * record.hashedEntry().data().length())

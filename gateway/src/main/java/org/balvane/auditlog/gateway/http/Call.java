@@ -33,12 +33,19 @@ record Call(
     static final String ROUTING_KEY = "Routing-Key";
 
     private static final Pattern WIDE_CHARSET = Pattern.compile("(?i)charset=\"?(utf-?(16|32)|ucs)");
+    private static final Pattern OTHER_CHARSET = Pattern.compile("(?i)charset=\"?+(?!utf-?8)");
 
     @Nullable
     Bytes findRoutingKey() {
         String header = headers.get(ROUTING_KEY);
         // Netty maps each byte of a header to one character.
         return header == null ? null : Bytes.wrap(header.getBytes(StandardCharsets.ISO_8859_1));
+    }
+
+    /** No command could look up a key in another encoding than UTF-8. */
+    boolean hasValidRoutingKey() {
+        Bytes key = findRoutingKey();
+        return key == null || TextBodies.isUtf8(key);
     }
 
     /** Returns the routing key of a record whose content gives none. */
@@ -56,6 +63,11 @@ record Call(
         UnsplittableInputs.findProblem(text).ifPresent(problem -> {
             throw new FormatException(problem);
         });
+        if (!OTHER_CHARSET.matcher(contentType).find() && TextBodies.isBinary(text)) {
+            throw new FormatException(
+                    "most lines of the body are not UTF-8 and have control characters; expected text. Decompress it,"
+                            + " or name its charset in Content-Type");
+        }
         return text;
     }
 

@@ -99,7 +99,7 @@ public final class MonitoringEndpoints {
 
     private Optional<String> findStallProblem() {
         return spools.stream()
-                .flatMap(spool -> spool.findStall().stream())
+                .flatMap(spool -> spool.findStall().or(spool::findRejection).stream())
                 .map(stall -> "spooled entries are stalled: " + stall)
                 .findFirst();
     }

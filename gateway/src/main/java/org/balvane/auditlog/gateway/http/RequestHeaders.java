@@ -1,14 +1,11 @@
 package org.balvane.auditlog.gateway.http;
 
-import io.netty.buffer.ByteBufUtil;
-import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
-import java.nio.charset.StandardCharsets;
 import java.util.List;
 
 /** Refuses headers that would make the gateway save other bytes, or use other keys, than the caller meant. */
@@ -37,12 +34,6 @@ final class RequestHeaders {
         if (headers.contains(HttpHeaderNames.CONTENT_RANGE)) {
             throw new HttpError(
                     HttpResponseStatus.BAD_REQUEST, "Content-Range is not supported; expected the whole body");
-        }
-        String key = headers.get(Call.ROUTING_KEY, "");
-        // Netty maps each byte of a header to one character. No command could look up a key in another encoding.
-        if (!ByteBufUtil.isText(
-                Unpooled.wrappedBuffer(key.getBytes(StandardCharsets.ISO_8859_1)), StandardCharsets.UTF_8)) {
-            throw new HttpError(HttpResponseStatus.BAD_REQUEST, Call.ROUTING_KEY + " is not valid UTF-8");
         }
         for (String name : SINGLE_VALUED_NAMES) {
             List<String> values = headers.getAll(name);

@@ -33,6 +33,7 @@ final class DirectoryWatcher {
     private final Supervisor supervisor;
     private final Map<UnscannedFiles, Integer> descriptorsBySubscriber = new HashMap<>();
     private final Map<UnscannedFiles, Set<PathComponent>> componentsBySubscriber = new HashMap<>();
+    private final Map<UnscannedFiles, Map<Path, UnwatchedName>> unwatchedNamesBySubscriber = new HashMap<>();
     private @Nullable Inotify inotify;
 
     DirectoryWatcher(Supervisor supervisor) {
@@ -49,13 +50,20 @@ final class DirectoryWatcher {
         // Queued events belong to the watches that this call replaces.
         deliverEvents();
         Set<Integer> unusedDescriptors = listDescriptors();
-        Set<PathComponent> components = watchAncestors(inotify, directory.toAbsolutePath());
+        Map<Path, UnwatchedName> unwatchedNames = new HashMap<>();
+        Set<PathComponent> components = watchAncestors(inotify, directory.toAbsolutePath(), unwatchedNames);
         try {
-            components.addAll(watchAncestors(inotify, directory.toRealPath()));
+            components.addAll(watchAncestors(inotify, directory.toRealPath(), unwatchedNames));
         } catch (FileSystemException _) {
             // The scan reports a missing or inaccessible directory.
         }
         componentsBySubscriber.put(subscriber, components);
+        unwatchedNamesBySubscriber.getOrDefault(subscriber, Map.of()).forEach((path, earlier) -> {
+            if (unwatchedNames.getOrDefault(path, earlier).mayBeRenamedSince(earlier)) {
+                subscriber.recordLostEvents();
+            }
+        });
+        unwatchedNamesBySubscriber.put(subscriber, unwatchedNames);
         OptionalInt descriptor = inotify.addWatch(directory, EVENT_MASK);
         Integer previous = descriptor.isEmpty() ? null : descriptorsBySubscriber.put(subscriber, descriptor.getAsInt());
         if (previous != null && previous != descriptor.getAsInt()) {
@@ -66,14 +74,23 @@ final class DirectoryWatcher {
         unusedDescriptors.forEach(inotify::removeWatch);
     }
 
-    /** Only its ancestors show a directory that comes and goes between two polls. */
-    private static Set<PathComponent> watchAncestors(Inotify inotify, Path directory) throws IOException {
+    /**
+     * Only its ancestors show a directory that comes and goes between two polls. The names in those that cannot be watched are added
+     * to {@code unwatchedNames}.
+     */
+    private static Set<PathComponent> watchAncestors(
+            Inotify inotify, Path directory, Map<Path, UnwatchedName> unwatchedNames) throws IOException {
         Set<PathComponent> components = new HashSet<>();
         Path parent = Objects.requireNonNull(directory.getRoot());
         for (Path name : directory) {
-            inotify.addWatch(parent, ANCESTOR_MASK)
-                    .ifPresent(descriptor -> components.add(new PathComponent(descriptor, name.toString())));
-            parent = parent.resolve(name);
+            Path path = parent.resolve(name);
+            OptionalInt descriptor = inotify.addWatch(parent, ANCESTOR_MASK);
+            if (descriptor.isPresent()) {
+                components.add(new PathComponent(descriptor.getAsInt(), name.toString()));
+            } else {
+                UnwatchedName.readTimes(parent, name).ifPresent(times -> unwatchedNames.put(path, times));
+            }
+            parent = path;
         }
         return components;
     }

@@ -69,7 +69,8 @@ final class FileFollower {
     /** Of two such polls in a row the second reads all the same, so that one file cannot hold back the others. */
     private boolean wasScanStale;
 
-    FileFollower(Path settingsFile, FileSource source, SourceContext context, DirectoryWatcher directoryWatcher)
+    /** {@code previousWriteMillis} is when the previous process last wrote its store. */
+    FileFollower(Path settingsFile, FileSource source, SourceContext context, DirectoryWatcher directoryWatcher, long previousWriteMillis)
             throws InterruptedException {
         this.source = source;
         this.directory = new SourceDirectory(settingsFile, source);
@@ -89,7 +90,8 @@ final class FileFollower {
                         .addGap(Cause.NOT_WATCHING, 0, "an upgrade from a version that did not store when it stopped")
                         .submit();
             }
-            watch.recordWatching();
+            // Release 0.2.0 stored no time, and no cursor for an empty file. It has read nothing after its last write.
+            watch.recordFirstWatch(previousWriteMillis);
         }
     }
 

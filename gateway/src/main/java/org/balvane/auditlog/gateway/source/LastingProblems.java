@@ -79,7 +79,11 @@ public final class LastingProblems {
             while (true) {
                 var _ = changes.tryAcquire(WRITE_INTERVAL.toMillis(), TimeUnit.MILLISECONDS);
                 changes.drainPermits();
-                Json.write(file, new Report(listProblems()));
+                try {
+                    Json.write(file, new Report(listProblems()));
+                } catch (IOException e) {
+                    LOG.warn("Cannot update {}: {}", file, e.toString());
+                }
             }
         }
     }

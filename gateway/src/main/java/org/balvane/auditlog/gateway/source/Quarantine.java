@@ -1,7 +1,6 @@
 package org.balvane.auditlog.gateway.source;
 
 import java.io.IOException;
-import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.channels.FileChannel;
 import java.nio.file.DirectoryStream;
@@ -9,23 +8,16 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
-import java.security.DigestInputStream;
 import java.util.stream.Stream;
 import org.balvane.auditlog.format.Bytes;
-import org.balvane.auditlog.format.Domain;
-import org.balvane.auditlog.format.Hash;
 import org.balvane.auditlog.format.json.AtomicFiles;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Keeps records that are too large for an entry, unsealed, under their SHA-256. Thread-safe. */
+/** Keeps a copy of records that are too large for an entry, unsealed, under their SHA-256. Thread-safe. */
 public final class Quarantine {
-    /** The entry that stands for an oversize record. It commits to the record's bytes. */
-    record Notice(int version, String auditlogNotice, String location, long length, String sha256, boolean kept) {}
-
     private static final Logger LOG = LoggerFactory.getLogger(Quarantine.class);
-    private static final int BUFFER_BYTES = 64 * 1024;
 
     private final Path directory;
     private final long maxBytes;
@@ -45,25 +37,8 @@ public final class Quarantine {
         }
     }
 
-    Path getFile(String sha256) {
-        return directory.resolve(sha256);
-    }
-
-    /** Throws only if {@code record} does. If the directory cannot take the record, the notice can still be appended. */
-    Notice store(String location, InputStream record) throws IOException {
-        DigestInputStream input = new DigestInputStream(record, Hash.createDigest());
-        try (RecordWriter writer = new RecordWriter()) {
-            // FileChannel.transferFrom would report an error after the first bytes as the end of the record.
-            byte[] buffer = new byte[BUFFER_BYTES];
-            long length = 0;
-            for (int count = input.read(buffer); count >= 0; count = input.read(buffer)) {
-                length += count;
-                writer.writeBytes(buffer, count);
-            }
-            String sha256 = Bytes.wrap(input.getMessageDigest().digest()).toHex();
-            return new Notice(
-                    Domain.FORMAT_VERSION, "record_too_large", location, length, sha256, writer.tryCommit(sha256));
-        }
+    RecordWriter openWriter() {
+        return new RecordWriter();
     }
 
     private synchronized void measureKeptBytes() throws IOException {
@@ -75,11 +50,11 @@ public final class Quarantine {
     }
 
     /** Writes one record to a temporary file. At the bound or an error it discards the file, and ignores the rest. */
-    private final class RecordWriter implements AutoCloseable {
+    final class RecordWriter implements AutoCloseable {
         private @Nullable Path temporaryFile;
         private long length;
 
-        RecordWriter() {
+        private RecordWriter() {
             try {
                 AtomicFiles.createDirectories(directory);
                 measureKeptBytes();
@@ -89,13 +64,13 @@ public final class Quarantine {
             }
         }
 
-        void writeBytes(byte[] buffer, int count) {
-            if (temporaryFile == null || !tryReserveBytes(count)) {
+        void writeBytes(Bytes bytes) {
+            if (temporaryFile == null || !tryReserveBytes(bytes.length())) {
                 close();
                 return;
             }
             try (OutputStream output = Files.newOutputStream(temporaryFile, StandardOpenOption.APPEND)) {
-                output.write(buffer, 0, count);
+                output.write(bytes.array(), bytes.offset(), bytes.length());
             } catch (IOException e) {
                 logError(e);
                 close();
@@ -109,7 +84,7 @@ public final class Quarantine {
             try (FileChannel output = FileChannel.open(temporaryFile, StandardOpenOption.WRITE)) {
                 output.force(true);
                 synchronized (Quarantine.this) {
-                    Files.move(temporaryFile, getFile(sha256), StandardCopyOption.ATOMIC_MOVE);
+                    Files.move(temporaryFile, directory.resolve(sha256), StandardCopyOption.ATOMIC_MOVE);
                     keptBytes += length;
                     close();
                 }

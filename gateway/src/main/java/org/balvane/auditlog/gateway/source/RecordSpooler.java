@@ -249,8 +249,12 @@ final class RecordSpooler {
             isTorn = true;
         }
         if (parts == null) {
-            parts = List.of(
-                    context.replaceOversize(source.name(), describeLocation(record), content.openRecord(record)));
+            Bytes identity = new Encoder()
+                    .writeI64(content.computeFingerprint(record))
+                    .toBytes();
+            parts = List.of(OversizeRecord.spoolParts(
+                            context, source.name(), describeLocation(record), identity, content.openRecord(record))
+                    .notice());
         } else if (isTorn || parts.size() != 1 || parts.getFirst().length() != record.length()) {
             file.addGap(batch, Cause.RECORD_TORN, "line " + record.line());
         }

@@ -4,16 +4,17 @@ import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.net.SocketTimeoutException;
 import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.Encoder;
-import org.balvane.auditlog.format.Entry;
 import org.balvane.auditlog.gateway.store.Idempotency;
 import org.balvane.auditlog.gateway.store.Position;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The server side of one RELP session. A frame is {@code NUMBER COMMAND LENGTH[ DATA]} and a newline. A message is acknowledged
@@ -33,10 +34,15 @@ final class RelpReceiver {
     private static final Pattern PROCESS_PREFIX = Pattern.compile(PROCESS_FIELD + "[!-~]{0,64} ");
     private static final int MAX_OFFER_BYTES = 8 * 1024;
     private static final String SUCCESS = "200 OK";
+    /** Ends a silent session with a process id. A machine that is cut off or loses power sends no FIN or RST. */
+    private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(20);
+
+    private static final Duration IDLE_CHECK_INTERVAL = Duration.ofSeconds(1);
 
     private final SyslogConnection connection;
     private final InputStream input;
     private final SourceContext context;
+    private boolean hasProcessId;
 
     RelpReceiver(SyslogConnection connection, SourceContext context) {
         this.connection = connection;
@@ -52,7 +58,8 @@ final class RelpReceiver {
     /** Returns whether the sender has closed the session, and every message was acknowledged. */
     boolean receiveMessages() throws IOException, InterruptedException {
         try (RelpResponder responder = new RelpResponder(connection, context.spool())) {
-            for (Matcher header = readHeader(); header != null; header = readHeader()) {
+            while (waitForFrame(responder)) {
+                Matcher header = readHeader();
                 if (handleFrame(responder, header.group(1), header.group(2), Integer.parseInt(header.group(3)))) {
                     waitUntilClosed();
                     return responder.hasAcknowledgedAll();
@@ -62,24 +69,44 @@ final class RelpReceiver {
         }
     }
 
+    /** Returns false at the end of the connection, or after {@link #IDLE_TIMEOUT}. */
+    private boolean waitForFrame(RelpResponder responder) throws IOException {
+        connection.setReadTimeout(hasProcessId ? IDLE_CHECK_INTERVAL : Duration.ZERO);
+        while (true) {
+            try {
+                input.mark(1);
+                boolean hasFrame = input.read() >= 0;
+                input.reset();
+                connection.setReadTimeout(hasProcessId ? IDLE_TIMEOUT : Duration.ZERO);
+                return hasFrame;
+            } catch (SocketTimeoutException _) {
+                if (responder.isIdleFor(IDLE_TIMEOUT)) {
+                    return false;
+                }
+            }
+        }
+    }
+
     private void waitUntilClosed() {
         try {
+            connection.setReadTimeout(Duration.ZERO);
             input.transferTo(OutputStream.nullOutputStream());
         } catch (IOException _) {
             // The responder or the sender has closed the connection.
         }
     }
 
-    /** Returns the message's position in the spool, or null for an empty message. */
-    private @Nullable CompletableFuture<Position> receiveMessage(InputStream data)
+    /** Returns the positions in the spool whose receipts show that the message is saved. */
+    private List<CompletableFuture<Position>> receiveMessage(InputStream data)
             throws IOException, InterruptedException {
         String processPrefix =
                 new String(data.readNBytes(SyslogFrames.matchPrefix(data, PROCESS_PREFIX)), StandardCharsets.US_ASCII);
         Bytes id = Bytes.wrap(data.readNBytes(SyslogFrames.matchPrefix(data, ID_PREFIX)));
-        SyslogConnection.Message message = connection.readMessage(data);
+        SyslogConnection.Message message = connection.readMessage(data, id);
         readTrailer();
         boolean isEmpty = message.data().length() == 0;
         if (!processPrefix.isEmpty() && (isEmpty || id.length() > 0)) {
+            hasProcessId = true;
             connection.recordMessage(
                     SyslogSession.State.RESUMABLE,
                     processPrefix.substring(PROCESS_FIELD.length()).strip());
@@ -88,25 +115,25 @@ final class RelpReceiver {
             connection.recordMessage(SyslogSession.State.UNRELIABLE, "");
         }
         if (isEmpty) {
-            return null;
+            return List.of();
         }
         Bytes identity = new Encoder().write(id).write(message.hash()).toBytes();
         CompletableFuture<Position> position = context.spool()
                 .putOnce(
-                        context.sealEntry(SyslogListener.SOURCE, new Entry(connection.getKey(), message.data())),
+                        context.sealRecord(SyslogListener.SOURCE, connection.getKey(), message.data()),
                         id.length() == 0 ? null : Idempotency.computeForRecord(connection.getSubject(), identity));
         context.metrics().recordSourceRecords(SyslogListener.SOURCE, 1);
-        return position;
+        return message.lastPart() == null ? List.of(position) : List.of(message.lastPart(), position);
     }
 
     /** Returns whether the frame closes the session. */
     private boolean handleFrame(RelpResponder responder, String number, String command, int length)
             throws IOException, InterruptedException {
         InputStream data = new BoundedStream(input, length);
-        CompletableFuture<Position> message = null;
+        List<CompletableFuture<Position>> positions = List.of();
         String response;
         if (command.equals("syslog")) {
-            message = receiveMessage(new BufferedInputStream(data, SyslogFrames.MAX_PREFIX_LENGTH));
+            positions = receiveMessage(new BufferedInputStream(data, SyslogFrames.MAX_PREFIX_LENGTH));
             response = SUCCESS;
         } else {
             String offers = new String(data.readNBytes(MAX_OFFER_BYTES), StandardCharsets.ISO_8859_1);
@@ -122,19 +149,16 @@ final class RelpReceiver {
             };
         }
         responder.addResponse(
-                number + " rsp " + response.length() + " " + response + "\n", message, command.equals("close"));
+                number + " rsp " + response.length() + " " + response + "\n", positions, command.equals("close"));
         return command.equals("close");
     }
 
-    /** Reads up to the data, or up to the trailer if there is no data. Returns null at the end of the connection. */
-    private @Nullable Matcher readHeader() throws IOException {
+    /** Reads up to the data, or up to the trailer if there is no data. */
+    private Matcher readHeader() throws IOException {
         StringBuilder text = new StringBuilder();
         for (int spaceCount = 0; text.length() <= MAX_HEADER_LENGTH; ) {
             input.mark(1);
             int next = input.read();
-            if (next < 0 && text.isEmpty()) {
-                return null;
-            }
             if (next == '\n') {
                 input.reset();
             }

@@ -1,12 +1,14 @@
 package org.balvane.auditlog.gateway.source;
 
 import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.balvane.auditlog.gateway.store.Position;
 import org.balvane.auditlog.gateway.store.Spool;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Sends the responses of one RELP session in order. A sender deletes an acknowledged message, so each waits for its receipt. That takes
@@ -16,12 +18,14 @@ final class RelpResponder implements AutoCloseable {
     /** A sender with a larger window is held back. */
     private static final int MAX_PENDING_COUNT = 1024;
 
-    private record Response(String text, @Nullable CompletableFuture<Position> message, boolean isLast) {}
+    private record Response(String text, List<CompletableFuture<Position>> positions, boolean isLast) {}
 
     private final SyslogConnection connection;
     private final Spool spool;
     private final BlockingQueue<Response> pending = new LinkedBlockingQueue<>(MAX_PENDING_COUNT);
     private final Thread thread;
+    private final AtomicInteger unsentCount = new AtomicInteger();
+    private volatile long lastResponseNanos = System.nanoTime();
     private volatile boolean hasAcknowledgedAll;
 
     RelpResponder(SyslogConnection connection, Spool spool) {
@@ -30,15 +34,21 @@ final class RelpResponder implements AutoCloseable {
         thread = Thread.startVirtualThread(this::sendResponses);
     }
 
-    /** Sends {@code text} once {@code message}, if there is one, is saved. The connection is closed after the last response. */
-    void addResponse(String text, @Nullable CompletableFuture<Position> message, boolean isLast)
+    /** Sends {@code text} once {@code positions} are saved. The connection is closed after the last response. */
+    void addResponse(String text, List<CompletableFuture<Position>> positions, boolean isLast)
             throws InterruptedException {
-        pending.put(new Response(text, message, isLast));
+        unsentCount.incrementAndGet();
+        pending.put(new Response(text, positions, isLast));
     }
 
     /** Returns whether the sender has closed the session, and every message before that was acknowledged. */
     boolean hasAcknowledgedAll() {
         return hasAcknowledgedAll;
+    }
+
+    /** Returns whether the sender has had every response for at least {@code duration}. */
+    boolean isIdleFor(Duration duration) {
+        return unsentCount.get() == 0 && System.nanoTime() - lastResponseNanos >= duration.toNanos();
     }
 
     @Override
@@ -51,11 +61,15 @@ final class RelpResponder implements AutoCloseable {
             boolean isWritable = true;
             while (true) {
                 Response response = pending.take();
-                if (isWritable && response.message() != null) {
-                    spool.waitUntilSaved(response.message().join());
+                if (isWritable) {
+                    for (CompletableFuture<Position> position : response.positions()) {
+                        spool.waitUntilSaved(position.join());
+                    }
                 }
                 hasAcknowledgedAll = isWritable && response.isLast();
                 isWritable = isWritable && tryWrite(response.text());
+                lastResponseNanos = System.nanoTime();
+                unsentCount.decrementAndGet();
                 if (response.isLast()) {
                     connection.close();
                     return;

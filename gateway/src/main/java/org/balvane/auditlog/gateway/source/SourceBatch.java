@@ -29,13 +29,7 @@ final class SourceBatch {
     }
 
     SourceBatch addRecord(Bytes key, Bytes data) throws InterruptedException {
-        Entry entry = context.sealEntry(source, new Entry(key, data));
-        if (Entry.isSealed(data) && entry.data().equals(data)) {
-            context.reportProblem(
-                    source, "a plaintext record starts as a sealed entry does; its first byte is a separate entry");
-            return addRecord(key, data.slice(0, 1)).addRecord(key, data.slice(1, data.length() - 1));
-        }
-        entries.add(entry);
+        entries.addAll(context.sealRecord(source, key, data));
         return this;
     }
 

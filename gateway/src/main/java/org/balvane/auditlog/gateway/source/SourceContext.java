@@ -1,17 +1,13 @@
 package org.balvane.auditlog.gateway.source;
 
-import java.io.IOException;
-import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.UnaryOperator;
-import org.balvane.auditlog.client.input.RecordReader;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.Entry;
-import org.balvane.auditlog.format.json.GapNotice.Cause;
-import org.balvane.auditlog.format.json.Json;
 import org.balvane.auditlog.gateway.GatewayMetrics;
 import org.balvane.auditlog.gateway.store.Spool;
 import org.slf4j.Logger;
@@ -36,7 +32,7 @@ record SourceContext(
     }
 
     /** Seals {@code entry}. While the sealing directory has no usable recipient, it waits, as a lasting problem of {@code source}. */
-    Entry sealEntry(String source, Entry entry) throws InterruptedException {
+    private Entry sealEntry(String source, Entry entry) throws InterruptedException {
         for (boolean hasFailed = false; ; hasFailed = true) {
             try {
                 Entry sealed = sealing.apply(entry);
@@ -65,18 +61,15 @@ record SourceContext(
         return "cannot seal records: " + error.getMessage();
     }
 
-    /** Quarantines a record that is over the entry limit, and returns the notice to append in its place. */
-    Bytes replaceOversize(String source, String location, InputStream record) throws IOException, InterruptedException {
-        Quarantine.Notice notice = quarantine.store(location, record);
-        reportProblem(
-                source,
-                location + ": " + RecordReader.describeOversize(notice.length()) + ". Its SHA-256 is appended, and "
-                        + (notice.kept()
-                                ? "it is kept in " + quarantine.getFile(notice.sha256())
-                                : "the quarantine is too full to keep it"));
-        new SourceBatch(this, source)
-                .addGap(Cause.RECORD_TOO_LARGE, System.currentTimeMillis(), location)
-                .submit();
-        return Bytes.fromUtf8(Json.format(notice));
+    /** Seals a source's record. In plaintext, one that starts as a sealed entry does becomes two entries. */
+    List<Entry> sealRecord(String source, Bytes key, Bytes data) throws InterruptedException {
+        Entry entry = sealEntry(source, new Entry(key, data));
+        if (!Entry.isSealed(data) || !entry.data().equals(data)) {
+            return List.of(entry);
+        }
+        reportProblem(source, "a plaintext record starts as a sealed entry does; its first byte is a separate entry");
+        return List.of(
+                sealEntry(source, new Entry(key, data.slice(0, 1))),
+                sealEntry(source, new Entry(key, data.slice(1, data.length() - 1))));
     }
 }

@@ -34,6 +34,13 @@ final class SourceWatch {
         return firstMillis;
     }
 
+    /** Starts a source that this data directory never watched, and dates it from {@code sinceMillis} at the latest. */
+    synchronized void recordFirstWatch(long sinceMillis) throws InterruptedException {
+        lastMillis = System.currentTimeMillis();
+        firstMillis = Math.clamp(sinceMillis, 1, lastMillis);
+        storeTimes(new SourceBatch(context, source));
+    }
+
     /** Returns whether it appended a gap entry. */
     synchronized boolean recordWatching() throws InterruptedException {
         long nowMillis = System.currentTimeMillis();
@@ -47,12 +54,16 @@ final class SourceWatch {
         } else if (hasGap) {
             batch.addGap(Cause.NOT_WATCHING, lastMillis, isAfterStartup ? "a restart" : "an interruption");
         }
-        isAfterStartup = false;
         lastMillis = nowMillis;
+        storeTimes(batch);
+        return hasGap;
+    }
+
+    private void storeTimes(SourceBatch batch) throws InterruptedException {
+        isAfterStartup = false;
         batch.putCursor(
                         cursorName,
                         new Encoder().writeI64(firstMillis).writeI64(lastMillis).toBytes())
                 .submit();
-        return hasGap;
     }
 }

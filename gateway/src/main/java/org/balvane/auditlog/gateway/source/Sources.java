@@ -25,6 +25,7 @@ public final class Sources {
     public Sources(
             GatewayFiles files,
             Spool spool,
+            long previousWriteMillis,
             ForeignEntrySearch foreignEntries,
             GatewayMetrics metrics,
             Supervisor supervisor)
@@ -51,7 +52,7 @@ public final class Sources {
                 : new SyslogListener(settings.syslog(), files.syslogTls(), context, continuity, supervisor);
         for (FileSource source : settings.files()) {
             continuity.addKey(source.name(), Bytes.fromUtf8(source.name()));
-            FileFollower follower = new FileFollower(files.file(), source, context, directoryWatcher);
+            FileFollower follower = new FileFollower(files.file(), source, context, directoryWatcher, previousWriteMillis);
             supervisor.start("files-" + source.name(), follower::followForever);
             supervisor.start("stalls-" + source.name(), follower::reportStallsForever);
         }

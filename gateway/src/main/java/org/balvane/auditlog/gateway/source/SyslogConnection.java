@@ -7,17 +7,24 @@ import java.io.InputStream;
 import java.io.SequenceInputStream;
 import java.net.Socket;
 import java.nio.charset.StandardCharsets;
-import java.security.DigestInputStream;
+import java.time.Duration;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import javax.net.ssl.SSLSocket;
 import org.balvane.auditlog.format.Bytes;
+import org.balvane.auditlog.format.Encoder;
 import org.balvane.auditlog.format.Hash;
 import org.balvane.auditlog.format.Limits;
+import org.balvane.auditlog.gateway.store.Position;
 import org.jspecify.annotations.Nullable;
 
 /** One authenticated sender's connection, in either protocol. */
 final class SyslogConnection {
-    /** {@code hash} covers the bytes that were sent, also if {@code data} is the notice of an oversize message. */
-    record Message(Bytes data, Hash hash) {}
+    /**
+     * {@code hash} covers the bytes that were sent, also if {@code data} is the notice of an {@link OversizeRecord}. Only that has a
+     * {@code lastPart}.
+     */
+    record Message(Bytes data, Hash hash, @Nullable CompletableFuture<Position> lastPart) {}
 
     private final Socket transport;
     private final SSLSocket socket;
@@ -87,22 +94,33 @@ final class SyslogConnection {
         }
     }
 
+    /** Zero means no timeout. */
+    void setReadTimeout(Duration timeout) throws IOException {
+        socket.setSoTimeout(Math.toIntExact(timeout.toMillis()));
+    }
+
     void writeText(String text) throws IOException {
         socket.getOutputStream().write(text.getBytes(StandardCharsets.US_ASCII));
     }
 
-    /** Reads {@code frame} to its end. */
-    Message readMessage(InputStream frame) throws IOException, InterruptedException {
+    /** Reads {@code frame} to its end. {@code id} is empty unless the sender has given the message one. */
+    Message readMessage(InputStream frame, Bytes id) throws IOException, InterruptedException {
         byte[] start = frame.readNBytes(Limits.MAX_ENTRY_BYTES + 1);
         Message message;
         if (start.length <= Limits.MAX_ENTRY_BYTES) {
-            message = new Message(Bytes.wrap(start), Hash.compute(Bytes.wrap(start)));
+            message = new Message(Bytes.wrap(start), Hash.compute(Bytes.wrap(start)), null);
         } else {
-            DigestInputStream whole = new DigestInputStream(
-                    new SequenceInputStream(new ByteArrayInputStream(start), frame), Hash.createDigest());
-            Bytes notice = context.replaceOversize(SyslogListener.SOURCE, describeLocation(), whole);
-            message = new Message(
-                    notice, Hash.fromBytes(Bytes.wrap(whole.getMessageDigest().digest())));
+            Bytes identity = new Encoder()
+                    .writeString(subject)
+                    .write(id.length() > 0 ? id : Bytes.fromUtf8(UUID.randomUUID().toString()))
+                    .toBytes();
+            OversizeRecord record = OversizeRecord.spoolParts(
+                    context,
+                    SyslogListener.SOURCE,
+                    describeLocation(),
+                    identity,
+                    new SequenceInputStream(new ByteArrayInputStream(start), frame));
+            message = new Message(record.notice(), record.hash(), record.lastPart());
         }
         messageNumber++;
         return message;

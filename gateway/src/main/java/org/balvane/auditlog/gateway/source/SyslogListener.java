@@ -14,6 +14,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLSocket;
+import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.gateway.GatewaySettings;
 import org.balvane.auditlog.gateway.ServerTls;
 import org.balvane.auditlog.gateway.Supervisor;
@@ -208,7 +209,7 @@ final class SyslogListener {
         socket.setSoLinger(true, 0);
         SyslogFrames frames = new SyslogFrames(connection.getInput());
         for (InputStream frame = frames.openNext(); frame != null; frame = frames.openNext()) {
-            connection.submitMessage(connection.readMessage(frame));
+            connection.submitMessage(connection.readMessage(frame, Bytes.EMPTY));
         }
         if (transportInput.hasEnded()) {
             throw new EOFException("the connection ended without a TLS close_notify alert");

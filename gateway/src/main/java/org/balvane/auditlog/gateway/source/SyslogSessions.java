@@ -16,7 +16,7 @@ import org.balvane.auditlog.gateway.source.SyslogSession.State;
  * succeeds. Sessions are stored, so both hold across a restart. No method waits for room in the spool. Thread-safe.
  */
 final class SyslogSessions {
-    /** The documented sender detects a dead connection within 80 s, also when it is idle. */
+    /** The documented sender detects a dead connection within 65 s, also when it is idle. */
     private static final Duration RESUME_TIMEOUT = Duration.ofMinutes(2);
 
     /** Bounds the sessions in each of the states {@code BROKEN} and {@code HANDSHAKE_FAILED}, since a sender may never reconnect. */

@@ -2,6 +2,7 @@ package org.balvane.auditlog.gateway.store;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.FileStore;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -13,9 +14,11 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Properties;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -61,6 +64,10 @@ public final class Database implements AutoCloseable {
     private static final long MAX_LOG_BYTES = 256 << 20;
     private static final long BLOCK_CACHE_BYTES = 64 << 20;
     private static final long WRITE_BACK_BYTES = 1 << 20;
+    private static final Duration FREE_SPACE_POLL_INTERVAL = Duration.ofMillis(200);
+    /** The reserve of a small disk is 1 in this many bytes. */
+    private static final int RESERVE_DIVISOR = 16;
+
     private static final int MAX_OPEN_FILE_COUNT = 512;
     private static final int BLOOM_BITS_PER_KEY = 10;
     private static final Bytes IDENTITY_KEY = Bytes.fromUtf8("identity");
@@ -112,6 +119,11 @@ public final class Database implements AutoCloseable {
     }
 
     private final Path directory;
+    private final FileStore disk;
+    /** The free space that writes leave to flushes and to the next start, since RocksDB takes no write after a failed one. */
+    private final long reservedBytes;
+
+    private final long previousWriteMillis;
     private final RocksDB rocks;
     private final Map<Table, ColumnFamilyHandle> handles = new EnumMap<>(Table.class);
     private final WriteOptions writeOptions;
@@ -128,6 +140,12 @@ public final class Database implements AutoCloseable {
     public Database(Path directory, Hash genesisHash) throws IOException {
         this.directory = directory;
         AtomicFiles.createDirectories(directory);
+        disk = Files.getFileStore(directory);
+        reservedBytes = Math.min(MAX_LOG_BYTES, disk.getTotalSpace() / RESERVE_DIVISOR);
+        previousWriteMillis = listDataFiles().stream()
+                .mapToLong(file -> file.toFile().lastModified())
+                .max()
+                .orElseGet(System::currentTimeMillis);
         // The default is a new temporary file for each start, which a killed process leaves behind.
         NativeLibraryLoader.getInstance().loadLibrary(directory.toAbsolutePath().toString());
         RocksDB.loadLibrary();
@@ -156,6 +174,24 @@ public final class Database implements AutoCloseable {
             sync();
         } else if (!stored.equals(identity)) {
             throw new FormatException(directory + " belongs to another cluster or format version");
+        }
+    }
+
+    /** Returns when an earlier process last wrote the database or, if none did, when this one created it. */
+    public long getPreviousWriteMillis() {
+        return previousWriteMillis;
+    }
+
+    /** Describes the lack of free space for which {@link #write} waits. */
+    public Optional<String> findSpaceShortage() {
+        try {
+            long freeBytes = disk.getUsableSpace();
+            return freeBytes >= reservedBytes
+                    ? Optional.empty()
+                    : Optional.of("the gateway's disk has " + freeBytes + " bytes free; expected at least "
+                            + reservedBytes);
+        } catch (IOException e) {
+            throw convert(e);
         }
     }
 
@@ -196,6 +232,7 @@ public final class Database implements AutoCloseable {
 
     /** Writes a batch to the operating system, where it survives the end of this process but not a power loss. */
     void write(Consumer<Batch> builder) {
+        runTimed(this::waitForFreeSpace);
         try (WriteBatch changes = new WriteBatch()) {
             Batch batch = new Batch(changes);
             builder.accept(batch);
@@ -227,6 +264,7 @@ public final class Database implements AutoCloseable {
             if (!discontinuity.isDone()) {
                 write(batch -> batch.put(Table.CURSORS, DISCONTINUITY_CURSOR, Bytes.EMPTY));
                 run(rocks::syncWal);
+                LOG.warn("{} does not continue its entries in the log, so a store_lost gap entry follows", directory);
                 discontinuity.complete(null);
             }
         }
@@ -242,6 +280,19 @@ public final class Database implements AutoCloseable {
         handles.values().forEach(ColumnFamilyHandle::close);
         rocks.close();
         syncCountFile.close();
+    }
+
+    private void waitForFreeSpace() {
+        for (boolean isReported = false; ; isReported = true) {
+            Optional<String> shortage = findSpaceShortage();
+            if (shortage.isEmpty()) {
+                return;
+            }
+            if (!isReported) {
+                LOG.error("Writes to {} wait: {}", directory, shortage.get());
+            }
+            LockSupport.parkNanos(FREE_SPACE_POLL_INTERVAL.toNanos());
+        }
     }
 
     private synchronized long incrementSyncCount() throws RocksDBException {

@@ -18,6 +18,7 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiPredicate;
 import java.util.function.BinaryOperator;
+import java.util.stream.Stream;
 import org.balvane.auditlog.client.AuditLogClient;
 import org.balvane.auditlog.client.ProducerStream;
 import org.balvane.auditlog.format.Bytes;
@@ -134,7 +135,8 @@ public final class Spool {
     public Optional<String> findDiskStall() {
         return Optional.of(database.getStallTime())
                 .filter(time -> time.compareTo(STALL_LIMIT) > 0)
-                .map(time -> "a write to the gateway's disk has been blocked for " + time.toSeconds() + " s");
+                .map(time -> "a write to the gateway's disk has been blocked for " + time.toSeconds() + " s"
+                        + database.findSpaceShortage().map(shortage -> ": " + shortage).orElse(""));
     }
 
     /** Describes a stall of the disk or of a shard that is longer than {@link #STALL_LIMIT}. */
@@ -143,6 +145,14 @@ public final class Spool {
                 .or(() -> shards.stream()
                         .flatMap(shard -> shard.findStall().stream())
                         .findFirst());
+    }
+
+    /** Describes the rejection of the spool's producer by a shard, if that has given no receipt since. */
+    public Optional<String> findRejection() {
+        return shards.stream()
+                .flatMap(shard -> Stream.ofNullable(shard.findRejection()))
+                .map(rejection -> String.valueOf(rejection.getMessage()))
+                .findFirst();
     }
 
     /** Returns why a shard of {@code positions} gives no receipts, in parentheses after a space, or an empty string. */
@@ -212,18 +222,18 @@ public final class Spool {
     }
 
     /**
-     * Like {@link #put}, for one entry whose position the result has once it is durable. If one with the same {@code idempotency} key
-     * was taken before, it drops {@code entry}, and the result has the original position.
+     * Like {@link #put}, for entries of one routing key. The result has the last position once they are durable. If entries with the same
+     * {@code idempotency} key were taken before, it drops these, and the result has the original position.
      */
-    public CompletableFuture<Position> putOnce(Entry entry, @Nullable Idempotency idempotency)
+    public CompletableFuture<Position> putOnce(List<Entry> entries, @Nullable Idempotency idempotency)
             throws InterruptedException {
         CompletableFuture<Position> result = new CompletableFuture<>();
-        submitWhenRoom(entry.getEncodedLength(), maxUnreservedBytes, batch -> {
+        int length = computeLength(entries);
+        submitWhenRoom(length, maxUnreservedBytes, batch -> {
             if (idempotency != null && findRequest(idempotency) != null) {
-                releaseBytes(entry.getEncodedLength());
+                releaseBytes(length);
             }
-            Position position =
-                    addGroup(batch, new Group(List.of(entry), idempotency)).getFirst();
+            Position position = addGroup(batch, new Group(entries, idempotency)).getLast();
             return () -> result.complete(position);
         });
         return result;

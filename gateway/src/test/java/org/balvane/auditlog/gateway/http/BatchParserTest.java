@@ -13,7 +13,9 @@ import java.nio.charset.StandardCharsets;
 import java.util.Collections;
 import java.util.List;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.zip.Deflater;
 import java.util.zip.DeflaterInputStream;
 import org.balvane.auditlog.format.ExpectedFailure;
 import org.junit.jupiter.api.Test;
@@ -175,6 +177,29 @@ final class BatchParserTest {
         assertThatThrownBy(() -> parseBatch("on_invalid=save", "text/plain", compressed))
                 .hasMessageContaining("zlib");
         assertThat(parseBatch("", "text/plain", text).records()).hasSize(2);
+    }
+
+    @Test
+    void refusesCompressedDataWithoutASignature() throws IOException {
+        byte[] text = IntStream.range(0, 100)
+                .mapToObj(number -> "nurse-" + number + " read the chart\n")
+                .collect(Collectors.joining())
+                .getBytes(StandardCharsets.UTF_8);
+        try (Deflater deflater = new Deflater(Deflater.DEFAULT_COMPRESSION, true)) {
+            byte[] compressed = new DeflaterInputStream(new ByteArrayInputStream(text), deflater).readAllBytes();
+
+            for (String type : List.of("text/plain", "text/csv; charset=UTF-8", Reply.NDJSON)) {
+                assertThatThrownBy(() -> parseBatch("on_invalid=save", type, compressed))
+                        .hasMessageContaining("expected text");
+            }
+        }
+    }
+
+    @Test
+    void keepsLegacyTextAndSingleDamagedLines() {
+        assertThat(parseBatch("", "text/plain", "Müller\tread\n\033[1mÄÖÜ\0").records()).hasSize(2);
+        assertThat(parseBatch("", "text/plain", "a line of text\n\1ÿ\2\n8=FIX\1").records()).hasSize(3);
+        assertThat(parseBatch("", "text/plain; charset=ISO-8859-1", "8=FIX\1Müller\1").records()).hasSize(1);
     }
 
     @Test

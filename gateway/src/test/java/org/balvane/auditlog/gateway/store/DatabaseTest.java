@@ -8,6 +8,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.stream.Stream;
+import jdk.jfr.Recording;
+import jdk.jfr.consumer.RecordingFile;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.Hash;
 import org.balvane.auditlog.gateway.store.Database.Table;
@@ -85,6 +87,23 @@ final class DatabaseTest {
                     .isNotNull();
         }
         assertThat(findFile(root, "damaged-.*").resolve(logFile.getFileName())).hasBinaryContent(content);
+    }
+
+    @Test
+    void syncsTheParentOfEachDirectoryThatItCreates() throws IOException {
+        directory = root.resolve("new/data/database");
+        Path events = root.resolve("events.jfr");
+        try (Recording recording = new Recording()) {
+            recording.enable("jdk.FileForce").withoutThreshold();
+            recording.start();
+            openDatabase().close();
+            recording.stop();
+            recording.dump(events);
+        }
+
+        assertThat(RecordingFile.readAllEvents(events))
+                .map(event -> Path.of(event.getString("path")))
+                .contains(root, root.resolve("new"), root.resolve("new/data"));
     }
 
     private void assertRefusedUntilRestored(Path file, byte[] content) throws IOException {

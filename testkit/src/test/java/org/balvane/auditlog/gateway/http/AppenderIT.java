@@ -1,18 +1,24 @@
 package org.balvane.auditlog.gateway.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http.DefaultHttpHeaders;
+import io.netty.handler.codec.http.DefaultHttpRequest;
 import io.netty.handler.codec.http.HttpHeaders;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.regex.Pattern;
@@ -105,6 +111,33 @@ final class AppenderIT {
                 .isEqualTo(200);
         assertThatThrownBy(() -> appendBatch(60, Reply.NDJSON, version.name(), body.replace('1', '3')))
                 .hasMessageContaining("used for other entries");
+        assertThat(receipts.getStoredCount()).isEqualTo(receiptCount);
+    }
+
+    @Test
+    void recognizesARetryUnderARoutingKeyThatIsNotUtf8() throws Exception {
+        Bytes key = Bytes.wrap("Müller".getBytes(StandardCharsets.ISO_8859_1));
+        List<Entry> entries = List.of(new Entry(key, Bytes.fromUtf8("{\"id\":\"a\"}")));
+        Idempotency request = Idempotency.compute(
+                CALLER.toUtf8(), "latin", entries, new Encoder().writeList(List.of(key)).toBytes());
+        Idempotency record = Idempotency.computeForRecord(CALLER.toUtf8(), entries.getFirst().data()).computeForKey(key);
+        spool.offer(List.of(new Spool.Group(entries, request), new Spool.Group(entries, record)))
+                .thenCompose(spool::awaitSaved)
+                .get();
+        long receiptCount = receipts.getStoredCount();
+        HttpHeaders headers = new DefaultHttpHeaders().set("Content-Type", Reply.NDJSON).set(Call.ROUTING_KEY, "Müller");
+
+        Map.of("/?id_pointer=/id", headers, "/", headers.copy().set(Appender.IDEMPOTENCY_KEY, "latin"))
+                .forEach((uri, sentHeaders) -> {
+                    assertThatCode(() -> {
+                                RequestHeaders.check(new DefaultHttpRequest(
+                                        HttpVersion.HTTP_1_1, HttpMethod.POST, uri, sentHeaders.set("Content-Length", 10)));
+                                appendBatch(60, sentHeaders, uri, "{\"id\":\"a\"}");
+                            })
+                            .doesNotThrowAnyException();
+                    assertThatThrownBy(() -> appendBatch(60, sentHeaders, uri, "{\"id\":\"b\"}"))
+                            .hasMessageContaining("not valid UTF-8");
+                });
         assertThat(receipts.getStoredCount()).isEqualTo(receiptCount);
     }
 

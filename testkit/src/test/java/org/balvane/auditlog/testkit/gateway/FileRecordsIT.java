@@ -358,40 +358,36 @@ class FileRecordsIT {
     }
 
     @Test
-    @ExpectedFailure(message = "the log has the end of the oversize record")
     void savesTheBytesOfAnOversizeRecord() throws Exception {
         FollowedSource source = pool.takeSource("lines");
+        String record = "x".repeat(600_000) + " oversize end";
 
-        source.appendLines("a.log", List.of("x".repeat(300_000) + " oversize end", "last"));
+        source.appendLines("a.log", List.of(record, "last"));
 
         waitUntil("the last record", () -> gateway.readOwnEntries(source.name()).contains("last"));
-        assertThat(String.join("", gateway.readOwnEntries(source.name())))
-                .as("the log has the end of the oversize record")
-                .contains("oversize end");
+        List<String> entries = gateway.readOwnEntries(source.name());
+        assertThat(entries).hasSize(2);
+        assertThat(gateway.readOversizeRecord(entries.getFirst())).isEqualTo(record);
     }
 
+    /** Release 0.2.0 stored nothing for an empty file. */
     @Test
-    @ExpectedFailure(message = "the records of an undated rotated file")
     void readsTheRotatedCopyOfAFileThatWasEmptyBeforeAnUpgrade() throws Exception {
-        FollowedSource source = pool.takeSource("lines");
-        gateway.kill();
-        // Unlike a store of 0.2.0, this one dates the source from its first start.
-        Files.setLastModifiedTime(source.appendText("a.log.1", "one\n"), FileTime.fromMillis(1000));
-        PreviousStore.writeCursors(
-                gateway.getFile("gateway-data/database"),
-                source.name(),
-                Map.of(source.appendText("a.log", "two\n"), ""));
+        FollowedSource source = SourcePool.createSource(root, "upgraded", "lines");
+        Files.setLastModifiedTime(source.appendText("a.log.2", "saved earlier\n"), FileTime.fromMillis(1000));
+        new GatewayProcess(cluster, 3, "files = []").start().close();
+        FileTime rotationTime = Files.getLastModifiedTime(source.appendText("a.log.1", "one\n"));
+        Files.setLastModifiedTime(source.appendText("a.log", "two\n"), FileTime.fromMillis(rotationTime.toMillis() + 1));
 
-        gateway.start();
+        try (GatewayProcess upgraded =
+                new GatewayProcess(cluster, 3, FollowedSource.formatSettings(List.of(source))).start()) {
+            waitUntil("the last record", () -> upgraded.readOwnEntries(source.name()).contains("two"));
 
-        waitUntil("the last record", () -> gateway.readOwnEntries(source.name()).contains("two"));
-        assertThat(gateway.readOwnEntries(source.name()))
-                .as("the records of an undated rotated file")
-                .contains("one");
+            assertThat(upgraded.readOwnEntries(source.name())).containsExactly("one", "two");
+        }
     }
 
     @Test
-    @ExpectedFailure(message = "the gap entries of an unwatched directory")
     void reportsTheReplacementOfAnUnreadableAncestorUnderAnUnreadableParent() throws Exception {
         Path parent = root.resolve("outer");
         Path ancestor = Files.createDirectories(

@@ -190,6 +190,11 @@ final class GatewayProcess implements AutoCloseable {
                 .toList();
     }
 
+    /** Joins the parts that {@code notice} names. */
+    String readOversizeRecord(String notice) throws Exception {
+        return String.join("", readOwnEntries(JSON.readTree(notice).get("parts_key").asString()));
+    }
+
     List<String> readGapCauses(String source) throws Exception {
         return readOwnEntries("auditlog:gap").stream()
                 .map(JSON::readTree)

@@ -257,6 +257,7 @@ class GatewayRecordsIT {
                     .isEqualTo(originalLeaves);
             changed.post("/v1/entries", "d", "Routing-Key", "changed", "Idempotency-Key", "2");
             assertThat(changed.readOwnEntries("changed")).containsExactly("a", "b", "c", "d");
+            // The gateway logs a discontinuity before it sends a new entry such as d.
             assertThat(changed.readLog()).doesNotContain("store_lost");
         }
     }

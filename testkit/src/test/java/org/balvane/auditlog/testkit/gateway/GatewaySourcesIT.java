@@ -260,6 +260,24 @@ class GatewaySourcesIT {
     }
 
     @Test
+    void savesAnOversizeRelpMessageOnceAndKeepsTheSealedPrefixReadable() throws Exception {
+        String oversize = "<13>" + "x".repeat(600_000);
+        try (GatewayProcess gateway = new GatewayProcess(cluster, 2, "files = []", "plaintext = true").start();
+                SSLSocket socket = openRelp(gateway, issueSender(gateway, 11))) {
+            sendRelp(socket, "syslog", "process=A id=1 " + oversize, "process=A id=1 " + oversize);
+            socket.getOutputStream()
+                    .write("2 syslog 22 process=A id=2 ¥SEAL a\n3 close 0\n".getBytes(StandardCharsets.ISO_8859_1));
+            assertThat(socket.getInputStream()).hasContent("2 rsp 6 200 OK\n3 rsp 6 200 OK\n");
+
+            List<String> entries = gateway.readOwnEntries("CN=client-11,O=gateway");
+            assertThat(entries).hasSize(3).endsWith("SEAL a");
+            assertThat(gateway.readOversizeRecord(entries.getFirst())).isEqualTo(oversize);
+        } finally {
+            new GatewayProcess(cluster, 2, "plaintext = false").close();
+        }
+    }
+
+    @Test
     void acknowledgesARelpMessageOnlyAfterItsReceipt() throws Exception {
         List<NodeId> half = cluster.selectNodes(node -> node.member() < 2);
         try (GatewayProcess gateway = new GatewayProcess(cluster, 3, "files = []").start();

@@ -9,12 +9,15 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.balvane.auditlog.format.ExternalPrograms;
 import org.balvane.auditlog.launcher.LaunchHooks;
 import org.balvane.auditlog.launcher.LocalCluster;
 import org.balvane.auditlog.launcher.NodeId;
 import org.balvane.auditlog.testkit.Auditlog;
+import org.balvane.auditlog.testkit.faults.disk.DiskImage;
 import org.balvane.auditlog.transport.tls.Credentials;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -48,6 +51,33 @@ final class GatewayStoreIT {
             assertThat(gateway.post("/v1/entries", "unspooled").statusCode()).isEqualTo(201);
 
             assertThat(Files.readString(countFile)).isGreaterThan(initialCount);
+        }
+    }
+
+    @Test
+    void waitsForFreeSpaceOnAFullDisk() throws Exception {
+        ExternalPrograms.requireCondition(Files.isWritable(Path.of("/dev/loop-control")), "needs loop devices");
+        ExternalPrograms.requireProgram("mkfs.ext4", "e2fsprogs");
+        DiskImage disk = new DiskImage(Files.createDirectories(root.resolve("full/disk")));
+        disk.create(160);
+        Path data = disk.mountPoint().resolve("data");
+        try (GatewayProcess gateway = new GatewayProcess(
+                        cluster, 2, "data_directory = '" + data + "'", "stream = 5000", "http.timeout_seconds = 1")
+                .start()) {
+            Callable<Integer> sendEntry = () -> gateway.post("/v1/entries", "a", "Routing-Key", "full", "Idempotency-Key", "a")
+                    .statusCode();
+            saveBatch(gateway, "before");
+            disk.fill();
+
+            assertThat(sendEntry.call()).isEqualTo(503);
+            waitUntil("the cause", () -> gateway.get("", "/ready").body().contains("bytes free"));
+            disk.free();
+
+            waitUntil("the entry is saved", () -> sendEntry.call() == 201);
+            assertThat(gateway.readOwnEntries("full")).containsExactly("a");
+        } finally {
+            disk.convertToDirectory();
+            new GatewayProcess(cluster, 2, "data_directory = 'gateway-data'", "stream = 1024", "http.timeout_seconds = 15").close();
         }
     }
 

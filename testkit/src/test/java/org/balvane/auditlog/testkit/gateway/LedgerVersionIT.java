@@ -125,6 +125,7 @@ final class LedgerVersionIT {
             assertThat(gateway.get("", "/ready").body()).contains("is revoked");
             assertThat(gateway.get("monitor", "/").body()).contains("the latest append failed");
             assertThat(postEntry(gateway, "spooled").body()).contains("is revoked", "cannot be saved");
+            assertThat(gateway.get("", "/ready").body()).contains("spooled entries", "is revoked");
             assertThat(postEntry(gateway, "refused").body()).contains("is revoked", "nothing was appended");
         }
         Path replacement = getMember(0).path().resolve("replacement.toml");

@@ -97,6 +97,23 @@ class SyslogGapsIT {
     }
 
     @Test
+    void endsASilentRelpSessionAndCoversItIfAnotherProcessReplacesIt() throws Exception {
+        try (GatewayProcess gateway = new GatewayProcess(cluster, 0).start();
+                SSLSocket silent = openRelp(gateway, issueSender(gateway, 8, 1))) {
+            long connectedMillis = System.currentTimeMillis();
+            sendRelp(silent, "syslog", "process=A id=1 <13>a");
+            silent.setSoTimeout(120_000);
+
+            assertThat(silent.getInputStream().read()).isNegative();
+            try (SSLSocket socket = openRelp(gateway, issueSender(gateway, 8, 1))) {
+                sendRelp(socket, "syslog", "process=B id=2 <13>b");
+            }
+
+            waitUntilCovered(gateway, "connection_broken", connectedMillis);
+        }
+    }
+
+    @Test
     void keepsARefusalThroughAnotherSendersSuccessAndItsPeriodThroughARestart() throws Exception {
         try (GatewayProcess gateway = new GatewayProcess(cluster, 2).start()) {
             Path untrusted = root.resolve("untrusted.pem");

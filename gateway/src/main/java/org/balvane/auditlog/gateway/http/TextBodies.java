@@ -1,0 +1,37 @@
+package org.balvane.auditlog.gateway.http;
+
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import java.nio.charset.StandardCharsets;
+import org.balvane.auditlog.format.Bytes;
+
+/** A line is text if it is UTF-8, or has no control characters and so may be in a legacy encoding. */
+final class TextBodies {
+    /** Besides white space: NUL, which a writer's crash leaves in text, and ESC, which starts a color or a shift. */
+    private static final String TEXT_CONTROL_CHARACTERS = "\0\t\n\f\r\033";
+
+    private TextBodies() {}
+
+    static boolean isUtf8(Bytes bytes) {
+        return ByteBufUtil.isText(Unpooled.wrappedBuffer(bytes.asByteBuffer()), StandardCharsets.UTF_8);
+    }
+
+    /** Returns whether most of {@code body} is in lines that are not text. A damaged line among others is a record to keep. */
+    static boolean isBinary(Bytes body) {
+        long binaryLength = 0;
+        int lineStart = 0;
+        boolean hasControlCharacter = false;
+        for (int i = 0; i < body.length(); i++) {
+            int value = Byte.toUnsignedInt(body.array()[body.offset() + i]);
+            hasControlCharacter |= value < ' ' && TEXT_CONTROL_CHARACTERS.indexOf(value) < 0;
+            if (value == '\n' || i == body.length() - 1) {
+                if (hasControlCharacter && !isUtf8(body.slice(lineStart, i + 1 - lineStart))) {
+                    binaryLength += i + 1 - lineStart;
+                }
+                lineStart = i + 1;
+                hasControlCharacter = false;
+            }
+        }
+        return 2 * binaryLength > body.length();
+    }
+}
