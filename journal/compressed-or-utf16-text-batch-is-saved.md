@@ -10,4 +10,7 @@
 
 **Test.** `BatchParserTest.refusesWideTextWithoutAByteOrderMark`, `refusesZlibButNotTextThatStartsLikeIt`, and `RecordReaderTest.splitsNeitherUtf16NorAnArchive`.
 
-**Cost.** Formats without a signature, such as Brotli and raw DEFLATE, are not recognized.
+Brotli and raw DEFLATE have no signature. `TextBodies` therefore defines text for HTTP: a line is UTF-8, or has no control characters. A body that is mostly other lines is refused
+(`BatchParserTest.refusesCompressedDataWithoutASignature`). Refusing each such line would block a shipper on one damaged line.
+
+**Cost.** Legacy text with control characters in most lines, such as Latin-1 FIX messages, needs a `charset`. Compressed data of a few bytes can be valid text.

@@ -8,6 +8,6 @@
 
 **Fix.** `AtomicFiles.createDirectories` syncs the parent of each directory that it creates. The data directory, `database`, `credentials`, `rejected` and `gateway init` use it.
 
-**Test.** None, since no available file system shows the loss.
+**Test.** No available file system shows the loss, so `DatabaseTest.syncsTheParentOfEachDirectoryThatItCreates` records the syncs with the JDK's flight recorder.
 
 **Cost.** A few syncs at the first start.

@@ -10,7 +10,7 @@
 
 In one run, 4,000 connections each kept 16 keyed requests of 1 KB in flight for 60 s. The gateway, four nodes and the load shared four cores. It answered 557,190 with 201, 115,690 with 429 and none otherwise, and stayed healthy. The slowest group of 16 took 19.6 s, and the peak resident size was 3.7 GB.
 
-Receipts and keys still never expire, as promised. On a full disk the gateway exits, and continues without a loss.
+Receipts and keys still never expire, as promised. A [full disk](gateway-exits-on-full-disk.md) makes the gateway wait.
 
 **Test.** `AppenderIT.timesOutAndBoundsItsQueueWhileASyncIsBlocked`.
 

@@ -6,6 +6,6 @@
 
 **Fix.** `Quarantine` creates it for each record. After any error of its own, the notice is appended with `kept` false.
 
-**Test.** `QuarantineTest.createsARemovedDirectoryAndDescribesTheRecordIfItCannot`.
+**Test.** `QuarantineTest.createsARemovedDirectoryAndDoesNotThrowIfItCannot`.
 
 **Cost.** None measured.

@@ -6,3 +6,5 @@
 - **Fix:** Its first byte becomes a separate entry, as in an HTTP batch, and the gateway counts a problem.
 - **Test:** `FileRecordsIT.keepsAPlaintextRecordWithTheSealedPrefixReadable`.
 - **Cost:** Such a record, which is not UTF-8, is two entries.
+
+RELP had the same mistake. All sources now share `SourceContext.sealRecord`, and `GatewaySourcesIT.savesAnOversizeRelpMessageOnceAndKeepsTheSealedPrefixReadable` tests it.

@@ -1,10 +1,15 @@
-# The earlier rsyslog recipe loses a message in a shard outage
+# The earlier rsyslog recipe lost a message in a shard outage, with no gap entry
 
-Found by an independent tester (a model). Not fixed.
+**Found by.** An independent tester (a model). rsyslog with the recipe of 95175ef4, which has ids but no `process=`, was restarted while the shard had
+no quorum. Message 129 of 300 was lost in both runs.
 
-rsyslog with the RELP recipe of 95175ef4, which has ids but no `process=`, was restarted with SIGTERM while the shard had no quorum.
-Message 129 of 300 was lost without a gap entry, in both runs. Nothing was lost without the restart, or on 95175ef4.
+**Cause.** Acknowledgements now wait for receipts, so the window of 128 fills, and a stop drops the message that waits for it. The gateway assumed that a
+sender with ids and no process id keeps every unacknowledged message.
 
-Acknowledgements now wait for receipts, so rsyslog's window of 128 fills, and a stop drops the message that waits for it.
-`RelpReceiver` marks a session with ids and no process id as `RELIABLE`, and `SyslogSessions.recordUncleanEnd` ignores that state.
-An untested fix is to report such a session if it ends with pending responses. Until then, senders need the current recipe.
+**Fix.** That assumption and its session state are gone. Such a session gets the gap entries of plain syslog. Reporting only sessions with pending responses
+was rejected, because a message in a socket buffer has none. Acknowledging from the spool again would avoid this loss, but
+[lose a whole backlog with the gateway's disk](relp-acknowledged-before-receipt.md). The [current recipe](rsyslog-stop-during-outage-loses-messages.md) loses nothing.
+
+**Test.** `GatewaySourcesIT.reportsARelpSessionWithoutAProcessIdThatBreaksBeforeAnAcknowledgement`, `ShipperRecipesIT.aKillOfRsyslogWithItsBuiltinActionHasAGapEntry`.
+
+**Cost.** The earlier recipe still loses that message. Each restart of the gateway and each broken connection gives its senders a gap entry from the connection's start.

@@ -12,3 +12,5 @@ delaying the host's other logs, and a stop waits until it is empty.
 **Cost.** Throughput. In one run each of 1,000 messages to a mock RELP server, on a heavily loaded shared disk: 158 messages/s with both settings, 575
 with only the checkpoints, and 931 with only the syncs. Each faster variant leaves one of the two losses. A crash loses the part of a burst that is
 still in memory, with a gap entry if that process had connected.
+
+The recipe has since [replaced `omrelp` and its disk queue](rsyslog-stop-during-outage-loses-messages.md).

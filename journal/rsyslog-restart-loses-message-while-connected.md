@@ -11,6 +11,8 @@ session. If another process follows a session that did not close, or none within
 first process connected. A gap entry for every broken session was rejected, because each gateway restart and network fault would report days in which
 nothing was lost.
 
-**Test.** `SyslogGapsIT.coversARelpSessionOnlyIfAnotherProcessReplacesIt`, `ShipperRecipesIT.idleRsyslogKeepsSendingAndItsKillHasAGapEntry`.
+**Test.** `SyslogGapsIT.coversARelpSessionOnlyIfAnotherProcessReplacesIt`, `ShipperRecipesIT.idleRsyslogResendsAndItsKillHasAGapEntry`.
 
 **Cost.** A stop of rsyslog takes up to 5 s longer. Senders need the new recipe, after the gateway is upgraded.
+
+The recipe has since [replaced `omrelp` and its disk queue](rsyslog-stop-during-outage-loses-messages.md).

@@ -1,15 +1,17 @@
 # Stopping rsyslog during a gateway outage lost messages
 
-**Found by.** The developers (models). The project's own limits listed it. With a paused and then killed gateway, a restart of rsyslog loses 129
-messages, which can be older than the `not_watching` gap entry.
+**Found by.** The developers (models). With a paused and then killed gateway, a restart of rsyslog lost 129 messages. An independent tester (a model) later
+showed that one SIGKILL can also corrupt rsyslog's disk queue.
 
-**Cause.** `omrelp` removes a message from the disk queue when it sends it, and keeps its window of 128 only in memory.
+**Cause.** `omrelp` removes a message from the disk queue when it sends it, and keeps its window of 128 only in memory. No setting ties the removal to the
+acknowledgement; a window of 1 still holds one message only in memory.
 
-**Fix.** No setting ties the removal to the acknowledgement; a window of 1 would still hold a message only in memory, and allow one message per
-receipt latency. The loss now has the gap entry of
-[rsyslog-restart-loses-message-while-connected.md](rsyslog-restart-loses-message-while-connected.md), also across a restart of the gateway. In the run
-above it covered all 129. An rsyslog that had not connected since its start lost 0 of 1,000 in two restarts.
+**Fix.** The first fix only added [a gap entry](rsyslog-restart-loses-message-while-connected.md). The recipe now uses neither `omrelp` nor the disk queue. An `omprog`
+program commits each batch to SQLite, sends it over RELP, and deletes it after its acknowledgement. It keeps its process id across a clean stop, which therefore needs no gap entry.
 
-**Test.** `SyslogGapsIT.coversARelpSessionOnlyIfAnotherProcessReplacesIt`.
+Three details failed at first. `omprog` keeps the quotes of an argument, so they are inside Python comments. Without `confirmMessages`, a program that cannot start
+loses what rsyslog writes to its pipe. `omprog` starts the program only for a message, so `processInternalMessages` supplies one at each start.
 
-**Cost.** The messages are still lost.
+**Test.** `ShipperRecipesIT.rsyslogKeepsItsUnacknowledgedMessagesThroughAStop`.
+
+**Cost.** The sender needs Python 3.10, and the recipe is about 60 lines longer. It needs no mark messages any more.

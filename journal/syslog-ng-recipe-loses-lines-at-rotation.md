@@ -10,6 +10,4 @@ hash chain over each file's lines. The script then saved 570 of 570 in both mode
 
 **Test.** `ShipperRecipesIT.syslogNgSavesEachLineOnceThroughRotationsAndALostState`.
 
-**Cost.** The shipper needs Python 3, and sends all uncompressed files again at each start. **Open:** lines with which two different files both start,
-byte for byte, are saved once, because without durable state they look like a copy. Lines with a time are not affected.
-`ShipperRecipesIT.syslogNgSavesALineWithoutATimeThatStartsTwoFiles` is expected to fail.
+**Cost.** The shipper needs Python 3, and sends all uncompressed files again at each start. See also [syslog-ng-recipe-merges-first-lines.md](syslog-ng-recipe-merges-first-lines.md).

@@ -11,6 +11,9 @@
   `AmbiguousFilesIT.reportsWritesToMovedFilesDuringAndAfterARestart`, `InotifyTest`.
 - **Cost:** A site that renames its archived files again gets a `file_missing` for each at the next restart.
 
+inotify can watch neither an unreadable directory nor its entries. For such a name the gateway now compares the change times of the name and its parent at each poll, since a rename
+sets both (`FileRecordsIT.reportsTheReplacementOfAnUnreadableAncestorUnderAnUnreadableParent`). Unrelated changes to both in one poll cause a needless gap entry.
+
 ## Still open
 
 Each has an expected failure in `FileRecordsIT`.
@@ -19,6 +22,3 @@ Each has an expected failure in `FileRecordsIT`.
 |---|---|
 | An append is truncated away and the file grows again, all while the gateway is paused | The size, the times and the one merged inotify event are those of a plain append. Only a gap entry for every append would cover it |
 | A few lines without a time are copied into a file of other records | The bytes are those of a line that recurs by itself, such as a stack trace. Both are saved. Reporting them would alert at each recurring line |
-| An unreadable ancestor is replaced and restored within one poll, under an unreadable parent | inotify can watch neither. No other detection was tried |
-| A record over 256 KiB is only in `rejected/`, unsealed | Not tried. It has a gap entry |
-| A file that was empty when 0.2.0 stopped is written and rotated before the upgrade | See upgrade-skips-rotated-copy.md. It has a gap entry |

@@ -8,5 +8,7 @@
   newer than the last one with a cursor are read too. A dropped cursor gives `file_rewritten` or `file_missing`. Reading every rotated file was rejected: each
   upgrade would repeat all earlier `copytruncate` copies.
 - **Test:** `FileRecordsIT.followsRotationsDuringAnUpgrade`.
-- **Cost:** 0.2.0 never deleted a cursor, so a source from which any file was ever removed gets one `file_missing` at the upgrade. If no file with a cursor
-  remains under a name, nothing dates its rotated files. They are not read, and the upgrade's `not_watching` covers them.
+- **Cost:** 0.2.0 never deleted a cursor, so a source from which any file was ever removed gets one `file_missing` at the upgrade.
+
+0.2.0 stored nothing for an empty file, so nothing dated that file's rotated copies. A new source now dates from the modification time of the store's newest data file, after which
+nothing was read (`FileRecordsIT.readsTheRotatedCopyOfAFileThatWasEmptyBeforeAnUpgrade`). A copy of the data directory must preserve those times.
