@@ -87,8 +87,9 @@ public final class Appender {
      */
     CompletableFuture<Iterator<Receipt>> appendBatch(Call call, BatchParser.Batch batch, ParserVersion version) {
         Idempotency idempotency = computeIdempotency(call, batch.records());
-        List<Spool.Group> notices =
-                version == ParserVersion.CURRENT && call.hasValidRoutingKey() ? createNotices(batch.unkeyedRecords(), idempotency) : List.of();
+        List<Spool.Group> notices = version == ParserVersion.CURRENT && call.hasValidRoutingKey()
+                ? createNotices(batch.unkeyedRecords(), idempotency)
+                : List.of();
         return appendSpooled(
                         call,
                         batch.records(),

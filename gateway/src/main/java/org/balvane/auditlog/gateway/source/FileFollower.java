@@ -70,7 +70,12 @@ final class FileFollower {
     private boolean wasScanStale;
 
     /** {@code previousWriteMillis} is when the previous process last wrote its store. */
-    FileFollower(Path settingsFile, FileSource source, SourceContext context, DirectoryWatcher directoryWatcher, long previousWriteMillis)
+    FileFollower(
+            Path settingsFile,
+            FileSource source,
+            SourceContext context,
+            DirectoryWatcher directoryWatcher,
+            long previousWriteMillis)
             throws InterruptedException {
         this.source = source;
         this.directory = new SourceDirectory(settingsFile, source);

@@ -249,9 +249,8 @@ final class RecordSpooler {
             isTorn = true;
         }
         if (parts == null) {
-            Bytes identity = new Encoder()
-                    .writeI64(content.computeFingerprint(record))
-                    .toBytes();
+            Bytes identity =
+                    new Encoder().writeI64(content.computeFingerprint(record)).toBytes();
             parts = List.of(OversizeRecord.spoolParts(
                             context, source.name(), describeLocation(record), identity, content.openRecord(record))
                     .notice());

@@ -52,7 +52,8 @@ public final class Sources {
                 : new SyslogListener(settings.syslog(), files.syslogTls(), context, continuity, supervisor);
         for (FileSource source : settings.files()) {
             continuity.addKey(source.name(), Bytes.fromUtf8(source.name()));
-            FileFollower follower = new FileFollower(files.file(), source, context, directoryWatcher, previousWriteMillis);
+            FileFollower follower =
+                    new FileFollower(files.file(), source, context, directoryWatcher, previousWriteMillis);
             supervisor.start("files-" + source.name(), follower::followForever);
             supervisor.start("stalls-" + source.name(), follower::reportStallsForever);
         }

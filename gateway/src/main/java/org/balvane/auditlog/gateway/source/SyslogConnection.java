@@ -112,7 +112,10 @@ final class SyslogConnection {
         } else {
             Bytes identity = new Encoder()
                     .writeString(subject)
-                    .write(id.length() > 0 ? id : Bytes.fromUtf8(UUID.randomUUID().toString()))
+                    .write(
+                            id.length() > 0
+                                    ? id
+                                    : Bytes.fromUtf8(UUID.randomUUID().toString()))
                     .toBytes();
             OversizeRecord record = OversizeRecord.spoolParts(
                     context,

@@ -15,9 +15,8 @@ record UnwatchedName(FileTime parentChangeTime, FileTime changeTime) {
     /** Returns nothing if the name is missing or inaccessible, which the scan reports. */
     static Optional<UnwatchedName> readTimes(Path parent, Path name) {
         try {
-            return Optional.of(new UnwatchedName(
-                    (FileTime) Files.getAttribute(parent, "unix:ctime"),
-                    (FileTime) Files.getAttribute(parent.resolve(name), "unix:ctime", LinkOption.NOFOLLOW_LINKS)));
+            return Optional.of(new UnwatchedName((FileTime) Files.getAttribute(parent, "unix:ctime"), (FileTime)
+                    Files.getAttribute(parent.resolve(name), "unix:ctime", LinkOption.NOFOLLOW_LINKS)));
         } catch (IOException _) {
             return Optional.empty();
         }

@@ -188,8 +188,8 @@ public final class Database implements AutoCloseable {
             long freeBytes = disk.getUsableSpace();
             return freeBytes >= reservedBytes
                     ? Optional.empty()
-                    : Optional.of("the gateway's disk has " + freeBytes + " bytes free; expected at least "
-                            + reservedBytes);
+                    : Optional.of(
+                            "the gateway's disk has " + freeBytes + " bytes free; expected at least " + reservedBytes);
         } catch (IOException e) {
             throw convert(e);
         }

@@ -136,7 +136,9 @@ public final class Spool {
         return Optional.of(database.getStallTime())
                 .filter(time -> time.compareTo(STALL_LIMIT) > 0)
                 .map(time -> "a write to the gateway's disk has been blocked for " + time.toSeconds() + " s"
-                        + database.findSpaceShortage().map(shortage -> ": " + shortage).orElse(""));
+                        + database.findSpaceShortage()
+                                .map(shortage -> ": " + shortage)
+                                .orElse(""));
     }
 
     /** Describes a stall of the disk or of a shard that is longer than {@link #STALL_LIMIT}. */

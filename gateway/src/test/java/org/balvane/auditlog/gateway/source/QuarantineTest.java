@@ -22,7 +22,8 @@ class QuarantineTest {
         for (int maxBytes : new int[] {0, record.length - 1, record.length}) {
             boolean fits = maxBytes == record.length;
 
-            assertThat(tryStore(new Quarantine(directory, maxBytes), "test", record)).isEqualTo(fits);
+            assertThat(tryStore(new Quarantine(directory, maxBytes), "test", record))
+                    .isEqualTo(fits);
             assertThat(Files.exists(directory.resolve("test"))).isEqualTo(fits);
         }
         assertThat(directory.resolve("test")).hasBinaryContent(record);

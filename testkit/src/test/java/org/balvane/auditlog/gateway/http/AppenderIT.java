@@ -119,19 +119,28 @@ final class AppenderIT {
         Bytes key = Bytes.wrap("Müller".getBytes(StandardCharsets.ISO_8859_1));
         List<Entry> entries = List.of(new Entry(key, Bytes.fromUtf8("{\"id\":\"a\"}")));
         Idempotency request = Idempotency.compute(
-                CALLER.toUtf8(), "latin", entries, new Encoder().writeList(List.of(key)).toBytes());
-        Idempotency record = Idempotency.computeForRecord(CALLER.toUtf8(), entries.getFirst().data()).computeForKey(key);
+                CALLER.toUtf8(),
+                "latin",
+                entries,
+                new Encoder().writeList(List.of(key)).toBytes());
+        Idempotency record = Idempotency.computeForRecord(
+                        CALLER.toUtf8(), entries.getFirst().data())
+                .computeForKey(key);
         spool.offer(List.of(new Spool.Group(entries, request), new Spool.Group(entries, record)))
                 .thenCompose(spool::awaitSaved)
                 .get();
         long receiptCount = receipts.getStoredCount();
-        HttpHeaders headers = new DefaultHttpHeaders().set("Content-Type", Reply.NDJSON).set(Call.ROUTING_KEY, "Müller");
+        HttpHeaders headers =
+                new DefaultHttpHeaders().set("Content-Type", Reply.NDJSON).set(Call.ROUTING_KEY, "Müller");
 
         Map.of("/?id_pointer=/id", headers, "/", headers.copy().set(Appender.IDEMPOTENCY_KEY, "latin"))
                 .forEach((uri, sentHeaders) -> {
                     assertThatCode(() -> {
                                 RequestHeaders.check(new DefaultHttpRequest(
-                                        HttpVersion.HTTP_1_1, HttpMethod.POST, uri, sentHeaders.set("Content-Length", 10)));
+                                        HttpVersion.HTTP_1_1,
+                                        HttpMethod.POST,
+                                        uri,
+                                        sentHeaders.set("Content-Length", 10)));
                                 appendBatch(60, sentHeaders, uri, "{\"id\":\"a\"}");
                             })
                             .doesNotThrowAnyException();

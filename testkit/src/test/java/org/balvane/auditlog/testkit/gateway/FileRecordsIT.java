@@ -377,11 +377,14 @@ class FileRecordsIT {
         Files.setLastModifiedTime(source.appendText("a.log.2", "saved earlier\n"), FileTime.fromMillis(1000));
         new GatewayProcess(cluster, 3, "files = []").start().close();
         FileTime rotationTime = Files.getLastModifiedTime(source.appendText("a.log.1", "one\n"));
-        Files.setLastModifiedTime(source.appendText("a.log", "two\n"), FileTime.fromMillis(rotationTime.toMillis() + 1));
+        Files.setLastModifiedTime(
+                source.appendText("a.log", "two\n"), FileTime.fromMillis(rotationTime.toMillis() + 1));
 
         try (GatewayProcess upgraded =
                 new GatewayProcess(cluster, 3, FollowedSource.formatSettings(List.of(source))).start()) {
-            waitUntil("the last record", () -> upgraded.readOwnEntries(source.name()).contains("two"));
+            waitUntil(
+                    "the last record",
+                    () -> upgraded.readOwnEntries(source.name()).contains("two"));
 
             assertThat(upgraded.readOwnEntries(source.name())).containsExactly("one", "two");
         }

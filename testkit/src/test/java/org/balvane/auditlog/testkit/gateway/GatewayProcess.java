@@ -192,7 +192,8 @@ final class GatewayProcess implements AutoCloseable {
 
     /** Joins the parts that {@code notice} names. */
     String readOversizeRecord(String notice) throws Exception {
-        return String.join("", readOwnEntries(JSON.readTree(notice).get("parts_key").asString()));
+        return String.join(
+                "", readOwnEntries(JSON.readTree(notice).get("parts_key").asString()));
     }
 
     List<String> readGapCauses(String source) throws Exception {

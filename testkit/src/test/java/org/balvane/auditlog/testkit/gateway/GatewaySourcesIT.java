@@ -239,7 +239,13 @@ class GatewaySourcesIT {
             }
             try (SSLSocket abandoned = openRelp(gateway.start(), credentials);
                     SSLSocket socket = openRelp(gateway, credentials)) {
-                sendRelp(socket, "syslog", "process=A id=2 <13>same", "process=A id=2 <13>reused id", "process=A id=3 <13>third", "process=A id=1 <13>same");
+                sendRelp(
+                        socket,
+                        "syslog",
+                        "process=A id=2 <13>same",
+                        "process=A id=2 <13>reused id",
+                        "process=A id=3 <13>third",
+                        "process=A id=1 <13>same");
                 sendRelp(abandoned, "syslog", "process=A id=3 <13>third");
                 sendRelp(socket, "syslog", "<13>no id");
                 sendRelp(socket, "close", "");

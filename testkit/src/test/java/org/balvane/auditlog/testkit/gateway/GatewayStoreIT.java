@@ -64,8 +64,9 @@ final class GatewayStoreIT {
         try (GatewayProcess gateway = new GatewayProcess(
                         cluster, 2, "data_directory = '" + data + "'", "stream = 5000", "http.timeout_seconds = 1")
                 .start()) {
-            Callable<Integer> sendEntry = () -> gateway.post("/v1/entries", "a", "Routing-Key", "full", "Idempotency-Key", "a")
-                    .statusCode();
+            Callable<Integer> sendEntry =
+                    () -> gateway.post("/v1/entries", "a", "Routing-Key", "full", "Idempotency-Key", "a")
+                            .statusCode();
             saveBatch(gateway, "before");
             disk.fill();
 
@@ -77,7 +78,9 @@ final class GatewayStoreIT {
             assertThat(gateway.readOwnEntries("full")).containsExactly("a");
         } finally {
             disk.convertToDirectory();
-            new GatewayProcess(cluster, 2, "data_directory = 'gateway-data'", "stream = 1024", "http.timeout_seconds = 15").close();
+            new GatewayProcess(
+                            cluster, 2, "data_directory = 'gateway-data'", "stream = 1024", "http.timeout_seconds = 15")
+                    .close();
         }
     }
 

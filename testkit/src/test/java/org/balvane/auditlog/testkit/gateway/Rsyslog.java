@@ -61,8 +61,11 @@ final class Rsyslog implements AutoCloseable {
         }
         Files.writeString(
                 directory.resolve("rsyslog.conf"),
-                settings.replace("6514", String.valueOf(gateway.readSettings().syslog().port()))
-.replace("/var/spool/rsyslog", directory.toString())
+                settings.replace(
+                                        "6514",
+                                        String.valueOf(
+                                                gateway.readSettings().syslog().port()))
+                                .replace("/var/spool/rsyslog", directory.toString())
                                 .replace(
                                         "/etc/rsyslog.d/authority.crt",
                                         gateway.getFile("authority.crt").toString())

@@ -192,7 +192,9 @@ class ShipperRecipesIT {
 
                 assertThat(GatewayRecordsIT.readShippedLines(gateway, "b"))
                         .as("the lines after a copy and a truncation")
-                        .containsExactlyElementsOf(IntStream.of(0, 1, 0, 2, 0, 3).mapToObj(lines::get).toList());
+                        .containsExactlyElementsOf(IntStream.of(0, 1, 0, 2, 0, 3)
+                                .mapToObj(lines::get)
+                                .toList());
             } finally {
                 shipper.destroyForcibly().waitFor();
             }
