@@ -75,6 +75,9 @@ final class QuerySession implements AutoCloseable {
                     }
                 } else if (e instanceof RefusedException refusal && refusal.getReason() == RefusalReason.PRUNED) {
                     throw new PrunedException(refusal.getMessage() + "; another node may hold them");
+                } else if (connection == null && failureCount == 0) {
+                    // The node may have moved. The others send the configurations that say so before any answer.
+                    shard.handle(StatusQuery.start(shard), _ -> {}, _ -> {});
                 }
                 if (connection != null) {
                     int member = connection.getMember();

@@ -27,6 +27,15 @@ final class StatusQueryTest extends ClientTestBase {
     }
 
     @Test
+    void requestForOneMemberFindsItsMovedNode() throws Exception {
+        shard.moveMember(0);
+
+        client.requestHandover(0);
+
+        assertThat(client.getConfigurations().getEpoch()).isEqualTo(1);
+    }
+
+    @Test
     void firstQueryAfterAMoveFindsTheNode() throws Exception {
         shard.moveMember(3);
 

@@ -79,7 +79,7 @@ public final class ClientService implements Acceptor, AutoCloseable {
 
             @Override
             public void onWritable(Connection source) {
-                session.updateFlowControl();
+                session.onWritable();
             }
 
             @Override

@@ -1,6 +1,8 @@
 package org.balvane.auditlog.node.service;
 
 import java.security.cert.CertificateParsingException;
+import java.util.ArrayDeque;
+import java.util.Queue;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.ConfigurationChain;
 import org.balvane.auditlog.format.PublicKey;
@@ -23,6 +25,11 @@ final class ClientSession {
     private final ServiceHost host;
     private final ResponseBudget responseBudget;
     private final @Nullable PublicKey adminKey;
+
+    /** The responses that wait behind configurations. */
+    private final Queue<Bytes> pendingFrames = new ArrayDeque<>(0);
+
+    private long pendingBytes;
     private int knownEpoch = Integer.MAX_VALUE;
     private int openRequestCount;
     private boolean appendQueueFull;
@@ -59,7 +66,7 @@ final class ClientSession {
     }
 
     long getHeldBytes() {
-        return connection.getHeldBytes();
+        return isOpen() ? connection.getHeldBytes() + pendingBytes : 0;
     }
 
     void watchConfigurations(int clientEpoch) {
@@ -95,6 +102,10 @@ final class ClientSession {
         updateFlowControl();
     }
 
+    void onWritable() {
+        sendPendingFrames();
+    }
+
     void updateFlowControl() {
         if (appendQueueFull || openRequestCount >= MAX_OPEN_REQUEST_COUNT || !connection.isWritable()) {
             connection.pauseReading();
@@ -116,13 +127,26 @@ final class ClientSession {
     }
 
     private void send(Bytes frame) {
+        pendingFrames.add(frame);
+        pendingBytes += frame.array().length;
+        sendPendingFrames();
+        if (!pendingFrames.isEmpty()) {
+            responseBudget.recordResponse(this, frame.array().length);
+        }
+    }
+
+    /** The configurations that the client lacks go first, and only as fast as it reads: together they can exceed any budget. */
+    private void sendPendingFrames() {
         ConfigurationChain chain = host.configurations().get();
-        for (; knownEpoch < chain.getEpoch() && isOpen(); knownEpoch++) {
+        while (!pendingFrames.isEmpty() && knownEpoch < chain.getEpoch() && connection.isWritable()) {
             queueFrame(encode(
                     Envelope.NO_REQUEST,
-                    new Response.NewConfiguration(chain.getSuccessors().get(knownEpoch))));
+                    new Response.NewConfiguration(chain.getSuccessors().get(knownEpoch++))));
         }
-        queueFrame(frame);
+        while (!pendingFrames.isEmpty() && (knownEpoch >= chain.getEpoch() || !isOpen())) {
+            pendingBytes -= pendingFrames.element().array().length;
+            queueFrame(pendingFrames.remove());
+        }
         updateFlowControl();
     }
 
