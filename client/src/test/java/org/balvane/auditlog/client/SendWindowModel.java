@@ -67,7 +67,9 @@ final class SendWindowModel {
         for (long endMillis = nowMillis + durationMillis; nowMillis < endMillis; nowMillis += STEP_MILLIS) {
             while (!blocks.isEmpty() && blocks.getFirst().certifiedMillis() <= nowMillis) {
                 Block block = blocks.removeFirst();
-                block.submissions().forEach(saved -> saved.client().handleReceipt(block.height(), saved.signed()));
+                // A node reports only the last checkpoint of a burst.
+                long lastHeight = block.height() + blocks.stream().takeWhile(next -> next.certifiedMillis() <= nowMillis).count();
+                block.submissions().forEach(saved -> saved.client().handleReceipt(lastHeight, saved.signed()));
             }
             clients.forEach(Client::sendEntries);
             if (nowMillis - cutMillis >= blockIntervalMillis) {
