@@ -60,7 +60,7 @@ public final class AppendEndpoints {
     }
 
     private CompletableFuture<Reply> appendBatch(Call call, ParserVersion version) {
-        BatchParser.Batch batch = BatchParser.parse(call, version, appender.getStorageLimits());
+        BatchParser.Batch batch = BatchParser.parse(call, version, appender.getStorageLimits(), appender::isStored);
         return appender.appendBatch(call, batch, version).thenApply(receipts -> {
             Reply reply = receiptWriter.createListReply(receipts);
             return batch.problemCount() == 0

@@ -72,6 +72,11 @@ public final class Appender {
                 files.settings().plaintext());
     }
 
+    /** Reads the disk. */
+    boolean isStored(Idempotency identity) {
+        return spool.hasRequest(identity);
+    }
+
     /** Returns the receipt of each of the record's entries. */
     CompletableFuture<List<Receipt>> appendRecord(Call call, KeyedRecord record, ParserVersion version) {
         Idempotency idempotency = computeIdempotency(call, List.of(record));

@@ -9,6 +9,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Predicate;
 import org.balvane.auditlog.client.input.InputRecord;
 import org.balvane.auditlog.client.input.RecordFormat;
 import org.balvane.auditlog.client.input.RecordReader;
@@ -62,6 +63,7 @@ final class BatchParser {
     private final BitSet unkeyedIndexes = new BitSet();
     private final boolean isCurrent;
     private final StorageLimits limits;
+    private final Predicate<Idempotency> isStored;
     private long remainingBytes;
     private long reservedTreeBytes;
     private int entryCount;
@@ -72,7 +74,8 @@ final class BatchParser {
     private long lineNumber;
     private int valueNumber;
 
-    private BatchParser(Call call, ParserVersion version, StorageLimits limits) {
+    private BatchParser(Call call, ParserVersion version, StorageLimits limits, Predicate<Idempotency> isStored) {
+        this.isStored = isStored;
         this.isCurrent = version == ParserVersion.CURRENT;
         this.limits = limits;
         this.call = call;
@@ -92,8 +95,9 @@ final class BatchParser {
         }
     }
 
-    static Batch parse(Call call, ParserVersion version, StorageLimits limits) {
-        BatchParser parser = new BatchParser(call, version, limits);
+    /** {@code isStored} tells whether the spool has taken an entry. Only records that an earlier release identified otherwise need it. */
+    static Batch parse(Call call, ParserVersion version, StorageLimits limits, Predicate<Idempotency> isStored) {
+        BatchParser parser = new BatchParser(call, version, limits, isStored);
         if (version == ParserVersion.SINGLE_KEY) {
             return new Batch(SingleKeyBatchParser.parseRecords(call), 0, "", List.of());
         }
@@ -208,6 +212,11 @@ final class BatchParser {
             readJsonRecord(line);
             return;
         }
+        if (wasStoredUnparsed(line)) {
+            reportProblem("an earlier release has stored this array unsplit");
+            addRecord(line, List.of(), defaultKey, null);
+            return;
+        }
         List<Bytes> elements;
         try {
             elements = splitValues(line);
@@ -256,9 +265,24 @@ final class BatchParser {
             addRecord(data, List.of(), defaultKey, null);
             return;
         }
-        if (!value.isMissingNode()) {
+        if (isOversize && wasStoredUnparsed(data)) {
+            addRecord(data, List.of(), defaultKey, null);
+        } else if (!value.isMissingNode()) {
             addParsed(data, value);
         }
+    }
+
+    /** Returns whether {@code data} is stored after the previous record as release 95175ef4 stored what it could not parse. */
+    private boolean wasStoredUnparsed(Bytes data) {
+        Idempotency identity = records.isEmpty() ? null : records.getLast().identity();
+        if (identity == null || !savesInvalid) {
+            return false;
+        }
+        for (int start = 0; start < data.length(); start += Limits.MAX_ENTRY_BYTES) {
+            identity = identity.computeSuccessor(
+                    data.slice(start, Math.min(Limits.MAX_ENTRY_BYTES, data.length() - start)));
+        }
+        return isStored.test(identity.computeForKey(defaultKey));
     }
 
     /** Reports {@code data} as a problem, and returns true, if it exceeds the entry limit. */
@@ -313,7 +337,7 @@ final class BatchParser {
             reportProblem("key_pointer " + keyPointer
                     + " selects no key; correct it, or send Routing-Key for records without one");
         }
-        addRecord(data, limitKeys(data, keys.stream().distinct().toList()), hashedKey, identifyParsed(data, root));
+        addRecord(data, limitKeys(data, keys.stream().distinct().toList()), hashedKey, identifyParsed(data, root, keys.isEmpty() ? hashedKey : keys.getFirst()));
     }
 
     private List<Bytes> selectKeys(JsonNode value) {
@@ -352,16 +376,18 @@ final class BatchParser {
         }
     }
 
-    private @Nullable Idempotency identifyParsed(Bytes data, JsonNode value) {
+    private @Nullable Idempotency identifyParsed(Bytes data, JsonNode value, Bytes firstKey) {
         if (idPointer == null) {
             return null;
         }
         JsonNode id = value.at(idPointer);
+        Idempotency identity = Idempotency.computeForRecord(call.caller(), data);
         if (!id.isNumber() && (!id.isString() || id.asString().isEmpty())) {
             reportProblem("id_pointer " + idPointer + " selects no string or number");
-            return null;
+            // Release 95175ef4 took a Boolean for an id.
+            return id.isBoolean() && isStored.test(identity.computeForKey(firstKey)) ? identity : null;
         }
-        return Idempotency.computeForRecord(call.caller(), data);
+        return identity;
     }
 
     private @Nullable Idempotency identifyByPredecessor(Bytes data) {

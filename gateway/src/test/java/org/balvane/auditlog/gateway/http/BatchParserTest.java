@@ -233,7 +233,7 @@ final class BatchParserTest {
                 Pattern.compile("").matcher(""),
                 body,
                 reservation);
-        return BatchParser.parse(call, ParserVersion.CURRENT, LIMITS);
+        return BatchParser.parse(call, ParserVersion.CURRENT, LIMITS, _ -> false);
     }
 
     private static MemoryBudget.Reservation createReservation() {

@@ -27,7 +27,6 @@ import org.balvane.auditlog.client.ClientOptions;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.Encoder;
 import org.balvane.auditlog.format.Entry;
-import org.balvane.auditlog.format.ExpectedFailure;
 import org.balvane.auditlog.format.Limits;
 import org.balvane.auditlog.format.json.Toml;
 import org.balvane.auditlog.gateway.GatewayFiles;
@@ -50,6 +49,7 @@ import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Runs the append path in this process, where a test can write the rows of earlier releases and block the database. */
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
@@ -161,11 +161,11 @@ final class AppenderIT {
     }
 
     /** The earlier release identified each part by its predecessor. */
-    @Test
-    @ExpectedFailure(message = "receipt count after the retry")
-    void recognizesAnOversizeRecordThatAnEarlierReleaseStored() throws Exception {
+    @ParameterizedTest
+    @ValueSource(strings = {"{\"id\":2,\"text\":\"%s\"}", "[{\"id\":3,\"text\":\"%s\"}]"})
+    void recognizesAnOversizeRecordThatAnEarlierReleaseStored(String template) throws Exception {
         String first = "{\"id\":1}";
-        String oversize = "{\"id\":2,\"text\":\"" + "x".repeat(Limits.MAX_ENTRY_BYTES) + "\"}";
+        String oversize = template.formatted("x".repeat(Limits.MAX_ENTRY_BYTES));
         Idempotency identity = null;
         for (String part : List.of(
                 first, oversize.substring(0, Limits.MAX_ENTRY_BYTES), oversize.substring(Limits.MAX_ENTRY_BYTES))) {
