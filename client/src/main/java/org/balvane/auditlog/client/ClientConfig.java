@@ -126,6 +126,15 @@ public final class ClientConfig {
         return new ClientConfig(file);
     }
 
+    /** Returns the {@code producer_certificate} of {@code file}, also if the cluster no longer accepts the credential. */
+    public static ClientCertificate readProducerCertificate(Path file) throws IOException {
+        return parseCertificate(Toml.read(file, Settings.class, DEFAULTS));
+    }
+
+    private static ClientCertificate parseCertificate(Settings settings) {
+        return Decoder.decode(Bytes.fromBase64(settings.producerCertificate()), ClientCertificate::readFrom);
+    }
+
     /** Generates a producer key beside {@code file}, certifies it with the member's admin key, and writes {@code file}. */
     public static void create(
             Path file, Path genesisFile, Hash genesisHash, ClientId client, Signer adminKey, Path tlsFile)
@@ -234,8 +243,7 @@ public final class ClientConfig {
                 TextFiles.read(file.resolveSibling(settings.producerKey())).toUtf8();
         try {
             Ed25519 key = Ed25519.importPrivateKey(keyText);
-            ClientCertificate certificate =
-                    Decoder.decode(Bytes.fromBase64(settings.producerCertificate()), ClientCertificate::readFrom);
+            ClientCertificate certificate = parseCertificate(settings);
             if (!certificate.publicKey().equals(key.getPublicKey())) {
                 throw new FormatException("the certificate is for another key");
             }

@@ -8,12 +8,17 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
 import org.apache.commons.io.file.PathUtils;
 import org.balvane.auditlog.client.AuditLogClient;
 import org.balvane.auditlog.client.ClientConfig;
 import org.balvane.auditlog.client.ClientOptions;
 import org.balvane.auditlog.client.ProducerStream;
+import org.balvane.auditlog.format.ClientCertificate;
 import org.balvane.auditlog.format.ClientId;
+import org.balvane.auditlog.format.ConfigurationChain;
+import org.balvane.auditlog.format.FormatException;
+import org.balvane.auditlog.format.VerificationException;
 import org.balvane.auditlog.format.ProducerId;
 import org.balvane.auditlog.format.json.AtomicFiles;
 import org.balvane.auditlog.format.json.GenesisFile;
@@ -85,6 +90,33 @@ public final class EarlierProducers {
             openStreams.put(producer, stream);
         }
         return stream;
+    }
+
+    /**
+     * Returns whether {@code shard} has left every epoch that accepts the credential of {@code producer}, or false if there is no
+     * readable copy of it. The log cannot tell: it knows only clients that have appended, and a new admin key may reuse their numbers.
+     */
+    boolean fetchIssuerRetired(int shard, ProducerId producer) throws ExecutionException, InterruptedException {
+        ClientCertificate certificate;
+        try {
+            certificate = ClientConfig.readProducerCertificate(
+                    getDirectory(producer.getClientId()).resolve(CLIENT_FILE_NAME));
+        } catch (IOException | FormatException _) {
+            return false;
+        }
+        try {
+            int activeEpoch = client.fetchCheckpoint(shard).checkpoint().epoch();
+            ConfigurationChain chain = client.getConfigurations();
+            int lastAcceptingEpoch = -1;
+            for (int epoch = 0; epoch <= chain.getEpoch(); epoch++) {
+                if (certificate.isAuthentic(chain.findCommittee(chain.getOrigin(shard), epoch))) {
+                    lastAcceptingEpoch = epoch;
+                }
+            }
+            return lastAcceptingEpoch >= 0 && lastAcceptingEpoch < activeEpoch;
+        } catch (IOException | VerificationException e) {
+            throw new ExecutionException(e);
+        }
     }
 
     private Path getDirectory(ClientId clientId) {

@@ -309,7 +309,8 @@ final class ShardQueue {
         for (boolean isReported = false;
                 stream.fetchState(shard, stored.producer()).get().nextSequence() < endSequence
                         && !stream.fetchCredentialEnded(shard, stored.producer())
-                                .get();
+                                .get()
+                        && !earlierProducers.fetchIssuerRetired(shard, stored.producer());
                 isReported = true) {
             if (!isReported) {
                 LOG.error("Shard {} waits: {}", shard, problem);

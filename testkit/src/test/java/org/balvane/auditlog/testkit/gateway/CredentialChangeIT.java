@@ -5,14 +5,18 @@ import static org.balvane.auditlog.testkit.gateway.GatewayProcess.waitUntil;
 
 import java.io.IOException;
 import java.net.http.HttpResponse;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.balvane.auditlog.launcher.LaunchHooks;
 import org.balvane.auditlog.launcher.LocalCluster;
 import org.balvane.auditlog.launcher.MemberDirectory;
 import org.balvane.auditlog.launcher.NodeId;
 import org.balvane.auditlog.testkit.Auditlog;
+import org.balvane.auditlog.testkit.ProposalSigning;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -90,6 +94,27 @@ final class CredentialChangeIT {
     }
 
     @Test
+    void retiredAdminKeyEndsACredentialWhoseNumberIsReissued() throws Exception {
+        MemberDirectory member = cluster.getDirectory().getMember(0);
+        Commands.runSuccessfully(member.getGatewayDirectory(), "cp", "-a", "gateway-data/credentials", "copy");
+        rotateAdminKey(member);
+        Auditlog.runSuccessfully(
+                "append",
+                "--client",
+                issueCredential(0),
+                "--key",
+                "other",
+                "--receipts",
+                root.resolve("receipts.jsonl"),
+                Files.writeString(root.resolve("input.txt"), "other\n"));
+
+        try (GatewayProcess changed = startWithNewCredential()) {
+            assertThat(readIndexes(postBatch(changed, "b\nc"))).hasSize(2);
+            assertThat(readEntries(changed)).containsExactly("a", "b", "c");
+        }
+    }
+
+    @Test
     void findsTheReceiptsOfPrunedEntries() throws Exception {
         List<Long> originalIndexes = deliverAsEarlierProducer();
         for (NodeId node : cluster.getNodes()) {
@@ -121,10 +146,26 @@ final class CredentialChangeIT {
         }
     }
 
-    /** Uses the settings file and the port of member 1's gateway, so that it can run beside the original. */
-    private GatewayProcess startWithNewCredential() throws Exception {
+    private void rotateAdminKey(MemberDirectory member) throws Exception {
+        Path genesis = cluster.getDirectory().getGenesisFile();
+        Path proposal = root.resolve("proposal.json");
+        Auditlog.runSuccessfully("member", "rotate", "--directory", member.path(), "--genesis", genesis, "--admin-key");
+        String output = Auditlog.runSuccessfully(
+                "configuration", "propose", "--genesis", genesis, "--output", proposal,
+                "--member=0=" + member.path().resolve("descriptor.json"));
+        List<Object> submission = new ArrayList<>(List.of(
+                "configuration", "submit", "--genesis", genesis, "--client", cluster.getDirectory().getMember(1).getClientFile()));
+        submission.addAll(ProposalSigning.signProposal(
+                genesis,
+                proposal,
+                output.substring(output.lastIndexOf(' ')).strip(),
+                IntStream.range(0, 3).mapToObj(signer -> cluster.getDirectory().getMember(signer).path()).toList()));
+        Auditlog.runSuccessfully(submission.toArray());
+    }
+
+    private Path issueCredential(int number) throws Exception {
         MemberDirectory member = cluster.getDirectory().getMember(0);
-        Path clientFile = member.getClientFile().resolveSibling("next.toml");
+        Path clientFile = member.getClientFile().resolveSibling("next-" + number + ".toml");
         Auditlog.runSuccessfully(
                 "member",
                 "client",
@@ -133,9 +174,16 @@ final class CredentialChangeIT {
                 "--genesis",
                 cluster.getDirectory().getGenesisFile(),
                 "--number",
-                77,
+                number,
                 "--output",
                 clientFile);
+        return clientFile;
+    }
+
+    /** Uses the settings file and the port of member 1's gateway, so that it can run beside the original. */
+    private GatewayProcess startWithNewCredential() throws Exception {
+        MemberDirectory member = cluster.getDirectory().getMember(0);
+        Path clientFile = issueCredential(77);
         return new GatewayProcess(
                         cluster,
                         1,
