@@ -163,15 +163,13 @@ public final class KeyLookup {
         CertifiedRange range = session.await(connection.call(request, Response.TimeBoundary.class))
                 .headers();
         Optional<BlockHeader> header = verifier.verifyTimeBoundary(range, timeMillis, getCheckpoint());
-        if (header.isPresent()
-                && RetiredKeyCheck.isForgeable(shard, range.last().toCertifiedCheckpoint())) {
-            RetiredKeyCheck.confirmClaim(
-                    shard,
+        if (header.isPresent()) {
+            new RetiredKeyCheck(shard, session, connection).confirmHeaders(range, RetiredKeyCheck.createQuestion(
                     "the last header before log time " + timeMillis,
                     request,
                     Response.TimeBoundary.class,
                     other -> verifier.verifyTimeBoundary(other.headers(), timeMillis, getCheckpoint())
-                            .equals(header));
+                            .equals(header)));
         }
         return header;
     }
@@ -282,7 +280,7 @@ public final class KeyLookup {
                 new Request.Read(new Freshness(getTreeSize(), false), index, maxBytes, false), Response.Page.class));
         CertifiedCheckpoint pageHead = shard.getVerified().verifyHead(page.head(), shard.getShard(), head);
         List<LogEntry> entries = shard.createPageVerifier().verifyEntries(pageHead, index, page.excerpt());
-        RetiredKeyCheck.confirmPage(shard, pageHead, entries);
+        new RetiredKeyCheck(shard, session, connection).confirmPage(pageHead, entries);
         return entries;
     }
 

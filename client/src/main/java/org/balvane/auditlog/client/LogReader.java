@@ -138,7 +138,7 @@ public final class LogReader implements AutoCloseable {
         List<LogEntry> entries = shard.createPageVerifier().verifyEntries(head, nextIndex, page.excerpt());
         VerifiedState.requireTreeSize(
                 page.head(), entries.isEmpty() ? VerifiedState.getTreeSize(newest) : confirmedSize);
-        RetiredKeyCheck.confirmPage(shard, head, entries);
+        new RetiredKeyCheck(shard, session, connection).confirmPage(head, entries);
         if (!follow) {
             endIndex = known == null ? treeSize : endIndex;
             entries = entries.subList(0, Math.clamp(endIndex - nextIndex, 0, entries.size()));

@@ -2,9 +2,14 @@ package org.balvane.auditlog.client;
 
 import java.io.IOException;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
+import org.balvane.auditlog.format.BlockHeader;
 import org.balvane.auditlog.format.CertifiedCheckpoint;
+import org.balvane.auditlog.format.CertifiedRange;
 import org.balvane.auditlog.format.ConfigurationChain;
 import org.balvane.auditlog.format.Member;
 import org.balvane.auditlog.format.MemberSet;
@@ -13,14 +18,18 @@ import org.balvane.auditlog.transport.api.Freshness;
 import org.balvane.auditlog.transport.api.Request;
 import org.balvane.auditlog.transport.api.Response;
 
-/** Retired keys may have leaked, so an answer that only they certify counts once f+1 nodes, at least one honest, confirm it. */
-final class RetiredKeyCheck {
+/**
+ * Retired keys may have leaked, so an answer of the node of {@code connection} that only they certify counts once f+1
+ * nodes, at least one honest, confirm it, or that node links it to current keys.
+ */
+record RetiredKeyCheck(ShardContext shard, QuerySession session, NodeConnection connection) {
+    /** The hash chain can be long, so it is read only if the other nodes need more than this. */
+    private static final long AGREEMENT_HEAD_START_MILLIS = 1_000;
+
     /** Decides whether a node's response supports a claim. */
     interface Comparison<T> {
         boolean isSupportedBy(T response) throws VerificationException, UnavailableException;
     }
-
-    private RetiredKeyCheck() {}
 
     /** Returns whether at most f of the verified signatures of {@code certified} are by keys of the newest known epoch. */
     static boolean isForgeable(ShardContext shard, CertifiedCheckpoint certified) throws VerificationException {
@@ -42,35 +51,64 @@ final class RetiredKeyCheck {
     }
 
     /** Confirms the verified {@code entries} if their head or headers are forgeable. The last entry's header commits to the others. */
-    static void confirmPage(ShardContext shard, CertifiedCheckpoint head, List<LogEntry> entries)
+    void confirmPage(CertifiedCheckpoint head, List<LogEntry> entries)
             throws IOException, VerificationException, InterruptedException {
         if (entries.isEmpty()) {
             return;
         }
         LogEntry last = entries.getLast();
-        if (!isForgeable(shard, head)
-                && !isForgeable(shard, last.getHeaders().last().toCertifiedCheckpoint())) {
-            return;
-        }
         Request request =
                 new Request.Read(new Freshness(VerifiedState.getTreeSize(head), false), last.getIndex(), 0, false);
-        confirmClaim(shard, "the block of index " + last.getIndex(), request, Response.Page.class, page -> {
-            CertifiedCheckpoint otherHead = shard.getVerified().verifyHead(page.head(), shard.getShard(), head);
-            return shard.createPageVerifier()
-                    .verifyEntries(otherHead, last.getIndex(), page.excerpt())
-                    .getFirst()
-                    .getHeader()
-                    .equals(last.getHeader());
-        });
+        AgreementQuery.Question<Boolean> question =
+                createQuestion("the block of index " + last.getIndex(), request, Response.Page.class, page -> {
+                    CertifiedCheckpoint otherHead =
+                            shard.getVerified().verifyHead(page.head(), shard.getShard(), head);
+                    return shard.createPageVerifier()
+                            .verifyEntries(otherHead, last.getIndex(), page.excerpt())
+                            .getFirst()
+                            .getHeader()
+                            .equals(last.getHeader());
+                });
+        if (isForgeable(shard, head)) {
+            requireSupport(question, AgreementQuery.awaitAnswer(shard, question));
+        } else {
+            confirmHeaders(last.getHeaders(), question);
+        }
     }
 
-    /** Sends {@code request} to nodes until f+1 support the claim, or fails once f+1 contradict it. */
-    static <T extends Response> void confirmClaim(
-            ShardContext shard, String subject, Request request, Class<T> responseType, Comparison<T> comparison)
+    /** Confirms the verified {@code range} if it is forgeable: by f+1 answers to {@code question} or, if they are late, by the {@link HeaderChain}. */
+    void confirmHeaders(CertifiedRange range, AgreementQuery.Question<Boolean> question)
             throws IOException, VerificationException, InterruptedException {
-        String claim = subject + ", which only retired keys certify";
-        AgreementQuery.Question<Boolean> question = new AgreementQuery.Question<>(
-                claim + ",",
+        if (!isForgeable(shard, range.last().toCertifiedCheckpoint())) {
+            return;
+        }
+        HeaderChain chain = shard.getHeaderChain();
+        BlockHeader header = range.last().header();
+        CompletableFuture<Boolean> support = AgreementQuery.start(shard, question, _ -> {}, () -> false);
+        try {
+            if (!chain.hasPassed(header.height())) {
+                Futures.await(support.handle((_, _) -> true).completeOnTimeout(false, AGREEMENT_HEAD_START_MILLIS, TimeUnit.MILLISECONDS), Long.MAX_VALUE);
+            }
+            try {
+                if (chain.proveHeader(session, connection, header, () -> support.state() == Future.State.SUCCESS)) {
+                    return;
+                }
+            } catch (IOException e) {
+                if (support.isCompletedExceptionally()) {
+                    throw e;
+                }
+            }
+            requireSupport(question, session.await(support));
+        } finally {
+            support.cancel(false);
+        }
+    }
+
+    /** Returns the question whether a node's response to {@code request} supports the claim about {@code subject}. */
+    static <T extends Response> AgreementQuery.Question<Boolean> createQuestion(
+            String subject, Request request, Class<T> responseType, Comparison<T> comparison) {
+        return new AgreementQuery.Question<>(
+                subject + " (which only retired keys certify)",
                 connection -> connection.call(request, responseType).thenApply(response -> {
                     try {
                         return comparison.isSupportedBy(response);
@@ -80,8 +118,12 @@ final class RetiredKeyCheck {
                         throw new CompletionException(e);
                     }
                 }));
-        if (!AgreementQuery.awaitAnswer(shard, question)) {
-            throw new VerificationException("other nodes contradict " + claim);
+    }
+
+    private static void requireSupport(AgreementQuery.Question<Boolean> question, boolean isSupported)
+            throws VerificationException {
+        if (!isSupported) {
+            throw new VerificationException("other nodes contradict " + question.subject());
         }
     }
 }

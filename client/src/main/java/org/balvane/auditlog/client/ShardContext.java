@@ -29,6 +29,7 @@ final class ShardContext {
     private final VerifiedState verified;
     private final Endpoint endpoint;
     private final NodeSelector selector;
+    private final HeaderChain headerChain = new HeaderChain(this);
     private final LongAdder hedgeCount = new LongAdder();
     private final Map<Long, CompletableFuture<?>> pendingQueries = new ConcurrentHashMap<>();
     private final AtomicLong nextQueryId = new AtomicLong();
@@ -44,6 +45,10 @@ final class ShardContext {
         this.endpoint = endpoint;
         this.genesis = verified.getConfigurations().getConfiguration(0);
         this.selector = new NodeSelector(this, homeMember, genesis.getMemberCount());
+    }
+
+    HeaderChain getHeaderChain() {
+        return headerChain;
     }
 
     int getShard() {

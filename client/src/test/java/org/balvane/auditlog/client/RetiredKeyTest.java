@@ -1,6 +1,7 @@
 package org.balvane.auditlog.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
@@ -9,7 +10,6 @@ import org.balvane.auditlog.client.seal.Opener;
 import org.balvane.auditlog.format.BlockHeader;
 import org.balvane.auditlog.format.CertifiedRange;
 import org.balvane.auditlog.format.Entry;
-import org.balvane.auditlog.format.ExpectedFailure;
 import org.balvane.auditlog.format.Handover;
 import org.balvane.auditlog.format.Hash;
 import org.balvane.auditlog.format.Leadership;
@@ -126,12 +126,31 @@ final class RetiredKeyTest extends ClientTestBase {
     }
 
     @Test
-    @ExpectedFailure(message = "PRUNED")
     void entryOfTheRetiredEpochIsReadFromTheOnlyNodeThatRetainsIt() throws Exception {
         for (int member = 0; member < 3; member++) {
             setLie(member, Response.Page.class, _ -> new Response.Refusal(RefusalReason.PRUNED, "its archive is A"));
         }
 
         assertThat(readEntry(0).getData().toUtf8()).isEqualTo("a");
+    }
+
+    @Test
+    void onlyNodeThatRetainsAnEntryCannotForgeItsTime() {
+        setLie(
+                0,
+                Response.Page.class,
+                honest -> replaceHeaders(
+                        honest,
+                        forgeRange(2, honest.head().certified().checkpoint().treeRoot(), 1)));
+        for (int member = 1; member < MockShard.MEMBER_COUNT; member++) {
+            setLie(member, Response.Page.class, _ -> new Response.Refusal(RefusalReason.PRUNED, "its archive is A"));
+        }
+
+        assertThatThrownBy(() -> {
+                    try (LogReader reader = client.read(0, ReadOptions.from(0).withMember(0))) {
+                        reader.readNext();
+                    }
+                })
+                .hasMessageContaining("the headers do not continue");
     }
 }

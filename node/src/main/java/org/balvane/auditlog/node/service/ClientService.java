@@ -228,6 +228,12 @@ public final class ClientService implements Acceptor, AutoCloseable {
                         requestId,
                         new Freshness(treeSize, false),
                         checkpoint -> KeySearch.findTimeBoundary(context.history(), checkpoint, timeMillis));
+            case Request.GetHeaders(long firstHeight) ->
+                serveProof(
+                        session,
+                        requestId,
+                        new Freshness(0, false),
+                        checkpoint -> PageBuilder.buildHeaders(context.history(), checkpoint, firstHeight));
             case Request.FindLeaf(long treeSize, ProducerId producer, long sequence) ->
                 serveProof(
                         session,

@@ -19,6 +19,9 @@ import org.balvane.auditlog.transport.api.Response;
 
 /** Builds answers to readers from the stored log. Blocks on the disk. */
 public final class PageBuilder {
+    /** Bounds the disk reads of one {@link #buildHeaders}. */
+    private static final int MAX_JOINED_RANGE_COUNT = 15;
+
     private PageBuilder() {}
 
     public static Response.Head buildHead(LogHistory history, CertifiedHeader checkpoint, long knownTreeSize) {
@@ -41,6 +44,26 @@ public final class PageBuilder {
                 buildHead(history, checkpoint, knownTreeSize),
                 history.getSubtreeRoot(0, index),
                 MerkleProofs.buildInclusionProof(history, index, treeSize));
+    }
+
+    static Response.TimeBoundary buildHeaders(LogHistory history, CertifiedHeader checkpoint, long firstHeight) {
+        long lastHeight = checkpoint.header().height();
+        if (firstHeight < 1 || firstHeight > lastHeight) {
+            throw new RefusalException(
+                    RefusalReason.INVALID, "firstHeight is " + firstHeight + "; expected 1 to " + lastHeight);
+        }
+        CertifiedRange range = history.readHeaders(firstHeight);
+        List<BlockHeader> ancestors = new ArrayList<>(range.ancestors());
+        for (int count = 1; count < MAX_JOINED_RANGE_COUNT && range.last().header().height() < lastHeight; count++) {
+            CertifiedRange next = history.readHeaders(range.last().header().height() + 1);
+            if (ancestors.size() + next.ancestors().size() >= CertifiedRange.MAX_ANCESTOR_COUNT) {
+                break;
+            }
+            ancestors.add(range.last().header());
+            ancestors.addAll(next.ancestors());
+            range = next;
+        }
+        return new Response.TimeBoundary(new CertifiedRange(ancestors, range.last()));
     }
 
     /** The page is valid until {@code buffer} is used again. */

@@ -76,6 +76,11 @@ final class ConfigurationIT {
             assertThat(runSuccessfully("read", "--client", getClient(0), "--shard", 0, "--node", quorum)
                             .lines())
                     .hasSize((int) receiptCount);
+            cluster.stop(cluster.selectNodes(node -> node.member() > 0));
+            assertThat(runSuccessfully("read", "--client", getClient(0), "--shard", 0, "--receipts", getReceipts())
+                            .lines())
+                    .as("entries of both epochs from the only running node")
+                    .hasSize((int) receiptCount);
             cluster.close();
             assertThat(runSuccessfully(
                             "verify",

@@ -53,7 +53,8 @@ public sealed interface Request extends Encodable {
                     GetSessionStart.class,
                     decoder -> new GetSessionStart(ProducerId.readFrom(decoder), decoder.readI64()))
             .register(16, GetClientState.class, decoder -> new GetClientState(ProducerId.readFrom(decoder)))
-            .register(17, GetHistoryStatus.class, decoder -> new GetHistoryStatus());
+            .register(17, GetHistoryStatus.class, decoder -> new GetHistoryStatus())
+            .register(18, GetHeaders.class, decoder -> new GetHeaders(decoder.readU64()));
 
     /**
      * The first request of a connection. The node sends each epoch after {@code knownEpoch} as a {@link
@@ -82,6 +83,14 @@ public sealed interface Request extends Encodable {
         @Override
         public void writeTo(Encoder encoder) {
             encoder.write(producer);
+        }
+    }
+
+    /** Asks for a {@link Response.TimeBoundary} with consecutive headers from {@code firstHeight} on, which may span epochs. */
+    record GetHeaders(long firstHeight) implements Request {
+        @Override
+        public void writeTo(Encoder encoder) {
+            encoder.writeI64(firstHeight);
         }
     }
 
