@@ -6,6 +6,9 @@
 
 **Cause.** `BatchParser.addRecord` identifies the first part by the record's id. The earlier release identified it by its predecessor, and that identity is not looked up.
 
-**Fix.** None yet. The upgrade steps let such retries finish first.
+**Fix.** Before it parses or splits such a record, `BatchParser` asks the spool for the earlier identity of its last part. If that is stored, the record is
+treated as it was then. The same mistake affected array lines, which the earlier release kept whole, and Boolean ids, which it accepted. The Boolean case has no test.
+
+**Cost.** One disk read per oversize record, array line or Boolean id of a batch with `id_pointer` and `on_invalid=save`.
 
 **Test.** `AppenderIT.recognizesAnOversizeRecordThatAnEarlierReleaseStored`.

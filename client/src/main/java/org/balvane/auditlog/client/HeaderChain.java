@@ -30,7 +30,8 @@ final class HeaderChain {
     }
 
     /** Returns false if it stopped without a proof because {@code isCancelled} held. */
-    boolean proveHeader(QuerySession session, NodeConnection connection, BlockHeader header, BooleanSupplier isCancelled)
+    boolean proveHeader(
+            QuerySession session, NodeConnection connection, BlockHeader header, BooleanSupplier isCancelled)
             throws IOException, VerificationException, InterruptedException {
         Map<Long, Hash> hashesByHeight = new HashMap<>(Map.of(header.height(), header.computeHash()));
         BlockHeader last = header;
@@ -47,8 +48,10 @@ final class HeaderChain {
             }
             last = range.last().header();
             isProven = !RetiredKeyCheck.isForgeable(shard, range.last().toCertifiedCheckpoint());
-            BlockHeader known =
-                    range.getHeaders().stream().filter(this::wasProven).findFirst().orElse(null);
+            BlockHeader known = range.getHeaders().stream()
+                    .filter(this::wasProven)
+                    .findFirst()
+                    .orElse(null);
             if (known != null) {
                 last = known;
                 isProven = true;

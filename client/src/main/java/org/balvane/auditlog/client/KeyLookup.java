@@ -164,12 +164,15 @@ public final class KeyLookup {
                 .headers();
         Optional<BlockHeader> header = verifier.verifyTimeBoundary(range, timeMillis, getCheckpoint());
         if (header.isPresent()) {
-            new RetiredKeyCheck(shard, session, connection).confirmHeaders(range, RetiredKeyCheck.createQuestion(
-                    "the last header before log time " + timeMillis,
-                    request,
-                    Response.TimeBoundary.class,
-                    other -> verifier.verifyTimeBoundary(other.headers(), timeMillis, getCheckpoint())
-                            .equals(header)));
+            new RetiredKeyCheck(shard, session, connection)
+                    .confirmHeaders(
+                            range,
+                            RetiredKeyCheck.createQuestion(
+                                    "the last header before log time " + timeMillis,
+                                    request,
+                                    Response.TimeBoundary.class,
+                                    other -> verifier.verifyTimeBoundary(other.headers(), timeMillis, getCheckpoint())
+                                            .equals(header)));
         }
         return header;
     }

@@ -61,8 +61,7 @@ record RetiredKeyCheck(ShardContext shard, QuerySession session, NodeConnection 
                 new Request.Read(new Freshness(VerifiedState.getTreeSize(head), false), last.getIndex(), 0, false);
         AgreementQuery.Question<Boolean> question =
                 createQuestion("the block of index " + last.getIndex(), request, Response.Page.class, page -> {
-                    CertifiedCheckpoint otherHead =
-                            shard.getVerified().verifyHead(page.head(), shard.getShard(), head);
+                    CertifiedCheckpoint otherHead = shard.getVerified().verifyHead(page.head(), shard.getShard(), head);
                     return shard.createPageVerifier()
                             .verifyEntries(otherHead, last.getIndex(), page.excerpt())
                             .getFirst()
@@ -87,7 +86,10 @@ record RetiredKeyCheck(ShardContext shard, QuerySession session, NodeConnection 
         CompletableFuture<Boolean> support = AgreementQuery.start(shard, question, _ -> {}, () -> false);
         try {
             if (!chain.hasPassed(header.height())) {
-                Futures.await(support.handle((_, _) -> true).completeOnTimeout(false, AGREEMENT_HEAD_START_MILLIS, TimeUnit.MILLISECONDS), Long.MAX_VALUE);
+                Futures.await(
+                        support.handle((_, _) -> true)
+                                .completeOnTimeout(false, AGREEMENT_HEAD_START_MILLIS, TimeUnit.MILLISECONDS),
+                        Long.MAX_VALUE);
             }
             try {
                 if (chain.proveHeader(session, connection, header, () -> support.state() == Future.State.SUCCESS)) {

@@ -286,8 +286,8 @@ final class MockShard implements AutoCloseable {
             case Request.FindKey find -> List.of(findMatches(find));
             case Request.FindTime find -> List.of(findTimeBoundary(find.timeMillis()));
             case Request.GetHeaders(long firstHeight) ->
-                List.of(new Response.TimeBoundary(
-                        new CertifiedRange(List.of(), certify(headers.get((int) Math.min(firstHeight, headers.size()) - 1)))));
+                List.of(new Response.TimeBoundary(new CertifiedRange(
+                        List.of(), certify(headers.get((int) Math.min(firstHeight, headers.size()) - 1)))));
             case Request.GetHistoryStatus _ -> List.of(new Response.HistoryStatus(0, 0, false));
             case Request.GetStatus _ ->
                 List.of(new NodeStatus(

@@ -68,7 +68,10 @@ final class SendWindowModel {
             while (!blocks.isEmpty() && blocks.getFirst().certifiedMillis() <= nowMillis) {
                 Block block = blocks.removeFirst();
                 // A node reports only the last checkpoint of a burst.
-                long lastHeight = block.height() + blocks.stream().takeWhile(next -> next.certifiedMillis() <= nowMillis).count();
+                long lastHeight = block.height()
+                        + blocks.stream()
+                                .takeWhile(next -> next.certifiedMillis() <= nowMillis)
+                                .count();
                 block.submissions().forEach(saved -> saved.client().handleReceipt(lastHeight, saved.signed()));
             }
             clients.forEach(Client::sendEntries);

@@ -337,7 +337,11 @@ final class BatchParser {
             reportProblem("key_pointer " + keyPointer
                     + " selects no key; correct it, or send Routing-Key for records without one");
         }
-        addRecord(data, limitKeys(data, keys.stream().distinct().toList()), hashedKey, identifyParsed(data, root, keys.isEmpty() ? hashedKey : keys.getFirst()));
+        addRecord(
+                data,
+                limitKeys(data, keys.stream().distinct().toList()),
+                hashedKey,
+                identifyParsed(data, root, keys.isEmpty() ? hashedKey : keys.getFirst()));
     }
 
     private List<Bytes> selectKeys(JsonNode value) {

@@ -18,8 +18,8 @@ import org.balvane.auditlog.format.ClientCertificate;
 import org.balvane.auditlog.format.ClientId;
 import org.balvane.auditlog.format.ConfigurationChain;
 import org.balvane.auditlog.format.FormatException;
-import org.balvane.auditlog.format.VerificationException;
 import org.balvane.auditlog.format.ProducerId;
+import org.balvane.auditlog.format.VerificationException;
 import org.balvane.auditlog.format.json.AtomicFiles;
 import org.balvane.auditlog.format.json.GenesisFile;
 

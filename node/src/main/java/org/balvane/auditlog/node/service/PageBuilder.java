@@ -54,7 +54,9 @@ public final class PageBuilder {
         }
         CertifiedRange range = history.readHeaders(firstHeight);
         List<BlockHeader> ancestors = new ArrayList<>(range.ancestors());
-        for (int count = 1; count < MAX_JOINED_RANGE_COUNT && range.last().header().height() < lastHeight; count++) {
+        for (int count = 1;
+                count < MAX_JOINED_RANGE_COUNT && range.last().header().height() < lastHeight;
+                count++) {
             CertifiedRange next = history.readHeaders(range.last().header().height() + 1);
             if (ancestors.size() + next.ancestors().size() >= CertifiedRange.MAX_ANCESTOR_COUNT) {
                 break;

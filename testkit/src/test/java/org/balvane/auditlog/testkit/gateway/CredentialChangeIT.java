@@ -151,15 +151,28 @@ final class CredentialChangeIT {
         Path proposal = root.resolve("proposal.json");
         Auditlog.runSuccessfully("member", "rotate", "--directory", member.path(), "--genesis", genesis, "--admin-key");
         String output = Auditlog.runSuccessfully(
-                "configuration", "propose", "--genesis", genesis, "--output", proposal,
+                "configuration",
+                "propose",
+                "--genesis",
+                genesis,
+                "--output",
+                proposal,
                 "--member=0=" + member.path().resolve("descriptor.json"));
         List<Object> submission = new ArrayList<>(List.of(
-                "configuration", "submit", "--genesis", genesis, "--client", cluster.getDirectory().getMember(1).getClientFile()));
+                "configuration",
+                "submit",
+                "--genesis",
+                genesis,
+                "--client",
+                cluster.getDirectory().getMember(1).getClientFile()));
         submission.addAll(ProposalSigning.signProposal(
                 genesis,
                 proposal,
                 output.substring(output.lastIndexOf(' ')).strip(),
-                IntStream.range(0, 3).mapToObj(signer -> cluster.getDirectory().getMember(signer).path()).toList()));
+                IntStream.range(0, 3)
+                        .mapToObj(signer ->
+                                cluster.getDirectory().getMember(signer).path())
+                        .toList()));
         Auditlog.runSuccessfully(submission.toArray());
     }
 

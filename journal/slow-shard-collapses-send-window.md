@@ -1,0 +1,36 @@
+# A slow shard collapsed a client's send window
+
+**Found by** an independent tester (a model). With one of four members down and syncs of 1 s on another, a receipt took 3 s. A client with 100 lines a second
+saved 26 a second, and after a minute its oldest line had waited 45 s.
+
+**Cause.** `SendWindow` took every delay above the lowest one plus 0.7 s for its own queue, and halved itself at every change of node. Receipts of a slow shard vary by more
+than that, and come in bursts over 2 s apart. A resent bundle that was saved already also gave a false low delay. After an outage the window likewise restarted at 16 KiB.
+
+**Fix.** The certified heights tell a pause of the shard from a queue (`CheckpointIntervals`).
+
+- A pause makes no receipt late. After one, the next bundle sets the base delay, and a window that was not full may grow to four times its use.
+- The halving is undone if a pause explains the stall, or the receipt is not late.
+- Base delays count from the first transmission, and the allowed queue grows with them, up to 3 s.
+
+**Test.** `SendWindowTest` runs the real window against a model of a shard. The table has its longest waits, for 300 entries a second.
+
+| The shard slows to | Before | After |
+|---|---|---|
+| A block a second, and 2 s to its receipts | 17.6 s | 4.2 s |
+| 3 s, in bursts each second | Over 74 s | 7.2 s |
+| 2 s, with jitter of 1.5 s | Over 73 s | 4.4 s |
+| 1.2 s after an outage of 20 s; time until a new entry is saved | 18.1 s | 5.1 s |
+| 2.5 s gradually, while blocks stay frequent | 24 s, recurring | 15.5 s, once |
+
+In the tester's case on real processes, the oldest line had waited at most 6.1 s at the ends of six 10 s intervals.
+
+**What failed.**
+
+| Option | Result |
+|---|---|
+| Raise the base with every bundle that has little before it, or after every interval over 0.7 s | Ten producers in one queue took it for the base: it grew to 40 s |
+| Open the window only after the base is measured again | On real processes the wait still reached 22 s |
+| The mean interval between two receipts | It hides a pause after which several blocks are certified at once: 27.5 s in the model |
+| A stall timeout that follows the receipt time | Not built: a lying node could lengthen its own timeout |
+
+**Cost.** Ten overloading producers of one member keep up to 8 s of signed bundles queued in the model, where they kept 4.5 s; thirty keep 9 s, where they kept 14 s.
