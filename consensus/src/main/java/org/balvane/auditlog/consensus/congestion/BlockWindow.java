@@ -12,7 +12,7 @@ import org.balvane.auditlog.consensus.safety.PendingBlock;
 /** The shard's window of blocks in flight. Every node keeps it, so that a new leader goes on at the same pace. */
 public final class BlockWindow {
     /** An entry waits for a processor about this often, and for half of a block interval. */
-    private static final int LOOP_DELAYS_PER_BLOCK = 12;
+    static final int LOOP_DELAYS_PER_BLOCK = 12;
 
     /** With 45 members this is 125 ms, in which a saturated shard nearly fills a block. */
     private static final double MAX_BATCHING_MILLIS_PER_MEMBER = 125.0 / 45;

@@ -54,6 +54,12 @@ public final class CongestionController {
     /** Whether loss or a second congestion has shown that the first one was no pause or burst. */
     private boolean isCapacityConfirmed;
 
+    /**
+     * Half of the highest delivery rate at this bottleneck, less what overloads have disproved. A flow that reacts only
+     * to loss keeps a queue however little this node sends, so a delay alone does not lower the rate below it.
+     */
+    private double reservedRate;
+
     private long previousQueueMillis;
 
     /** Whether a decrease left a long delay exactly as it was, which no queue of this node's bytes would. */
@@ -127,6 +133,10 @@ public final class CongestionController {
                     isCapacityKnown()
                             ? computeMinCapacity(sample, sampledPeakRate, roundMillis, queueGrowthMillis)
                             : computeMinFirstCapacity(sample, sampledPeakRate));
+            if (getSignificantLossRate(sample) > lossSignal.getThreshold() || 2 * queueGrowthMillis > roundMillis) {
+                reservedRate = Math.min(reservedRate, capacity);
+            }
+            capacity = Math.max(capacity, reservedRate);
             decreaseRate(roundMillis, sample, packetRate);
             return true;
         }
@@ -182,6 +192,11 @@ public final class CongestionController {
 
     private void increaseRate(PathSample sample, double testedRate, double packetRate) {
         capacity = Math.max(capacity, (capacity + Math.min(sample.deliveryRate(), rate)) / 2);
+        if (isCapacityKnown()) {
+            reservedRate = Math.max(reservedRate, Math.min(sample.deliveryRate(), rate) / 2);
+        } else if (sample.queueMillis() <= QUEUE_THRESHOLD_MILLIS) {
+            reservedRate = 0;
+        }
         boolean hasCapacityGrown = capacity > congestedRate * (1 + HEADROOM);
         if (isCapacityKnown() && !hasCapacityGrown && 3 * sample.queueMillis() > queueSignal.getThreshold()) {
             step = computeSmallStep(packetRate);

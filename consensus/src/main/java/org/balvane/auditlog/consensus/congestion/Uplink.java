@@ -20,6 +20,9 @@ public final class Uplink {
     /** The credit that may accumulate. It is well below any buffer, and lets several messages share one wake-up. */
     public static final long BURST_MILLIS = 4;
 
+    /** A paced message waits for a processor when it is created, and again for its timer, and these waits vary. */
+    private static final int LOOP_DELAYS_PER_BURST = 3;
+
     /** More than the pacing rates of nodes on equal links differ. */
     private static final int NARROW_LINK_FACTOR = 4;
 
@@ -61,6 +64,9 @@ public final class Uplink {
 
     /** How long this link has been full in either direction, while a quorum of peers has met no similar limit. */
     private long narrowMillis;
+
+    /** How long the downlink has been full, less half of the other time. */
+    private long downlinkFullMillis;
 
     /** The peer whose request is being answered, or -1. */
     private int requester = -1;
@@ -168,6 +174,11 @@ public final class Uplink {
         return isOwnLinkSaturated() || arePeersSaturated;
     }
 
+    /** Returns whether this node's messages queue at a limit that every quorum has met, so that a successor's would too. */
+    public boolean isQueueAtCommonLimit() {
+        return arePeersSaturated && estimator.computeMedianQueueMillis() > CongestionController.QUEUE_THRESHOLD_MILLIS;
+    }
+
     /** Returns the payload bytes of the proposed blocks. The leader chooses their lengths, so at most this node's block window counts. */
     public long getInFlightBytes() {
         return Math.min(tree.sumPayloadBytes(PendingBlock::isProposed), window.getBytes());
@@ -225,7 +236,7 @@ public final class Uplink {
     /** Returns whether a narrow link is full inbound, and hardly any peer has met a similar limit, as they do if all links narrow. */
     public boolean isDownlinkBottleneck() {
         return isNarrow()
-                && isDownlinkCongested()
+                && 2 * downlinkFullMillis >= ProgressTracker.SILENCE_MILLIS
                 && estimator.countPeers(this::hasSimilarLimit) <= Math.max(1, context.getStragglerLimit());
     }
 
@@ -243,12 +254,22 @@ public final class Uplink {
         return 2 * Context.TICK_MILLIS * narrowMillis / ProgressTracker.SILENCE_MILLIS;
     }
 
+    /** Returns how long a full block should occupy the quorum's links, which are idle while the leader waits for a processor. */
+    public long getMinBlockMillis() {
+        return Math.min(
+                2 * Context.TICK_MILLIS, (long) (BlockWindow.LOOP_DELAYS_PER_BLOCK * estimator.getLoopDelayMillis()));
+    }
+
     /** Returns the bytes per millisecond that every node of the quorum can send. */
     public long getQuorumRate() {
         return estimator.getQuorumRate();
     }
 
     private void updateNarrowMillis() {
+        downlinkFullMillis = Math.clamp(
+                downlinkFullMillis + (isDownlinkCongested() ? Context.TICK_MILLIS : -Context.TICK_MILLIS / 2),
+                0,
+                ProgressTracker.SILENCE_MILLIS);
         if (estimator.countPeers(heartbeat -> !hasSimilarLimit(heartbeat)) < context.getQuorum()) {
             narrowMillis = 0;
         } else if (!(isOwnLinkSaturated() && isCongestionLocal) && !isDownlinkCongested()) {
@@ -335,9 +356,14 @@ public final class Uplink {
         // congestion.
         double paidBytes = Math.min(unpaidControlBytes, earnedBytes / 2);
         unpaidControlBytes = Math.min(unpaidControlBytes - paidBytes, rate * Context.TICK_MILLIS);
-        creditBytes = Math.min(creditBytes + earnedBytes - paidBytes, rate * BURST_MILLIS);
+        creditBytes = Math.min(creditBytes + earnedBytes - paidBytes, rate * getCreditLimitMillis());
         creditedMillis = now;
         return creditBytes;
+    }
+
+    /** A timer that waits for a processor must not forfeit the credit of that time. */
+    private double getCreditLimitMillis() {
+        return Math.clamp(LOOP_DELAYS_PER_BURST * estimator.getLoopDelayMillis(), BURST_MILLIS, Context.TICK_MILLIS);
     }
 
     private void transmit(MemberSet recipients, Message message) {

@@ -130,6 +130,7 @@ public final class LeaderCodedDissemination implements Dissemination {
         long chunkBytes = Math.max(
                 uplink.getQuorumRate(), Math.min(uplink.getQuorumRate() * Uplink.BURST_MILLIS, EFFICIENT_CHUNK_BYTES));
         chunkBytes = Math.max(chunkBytes, uplink.getRate() * uplink.getProbeMillis() / context.others.size());
+        chunkBytes = Math.max(chunkBytes, uplink.getQuorumRate() * uplink.getMinBlockMillis() / context.others.size());
         return codeRate.getDataChunkCount() * Math.clamp(chunkBytes, Message.PACKET_BYTES, MAX_CHUNK_BYTES);
     }
 
@@ -139,9 +140,13 @@ public final class LeaderCodedDissemination implements Dissemination {
                 uplink.getRate() == CongestionController.UNLIMITED_RATE
                         ? uplink.getProbeMillis()
                         : Math.min(uplink.getProbeMillis(), context.others.size() * MAX_CHUNK_BYTES / uplink.getRate()),
-                Math.min(
-                        context.others.size() * Uplink.BURST_MILLIS,
-                        context.others.size() * EFFICIENT_CHUNK_BYTES / uplink.getQuorumRate()));
+                Math.max(
+                        Math.min(
+                                uplink.getMinBlockMillis(),
+                                context.others.size() * MAX_CHUNK_BYTES / uplink.getQuorumRate()),
+                        Math.min(
+                                context.others.size() * Uplink.BURST_MILLIS,
+                                context.others.size() * EFFICIENT_CHUNK_BYTES / uplink.getQuorumRate())));
     }
 
     @Override

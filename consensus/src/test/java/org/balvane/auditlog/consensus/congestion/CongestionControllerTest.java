@@ -206,6 +206,27 @@ class CongestionControllerTest {
         assertThat(controller.isSaturated()).isFalse();
     }
 
+    /** The queue is another flow's: it neither drains nor stays level, so no single episode looks external. */
+    @Test
+    void delayWithoutLossLeavesHalfOfTheRate() {
+        congest();
+        finishClearRounds(2, 0);
+        for (int count = 0; count < 50; count++) {
+            finishClearRounds(2, 20);
+            finishClearRounds(1, 8);
+        }
+        assertThat(controller.getRate()).isGreaterThan(CAPACITY * 2 / 5);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0.8, 0", "0, 800"})
+    void lossOrASteepQueueLowersTheReservedRate(double lossRate, long queueMillis) {
+        congest();
+        finishClearRounds(2, 0);
+        finishRound(CAPACITY, new PathSample(queueMillis, lossRate, 1000, 2000, 50));
+        assertThat(controller.getRate()).isLessThan(2000);
+    }
+
     private void congest() {
         finishRound(CAPACITY, createSample(30, CAPACITY));
     }

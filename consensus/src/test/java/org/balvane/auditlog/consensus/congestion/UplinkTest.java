@@ -36,6 +36,8 @@ class UplinkTest {
     private int linkRate = LINK_RATE;
     private double linkIdleMillis;
     private int peerPacingRate = Integer.MAX_VALUE;
+    private int peerLoopDelayMicros;
+    private int inboundQueueMillis;
     private MemberSet saturatedPeers = MemberSet.EMPTY;
     private long nextHeight = 1;
 
@@ -150,6 +152,36 @@ class UplinkTest {
     }
 
     @Test
+    void downlinkOfANarrowLinkIsTheBottleneckOnlyIfItsQueueLasts() {
+        saturateLink();
+
+        inboundQueueMillis = 40;
+        offerLoad(2 * LINK_RATE, 200);
+        assertThat(uplink.isDownlinkBottleneck()).isFalse();
+        offerLoad(2 * LINK_RATE, 500);
+        assertThat(uplink.isDownlinkBottleneck()).isTrue();
+    }
+
+    @Test
+    void lateTimersDoNotLowerTheSendRate() {
+        saturateLink();
+        peerLoopDelayMicros = 10_000;
+        offerLoad(0, 200);
+        for (int count = 0; count < 50; count++) {
+            uplink.send(node.context.others, createData());
+        }
+        node.host.runFor(0);
+        transmissions.clear();
+
+        for (int count = 0; count < 5; count++) {
+            node.host.pauseProcess(20);
+            node.host.runFor(0);
+        }
+
+        assertThat(countSentBytes()).isGreaterThan(90 * uplink.getRate());
+    }
+
+    @Test
     void suddenLoadIsUnprovenUntilPeersReportItsDelivery() {
         assertThat(uplink.isRateUnproven()).isFalse();
         offerLoad(LINK_RATE / 2, 100);
@@ -198,17 +230,19 @@ class UplinkTest {
             receivedBytes[recipient] += message.estimateWireBytes();
             if (message instanceof Heartbeat heartbeat) {
                 int byteCount = receivedBytes[recipient];
+                int returnMillis = DELAY_MILLIS + inboundQueueMillis;
                 node.host.schedule(
-                        getLinkQueueMillis() + 2 * DELAY_MILLIS, () -> receiveEcho(recipient, heartbeat, byteCount));
+                        getLinkQueueMillis() + DELAY_MILLIS + returnMillis,
+                        () -> receiveEcho(recipient, heartbeat, byteCount, returnMillis));
             }
         }
     }
 
-    private void receiveEcho(int peer, Heartbeat sent, int byteCount) {
+    private void receiveEcho(int peer, Heartbeat sent, int byteCount, int returnMillis) {
         long now = node.host.getTimeMillis();
-        Heartbeat.Echo echo = new Heartbeat.Echo(sent.bootId(), sent.sentMillis(), now - DELAY_MILLIS, byteCount);
+        Heartbeat.Echo echo = new Heartbeat.Echo(sent.bootId(), sent.sentMillis(), now - returnMillis, byteCount);
         Heartbeat answer =
-                new Heartbeat(1, now - DELAY_MILLIS, echo, 0, 0, 0, 0, peerPacingRate, saturatedPeers.contains(peer));
+                new Heartbeat(1, now - returnMillis, echo, 0, 0, 0, peerLoopDelayMicros, peerPacingRate, saturatedPeers.contains(peer));
         node.progress.recordMessage(peer);
         node.estimator.recordHeartbeat(peer, answer, PacketCounts.NONE, now);
     }

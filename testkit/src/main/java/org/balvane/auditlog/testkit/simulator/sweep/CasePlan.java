@@ -97,8 +97,10 @@ record CasePlan(
                 getProcessorSpeed(variant, options));
         settings.producerCount = 0;
         settings.properties = EnumSet.of(Property.P3_AGREEMENT, Property.NO_HONEST_BAN, Property.STORE_CONTRACT);
-        if (variant == Variant.SHARED) {
+        if (options.sharedShardCount > 0) {
             settings.shardCount = options.sharedShardCount;
+        } else if (variant == Variant.SHARED) {
+            settings.shardCount = 3;
         }
         if (variant == Variant.DISK) {
             settings.diskBytesPerMillisecond = options.diskMegabytes * 1000;

@@ -25,11 +25,16 @@ final class RunOptions {
     @Option(names = "--disk", description = "Variant disk: the write rate in MB/s.")
     int diskMegabytes = 5;
 
-    @Option(names = "--shards", description = "Variant shared: the shards that share each link.")
-    int sharedShardCount = 3;
+    @Option(names = "--shards", description = "The shards that share each link; 0 means 3 in variant shared, and else 1.")
+    int sharedShardCount;
 
     @Option(names = "--flows", description = "Variant tcp: the followers that have a competing flow.")
     int flowCount = 1;
+
+    @Option(
+            names = "--flow-source",
+            description = "Any variant: where one more flow starts with the saturation: ${COMPLETION-CANDIDATES}.")
+    FlowSource flowSource = FlowSource.NONE;
 
     @Option(names = "--fault", description = "The fault that starts with the measurement: ${COMPLETION-CANDIDATES}.")
     Fault fault = Fault.NONE;
@@ -54,7 +59,7 @@ final class RunOptions {
         FormatException.checkRange("--wide-link", wideLinkMegabits, 1, SweepCase.FAST_LINK_MEGABITS);
         SweepCase.checkRange("--speed", processorSpeed, 0.01, 100);
         FormatException.checkRange("--disk", diskMegabytes, 1, 100_000);
-        FormatException.checkRange("--shards", sharedShardCount, 1, 12);
+        FormatException.checkRange("--shards", sharedShardCount, 0, 12);
         FormatException.checkRange("--flows", flowCount, 1, 100);
     }
 }

@@ -106,6 +106,10 @@ final class SweepRun {
             selectFollowers(plan.options().flowCount)
                     .forEach(member -> flows.add(simulation.getResources().startCompetingFlow(member)));
         }
+        plan.options()
+                .flowSource
+                .selectMembers(simulation.getShards(), allMembers)
+                .forEach(member -> flows.add(simulation.getResources().startCompetingFlow(member)));
     }
 
     private void endSaturation() {

@@ -1,0 +1,11 @@
+# A busy host uses half of its pacing rate
+
+- **Found by:** The [promise check](promise-check.md), and a trace of the saturated-link schedules.
+- **Symptom:** With events waiting 5 to 10 ms for a processor, a leader with a backlog sent 55 to 65% of its rate. After the links were fast again, the rate needed 12 s to rise from 15 to 120 Mbit/s,
+  and the busiest member waited 14 s (P8).
+- **Cause:** The pacer kept at most 4 ms of credit, so a late timer lost the rest. A block took about 24 ms of the link, which was idle while the next one was assembled.
+  The controller raises only a rate that a burst has used, so that loss also stopped its growth.
+- **Fix:** The credit may reach three loop delays, up to 50 ms. A full block takes 12 loop delays of the quorum's rate, up to 100 ms. An idle host has neither.
+- **Test:** `UplinkTest.lateTimersDoNotLowerTheSendRate`.
+- **Cost:** Longer bursts on busy hosts.
+- **Open:** A host whose processors cannot carry the offered load still misses P8, as do cold JVMs under a full load: 12 to 19 s at a load average of 110 to 130 on 32 cores.
