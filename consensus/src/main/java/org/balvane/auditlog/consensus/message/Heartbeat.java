@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param sentMillis the sender's monotonic clock, which starts again with each {@code bootId}
  *
  * @param echo the newest heartbeat from the recipient, if one has arrived
- * @param hopMillis the one-way delay and processing time of the sender's quorum
+ * @param hopMillis the one-way delay and processing time of the sender's quorum, without its slowest member
  * @param workMillis the time that the sender's own computations and writes take
  * @param loopDelayMicros how long an event waits for the sender's processors
  * @param pacingRate the rate at which the sender's uplink is paced, in bytes per millisecond

@@ -6,6 +6,7 @@ import java.util.Map;
 import org.balvane.auditlog.consensus.congestion.CongestionController;
 import org.balvane.auditlog.consensus.congestion.Uplink;
 import org.balvane.auditlog.consensus.leader.Proposer;
+import org.balvane.auditlog.consensus.message.Heartbeat;
 import org.balvane.auditlog.consensus.progress.Debouncer;
 import org.balvane.auditlog.consensus.progress.NetworkEstimator;
 import org.balvane.auditlog.consensus.progress.ProgressTracker;
@@ -53,6 +54,9 @@ public final class HandoverPolicy {
     private long slowRoundTripMillis;
     private Debouncer degraded = new Debouncer(DEGRADED_FOR_MILLIS);
 
+    /** If the quorum needs this slow node, a new term takes seconds, which must not add to the pause of the same fault. */
+    private Debouncer lastingSlowness = new Debouncer(Timeouts.RESUME_LIMIT_MILLIS);
+
     public HandoverPolicy(
             Context context,
             Uplink uplink,
@@ -87,6 +91,7 @@ public final class HandoverPolicy {
                 rolledBack = MemberSet.EMPTY;
                 if (!previousHeader.isTermRenewedBy(block.header().leader())) {
                     degraded = new Debouncer(DEGRADED_FOR_MILLIS);
+                    lastingSlowness = new Debouncer(Timeouts.RESUME_LIMIT_MILLIS);
                 }
             }
             previousHeader = block.header();
@@ -111,7 +116,10 @@ public final class HandoverPolicy {
         long writeAgeMillis = context.getOldestWriteAgeMillis();
         slowDiskMillis = isSlowerThanMost(writeAgeMillis) ? slowDiskMillis + Context.TICK_MILLIS : 0;
         updateSlowLink();
-        degraded.update(isSlowerThanMost(estimator.computeOwnHopMillis(context.getWorkMillis()))
+        long ownHopMillis = estimator.computeOwnHopMillis(context.getWorkMillis());
+        boolean isSlow = isSlowerThanMost(ownHopMillis) && !uplink.isQueueAtCommonLimit();
+        lastingSlowness.update(isSlow);
+        degraded.update((isSlow && isSlowerThanQuorum(ownHopMillis))
                 // Under a light load only the leader's bursts find the limit of equal links.
                 || (uplink.isNarrow() && proposer.hasBacklog())
                 || isPartlyCutOff());
@@ -119,10 +127,14 @@ public final class HandoverPolicy {
         boolean isDiskFailing = slowDiskMillis > Context.TICK_MILLIS
                 && Math.max(slowDiskMillis, writeAgeMillis) > Timeouts.MAX_PAUSE_MILLIS;
         // Followers allow a leader no time for its own link, and would depose it before the debouncer is set.
+        boolean isLinkDelayed =
+                slowLinkMillis > Timeouts.MAX_PAUSE_MILLIS && isSlowerThanQuorum(slowRoundTripMillis / 2);
         boolean isDegraded =
-                degraded.isSet() || uplink.isDownlinkBottleneck() || slowLinkMillis > Timeouts.MAX_PAUSE_MILLIS;
+                degraded.isSet() || lastingSlowness.isSet() || uplink.isDownlinkBottleneck() || isLinkDelayed;
         boolean isBackoffOver = tree.getRoot().getHeader().summary().window() >= backoff.getEndWindow();
-        if ((isDiskFailing || (isDegraded && isBackoffOver)) && context.permitsResignation()) {
+        // Nor does leading cause a constant delay on a link that is not full, once that has outlasted every queue.
+        boolean isLinkFailing = slowLinkMillis > Timeouts.RESUME_LIMIT_MILLIS;
+        if ((isDiskFailing || isLinkFailing || (isDegraded && isBackoffOver)) && context.permitsResignation()) {
             proposer.requestHandover(Handover.DEGRADED);
         }
         if (context.config.tuning().preferCentralLeader()
@@ -186,11 +198,17 @@ public final class HandoverPolicy {
         return lossy.size() > context.getCommittee().getFaultLimit();
     }
 
-    /** Most members reach their quorum, and sync, in under half of {@code ownMillis} and by a noticeable margin. */
+    /** Most active members reach their quorum, and sync, in under half of {@code ownMillis} and by a noticeable margin. */
     private boolean isSlowerThanMost(long ownMillis) {
+        return estimator.isMajority(heartbeat -> isFaster(heartbeat, ownMillis));
+    }
+
+    private boolean isSlowerThanQuorum(long ownMillis) {
+        return estimator.countPeers(heartbeat -> isFaster(heartbeat, ownMillis)) >= context.getQuorum();
+    }
+
+    private static boolean isFaster(Heartbeat heartbeat, long ownMillis) {
         // Peers claim no longer hop, so beyond it equally slow nodes would appear faster.
-        long limitMillis = Math.min(ownMillis, ProgressTracker.MAX_LAG_MILLIS) / 2 - Context.TICK_MILLIS;
-        return 2 * estimator.countPeers(heartbeat -> heartbeat.hopMillis() < limitMillis)
-                > context.getCommittee().getMemberCount();
+        return heartbeat.hopMillis() < Math.min(ownMillis, ProgressTracker.MAX_LAG_MILLIS) / 2 - Context.TICK_MILLIS;
     }
 }

@@ -38,6 +38,10 @@ public final class NetworkEstimator {
     private MemberSet peers = MemberSet.EMPTY;
     private long hopMillis;
     private long peerHopMillis;
+
+    /** Leaves out the quorum's slowest peer, or else a slow leader that the quorum needs would seem as fast as its followers. */
+    private long reportedHopMillis;
+
     private long quorumWorkMillis;
     private long quorumLoopDelayMicros;
     private long medianLoopDelayMicros;
@@ -94,7 +98,7 @@ public final class NetworkEstimator {
                 nowMillis,
                 paths[recipient].findOwnEcho(),
                 committedHeight,
-                (int) hopMillis,
+                (int) reportedHopMillis,
                 (int) Math.min(workMillis, ProgressTracker.MAX_LAG_MILLIS),
                 ownLoopDelay.getDelayMicros(),
                 (int) pacingRate,
@@ -112,12 +116,10 @@ public final class NetworkEstimator {
         quorumWorkMillis = Math.min(
                 ProgressTracker.MAX_LAG_MILLIS,
                 Math.max(ownWorkMillis, selectQuorumValue(path -> getClaim(path, Heartbeat::workMillis, 0))));
-        peerHopMillis = Math.min(
-                ProgressTracker.MAX_LAG_MILLIS,
-                selectQuorumValue(path -> path.getRoundTripMillis() / 2 + getClaim(path, Heartbeat::workMillis, 0)));
-        hopMillis = Math.min(
-                ProgressTracker.MAX_LAG_MILLIS,
-                Math.max(peerHopMillis, selectQuorumValue(PeerPath::getRoundTripMillis) / 2 + ownWorkMillis));
+        peerHopMillis = computeHopMillis(quorum - 1, 0);
+        hopMillis = computeHopMillis(quorum - 1, ownWorkMillis);
+        // A leader compares it with its median peer. At a lower rank, each member could seem slower than the others.
+        reportedHopMillis = computeHopMillis(Math.max(quorum - 2, (peers.size() + 1) / 2), ownWorkMillis);
         peerPacingRate = peers.isEmpty()
                 ? Integer.MAX_VALUE
                 : -selectQuorumValue(path -> -getClaim(path, Heartbeat::pacingRate, Integer.MAX_VALUE));
@@ -229,6 +231,11 @@ public final class NetworkEstimator {
         ownPacingRate = rate;
     }
 
+    /** Returns whether the peers whose heartbeats satisfy {@code condition} are most of the active members, and of a quorum. */
+    public boolean isMajority(Predicate<Heartbeat> condition) {
+        return 2 * countPeers(condition) > Math.max(quorum, peers.size() + 1);
+    }
+
     /** Returns how many peers' newest heartbeats satisfy {@code condition}. */
     public int countPeers(Predicate<Heartbeat> condition) {
         return (int) Arrays.stream(peers.toArray())
@@ -285,6 +292,15 @@ public final class NetworkEstimator {
     public void startSample(long startMillis) {
         Arrays.stream(paths).forEach(path -> path.startSample(startMillis));
         delivery.startSample();
+    }
+
+    private long computeHopMillis(int rank, long ownWorkMillis) {
+        return Math.min(
+                ProgressTracker.MAX_LAG_MILLIS,
+                Math.max(
+                        selectValue(
+                                rank, path -> path.getRoundTripMillis() / 2 + getClaim(path, Heartbeat::workMillis, 0)),
+                        selectValue(rank, PeerPath::getRoundTripMillis) / 2 + ownWorkMillis));
     }
 
     private int getMajorityRank() {

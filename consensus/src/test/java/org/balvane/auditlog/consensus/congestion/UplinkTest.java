@@ -241,8 +241,16 @@ class UplinkTest {
     private void receiveEcho(int peer, Heartbeat sent, int byteCount, int returnMillis) {
         long now = node.host.getTimeMillis();
         Heartbeat.Echo echo = new Heartbeat.Echo(sent.bootId(), sent.sentMillis(), now - returnMillis, byteCount);
-        Heartbeat answer =
-                new Heartbeat(1, now - returnMillis, echo, 0, 0, 0, peerLoopDelayMicros, peerPacingRate, saturatedPeers.contains(peer));
+        Heartbeat answer = new Heartbeat(
+                1,
+                now - returnMillis,
+                echo,
+                0,
+                0,
+                0,
+                peerLoopDelayMicros,
+                peerPacingRate,
+                saturatedPeers.contains(peer));
         node.progress.recordMessage(peer);
         node.estimator.recordHeartbeat(peer, answer, PacketCounts.NONE, now);
     }

@@ -95,13 +95,18 @@ class HandoverPolicyTest {
     }
 
     @Test
+    void recentHandoverExcusesAConstantDelayForOnlyTenSeconds() {
+        leadAfterDegradedHandover();
+
+        shard.roundTripMillis = 400;
+        assertNoHandoverFor(10_000);
+
+        assertThat(waitForHandover(Handover.DEGRADED)).isLessThan(1500);
+    }
+
+    @Test
     void recentHandoverExcusesASlowLinkButNoStalledDisk() {
-        shard.replica.requestHandover(Handover.DEGRADED);
-        shard.waitUntil(() -> shard.replica.getStatus().term() == 2);
-        while (shard.getCandidate() != shard.self) {
-            shard.endTerm();
-        }
-        electReplica();
+        leadAfterDegradedHandover();
 
         shard.roundTripMillis = 400;
         assertNoHandoverFor(10_000);
@@ -202,6 +207,15 @@ class HandoverPolicyTest {
         assertNoHandoverFor(3000);
         endCondition.run();
         assertThat(waitForHandover(Handover.REMOTE)).isLessThan(1000);
+    }
+
+    private void leadAfterDegradedHandover() {
+        shard.replica.requestHandover(Handover.DEGRADED);
+        shard.waitUntil(() -> shard.replica.getStatus().term() == 2);
+        while (shard.getCandidate() != shard.self) {
+            shard.endTerm();
+        }
+        electReplica();
     }
 
     private long waitForHandover(Handover expectedCause) {

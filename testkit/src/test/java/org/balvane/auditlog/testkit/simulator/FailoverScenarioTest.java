@@ -66,6 +66,44 @@ class FailoverScenarioTest {
     }
 
     @Test
+    void leaderOfABareQuorumWithASlowLinkHandsOver() {
+        scenario.getFollowers(scenario.settings.getFaultLimit()).forEach(scenario.shard::kill);
+        scenario.assertStableFor(3000);
+        int leader = scenario.shard.getLeader();
+
+        scenario.network.setExtraDelayMillis(leader, 400);
+        scenario.runFor(15_000);
+
+        assertThat(scenario.shard.getLeader()).isNotEqualTo(leader);
+        assertThat(listHandovers()).contains(Handover.DEGRADED);
+    }
+
+    /** Liars can pretend the same delay. */
+    @Test
+    void leaderWithASlowLinkHandsOverAlthoughTheFaultLimitOfFollowersIsAsSlow() {
+        scenario.getFollowers(scenario.settings.getFaultLimit())
+                .forEach(member -> scenario.network.setExtraDelayMillis(member, 400));
+        scenario.assertStableFor(3000);
+
+        scenario.network.setExtraDelayMillis(scenario.shard.getLeader(), 400);
+        scenario.runFor(15_000);
+
+        assertThat(listHandovers()).contains(Handover.DEGRADED);
+    }
+
+    @Test
+    void leaderOfABareQuorumKeepsItsTermBesideASlowFollower() {
+        MemberSet followers = scenario.getFollowers(scenario.settings.getFaultLimit() + 1);
+        int slowFollower = followers.toArray()[0];
+        followers.without(slowFollower).forEach(scenario.shard::kill);
+        scenario.assertStableFor(3000);
+
+        scenario.network.setExtraDelayMillis(slowFollower, 400);
+
+        scenario.assertStableFor(15_000);
+    }
+
+    @Test
     void leaderKeepsItsTermThroughDiskStallsOfUnderHalfASecond() {
         SimulatedNode leader = scenario.shard.getNode(scenario.shard.getLeader());
         for (int count = 0; count < 10; count++) {

@@ -13,7 +13,8 @@ enum FlowSource {
     FOLLOWER;
 
     MemberSet selectMembers(List<SimulatedShard> shards, MemberSet allMembers) {
-        MemberSet leaders = MemberSet.of(shards.stream().mapToInt(SimulatedShard::getLeader).toArray());
+        MemberSet leaders =
+                MemberSet.of(shards.stream().mapToInt(SimulatedShard::getLeader).toArray());
         return switch (this) {
             case NONE -> MemberSet.EMPTY;
             case LEADER -> MemberSet.of(shards.getFirst().getLeader());

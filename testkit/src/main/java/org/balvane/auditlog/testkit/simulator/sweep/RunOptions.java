@@ -25,7 +25,9 @@ final class RunOptions {
     @Option(names = "--disk", description = "Variant disk: the write rate in MB/s.")
     int diskMegabytes = 5;
 
-    @Option(names = "--shards", description = "The shards that share each link; 0 means 3 in variant shared, and else 1.")
+    @Option(
+            names = "--shards",
+            description = "The shards that share each link; 0 means 3 in variant shared, and else 1.")
     int sharedShardCount;
 
     @Option(names = "--flows", description = "Variant tcp: the followers that have a competing flow.")

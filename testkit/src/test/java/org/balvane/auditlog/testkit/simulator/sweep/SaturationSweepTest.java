@@ -6,6 +6,7 @@ import org.balvane.auditlog.format.ExpectedFailure;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A saturated shard keeps its leader, its throughput and its light members' latency, and recovers. The cases cover each variant and the ends of most ranges. */
 final class SaturationSweepTest {
@@ -110,6 +111,31 @@ final class SaturationSweepTest {
         assertThat(result.latencies().all().getPercentile(99))
                 .as("%s", result.timeline())
                 .isLessThan(2000);
+    }
+
+    @Test
+    void leaderKeepsItsTermWhileItsDeepQueueDrainsAfterAllLinksNarrow() {
+        SweepResult result =
+                SweepRun.runCase(new SweepCase(Variant.NARROWED, 7, 35, 70, 2, 1000, 4, 1, 59), createShortRun(4));
+
+        assertThat(result.findFailures()).as("%s", result).doesNotContain("term-changes");
+    }
+
+    /** The conditions of the schedule shared-links, with the flow on a leader's link. */
+    @ParameterizedTest
+    @ValueSource(longs = {2, 5})
+    void leaderKeepsItsTermBesideATcpFlow(long seed) {
+        RunOptions options = createShortRun(27);
+        options.entriesPerSecond = 4500;
+        options.wideLinkMegabits = 1000;
+        options.sharedShardCount = 3;
+        options.flowSource = FlowSource.LEADER;
+
+        SweepResult result = SweepRun.runCase(new SweepCase(Variant.NARROWED, 7, 60, 70, 0, 100, 1, 1, seed), options);
+
+        assertThat(result.findFailures())
+                .as("%s%n%s", result, result.timeline())
+                .isSubsetOf("light-p99");
     }
 
     private static RunOptions createShortRun(int measuredSeconds) {
