@@ -1,5 +1,6 @@
 package org.balvane.auditlog.client;
 
+import java.util.function.Predicate;
 import java.security.SecureRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
@@ -36,6 +37,18 @@ final class ProducerStateQuery {
                 connection -> connection
                         .call(new Request.GetClientState(producer), Response.ClientState.class)
                         .thenApply(Response.ClientState::hasEnded));
+        return AgreementQuery.start(shard, question, _ -> {}, () -> false);
+    }
+
+    static CompletableFuture<Boolean> fetchHasReservedProducer(
+            ShardContext shard, int member, Predicate<ProducerId> isExcluded) {
+        AgreementQuery.Question<Boolean> question = new AgreementQuery.Question<>(
+                "the producers of member " + member,
+                connection -> connection
+                        .call(
+                                new Request.ListProducers(member, ProducerStream.FIRST_RESERVED_STREAM),
+                                Response.ProducerList.class)
+                        .thenApply(list -> !list.producers().stream().allMatch(isExcluded)));
         return AgreementQuery.start(shard, question, _ -> {}, () -> false);
     }
 

@@ -1,5 +1,6 @@
 package org.balvane.auditlog.client;
 
+import java.util.function.Predicate;
 import java.io.IOException;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -59,6 +60,14 @@ public final class ProducerStream implements AutoCloseable {
     /** Asks f+1 nodes whether {@code producer}'s credential is revoked or retired, so that {@code shard} accepts nothing more that it signed. */
     public CompletableFuture<Boolean> fetchCredentialEnded(int shard, ProducerId producer) {
         return ProducerStateQuery.fetchCredentialEnded(shards.apply(shard), producer);
+    }
+
+    /**
+     * Asks f+1 nodes whether this member has appended on a reserved stream, other than as a producer that {@code isExcluded} accepts.
+     * That may accept at most 15.
+     */
+    public CompletableFuture<Boolean> fetchHasReservedProducer(int shard, Predicate<ProducerId> isExcluded) {
+        return ProducerStateQuery.fetchHasReservedProducer(shards.apply(shard), id.member(), isExcluded);
     }
 
     /**

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
+import org.balvane.auditlog.client.lookup.KeyMatcher;
 import org.balvane.auditlog.client.lookup.LookupVerdict;
 import org.balvane.auditlog.client.seal.Disclosure;
 import org.balvane.auditlog.client.seal.EntryPrinter;
@@ -36,6 +37,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 final class LookupTest extends ClientTestBase {
     /** Lies inside an outage from log time 3000 to 90000, after which the entries at indexes 2 to 4 were saved. */
     private static final KeyQuery QUERY = new KeyQuery(Bytes.fromUtf8("key"), 80_000, 90_000);
+
+    private static final KeyQuery OPEN_ENDED_QUERY = new KeyQuery(QUERY.key(), 0, KeyQuery.END_OF_TIME_MILLIS);
+    private static final ProducerId GATEWAY_PRODUCER = new ProducerId(1, 0, ProducerStream.FIRST_RESERVED_STREAM);
 
     private final List<Long> found = new ArrayList<>();
 
@@ -230,6 +234,29 @@ final class LookupTest extends ClientTestBase {
         client.getConfig().getSealingDirectory().createTagSecret();
         client.openLookup(QUERY).searchIndex(this::collectIndexes);
         assertThat(found).as("matches of the index").containsExactly(2L, 4L);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aGatewaysMalformedRecordWithoutANoticeQualifiesTheVerdict(boolean isSealed, @TempDir Path directory) throws Exception {
+        SealingDirectory keys = createKeys(new SealingDirectory(directory));
+        KeyMatcher matcher = new KeyMatcher(QUERY.key(), List.of(), keys.createOpener());
+        for (String record : List.of("{\"p\":1,\"p\":2}", "[WARN] {text", "{\"p\":\"cut")) {
+            Entry entry = new Entry(Bytes.fromUtf8("caller"), Bytes.fromUtf8(record));
+            shard.addEntries(GATEWAY_PRODUCER, List.of(isSealed ? keys.createSealer(1).seal(entry) : entry));
+
+            assertThat(client.openLookup(OPEN_ENDED_QUERY).withMatcher(matcher).scanRange(_ -> {}).isComplete())
+                    .as(record)
+                    .isEqualTo(!record.endsWith("cut"));
+        }
+    }
+
+    @Test
+    @ExpectedFailure(message = "the verdict after an unusable key")
+    void aGatewaysRecordWithAnUnusableKeyWithoutANoticeQualifiesTheVerdict() throws Exception {
+        shard.addEntries(GATEWAY_PRODUCER, List.of(new Entry(Bytes.fromUtf8("caller"), Bytes.fromUtf8("{\"p\":1.5}"))));
+
+        assertThat(scanRange(OPEN_ENDED_QUERY)).as("the verdict after an unusable key").doesNotContain("provably complete");
     }
 
     private void assertCopyDoesNotOpen(SealingDirectory keys) throws Exception {

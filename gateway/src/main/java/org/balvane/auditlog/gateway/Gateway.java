@@ -112,7 +112,7 @@ public final class Gateway {
                 files,
                 sourceSpool,
                 database.getPreviousWriteMillis(),
-                new ForeignEntrySearch(spoolClient, receipts, earlierProducers),
+                new ForeignEntrySearch(spoolClient, sourceStream, receipts, earlierProducers),
                 metrics,
                 supervisor);
         supervisor.start("discontinuity", () -> {

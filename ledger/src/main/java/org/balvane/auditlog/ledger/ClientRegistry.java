@@ -1,5 +1,6 @@
 package org.balvane.auditlog.ledger;
 
+import java.util.stream.Stream;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -32,6 +33,15 @@ record ClientRegistry(List<MemberClients> members, Set<ClientId> revokedClients)
         return client.member() < members.size()
                 ? members.get(client.member()).keys().findValue(client.number(), PublicKey::readFrom)
                 : null;
+    }
+
+    Stream<ProducerId> streamProducers(int member) {
+        if (member >= members.size()) {
+            return Stream.empty();
+        }
+        SortedTable producers = members.get(member).producers();
+        return IntStream.range(0, producers.getRowCount())
+                .mapToObj(rowIndex -> ProducerId.fromLong(producers.getKey(rowIndex)));
     }
 
     ProducerState getProducerState(ProducerId producer) {

@@ -1,5 +1,6 @@
 package org.balvane.auditlog.ledger;
 
+import java.util.stream.Stream;
 import java.util.List;
 import org.balvane.auditlog.format.Block;
 import org.balvane.auditlog.format.BlockHeader;
@@ -129,6 +130,11 @@ public final class LedgerState {
     /** Returns the end of the producer's sequence; {@link ProducerState#INITIAL} if it has no entry. */
     public ProducerState getProducerState(ProducerId producer) {
         return contents.clients().getProducerState(producer);
+    }
+
+    /** Returns the producers of {@code member} that have entries, in ascending order. */
+    public Stream<ProducerId> streamProducers(int member) {
+        return contents.clients().streamProducers(member);
     }
 
     /** Returns the end of the producer's sequence, with {@code nonce} if the ledger version allows one. */

@@ -90,6 +90,7 @@ final class SegmentSearch {
                             new Author(
                                     block.header().origin().genesisHash(),
                                     bundle.getProducer().member()),
+                            bundle.getProducer().stream(),
                             entry);
                 }
                 index++;
@@ -97,8 +98,8 @@ final class SegmentSearch {
         }
     }
 
-    private void classifyEntry(long index, Author author, Entry entry) {
-        switch (matcher.classifyEntry(entry.key(), entry.data(), author)) {
+    private void classifyEntry(long index, Author author, int stream, Entry entry) {
+        switch (matcher.classifyEntry(entry.key(), entry.data(), author, stream)) {
             case MATCH, UNKEYED_NOTICE -> addCandidate(index);
             case UNKNOWN -> {
                 unopenedCount++;

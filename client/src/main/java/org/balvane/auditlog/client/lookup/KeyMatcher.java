@@ -1,5 +1,6 @@
 package org.balvane.auditlog.client.lookup;
 
+import org.balvane.auditlog.client.ProducerStream;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -22,7 +23,7 @@ public final class KeyMatcher {
         MISMATCH,
         /** The entry is sealed, has none of the reader's tags, and no identity of the reader opens it. */
         UNKNOWN,
-        /** The entry is an {@link UnkeyedNotice}. */
+        /** The entry is an {@link UnkeyedNotice}, or a malformed record that a gateway may have saved without one. */
         UNKEYED_NOTICE
     }
 
@@ -57,14 +58,23 @@ public final class KeyMatcher {
         return storedKeys.size() - 1;
     }
 
-    public Result classifyEntry(Bytes storedKey, Bytes data, Author appender) {
+    public Result classifyEntry(Bytes storedKey, Bytes data, Author appender, int stream) {
         if (UnkeyedNotice.isNoticeKey(storedKey) && !storedKey.equals(key) && !Entry.isSealed(data)) {
             return Result.UNKEYED_NOTICE;
         }
         EntryView view = opener.open(storedKey, data, appender);
         // Anybody can copy a tag from the log, so it decides only if the original key is unreadable.
         return switch (view.seal()) {
-            case NONE, OPENED -> view.key().equals(key) ? Result.MATCH : Result.MISMATCH;
+            case NONE, OPENED -> {
+                if (view.key().equals(key)) {
+                    yield Result.MATCH;
+                }
+                // Earlier releases appended no notices, and a plaintext entry does not show its release.
+                boolean mayLackNotice = stream >= ProducerStream.FIRST_RESERVED_STREAM && !Opener.namesAuthor(data);
+                yield mayLackNotice && UnkeyedNotice.isMalformedRecord(view.data())
+                        ? Result.UNKEYED_NOTICE
+                        : Result.MISMATCH;
+            }
             case CLOSED, INVALID -> storedKeySet.contains(storedKey) ? Result.MATCH : Result.UNKNOWN;
         };
     }

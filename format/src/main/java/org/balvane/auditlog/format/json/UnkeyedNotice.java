@@ -1,5 +1,9 @@
 package org.balvane.auditlog.format.json;
 
+import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.core.JsonParser;
+import tools.jackson.core.JacksonException;
+import java.util.regex.Pattern;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -13,9 +17,25 @@ import org.balvane.auditlog.format.Entry;
  */
 public record UnkeyedNotice(int version, String auditlogNotice) {
     private static final Bytes KEY_PREFIX = Bytes.fromUtf8("auditlog:unkeyed:");
+    private static final Pattern OBJECT_START = Pattern.compile("[\\s\\[]*+\\{\\s*+\"");
+    private static final int MAX_START_BYTES = 256;
 
     public static boolean isNoticeKey(Bytes storedKey) {
         return storedKey.startsWith(KEY_PREFIX);
+    }
+
+    /** Returns whether {@code record} starts as a JSON object or an array of them does, but is not one JSON value. */
+    public static boolean isMalformedRecord(Bytes record) {
+        String start = record.slice(0, Math.min(record.length(), MAX_START_BYTES)).toUtf8();
+        if (!OBJECT_START.matcher(start).lookingAt()) {
+            return false;
+        }
+        try (JsonParser parser = JsonMapper.shared().createParser(record.array(), record.offset(), record.length())) {
+            parser.nextToken();
+            return parser.skipChildren().nextToken() != null;
+        } catch (JacksonException _) {
+            return true;
+        }
     }
 
     /** Returns one entry for each shard. */

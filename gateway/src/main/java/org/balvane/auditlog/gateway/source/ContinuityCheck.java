@@ -73,6 +73,7 @@ final class ContinuityCheck {
                                     + origin.key().toUtf8());
                 }
                 batch.putCursor(origin.encodeCursorName(), CHECKED).submit();
+                LOG.info("{}: searched the log for records of another data directory", origin.source());
             } catch (IOException | VerificationException | FormatException e) {
                 LOG.debug("Cannot yet search the log for earlier records of {}", origin.source(), e);
                 pendingOrigins.add(origin);

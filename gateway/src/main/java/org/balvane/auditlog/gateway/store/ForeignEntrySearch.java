@@ -1,5 +1,6 @@
 package org.balvane.auditlog.gateway.store;
 
+import java.util.concurrent.ExecutionException;
 import java.io.IOException;
 import java.time.Instant;
 import org.balvane.auditlog.client.AuditLogClient;
@@ -18,7 +19,7 @@ import org.balvane.auditlog.format.receipt.Receipt;
  * Finds entries that this member spooled in another data directory. A producer's sequence number reveals a lost directory only if its
  * replacement has the same credential and stream.
  */
-public record ForeignEntrySearch(AuditLogClient client, ReceiptStore receipts, EarlierProducers producers) {
+public record ForeignEntrySearch(AuditLogClient client, ProducerStream stream, ReceiptStore receipts, EarlierProducers producers) {
     private static final class EntryFoundException extends IOException {
         private static final long serialVersionUID = 1;
 
@@ -29,7 +30,7 @@ public record ForeignEntrySearch(AuditLogClient client, ReceiptStore receipts, E
         }
     }
 
-    /** Returns whether the first entry under {@code key} of an earlier spool producer has no receipt in this store, or is pruned and older than this store. */
+    /** Returns whether the first entry under {@code key} of an earlier spool producer has no receipt in this store, or may be pruned and older than this store. */
     public boolean hasForeignEntry(Bytes key) throws IOException, VerificationException, InterruptedException {
         try {
             var _ = client.openLookup(KeyQuery.create(key, Instant.EPOCH, Instant.MAX))
@@ -45,7 +46,17 @@ public record ForeignEntrySearch(AuditLogClient client, ReceiptStore receipts, E
         } catch (EntryFoundException e) {
             return receipts.find(client.computeShard(key), e.index) == null;
         } catch (PrunedException _) {
-            return !hasPrunedReceipt(client.computeShard(key));
+            int shard = client.computeShard(key);
+            return hasEarlierSpool(shard) && !hasPrunedReceipt(shard);
+        }
+    }
+
+    /** The shard's state keeps its producers when their entries are pruned. */
+    private boolean hasEarlierSpool(int shard) throws IOException, InterruptedException {
+        try {
+            return stream.fetchHasReservedProducer(shard, producers::isCurrent).get();
+        } catch (ExecutionException e) {
+            throw new IOException(e.getMessage(), e);
         }
     }
 

@@ -196,6 +196,19 @@ public final class ClientService implements Acceptor, AutoCloseable {
                         _ -> session.respond(
                                 requestId,
                                 new Response.ClientState(replica.getState().hasCredentialEnded(producer))));
+            case Request.ListProducers(int member, int firstStream) ->
+                gate.admit(
+                        session,
+                        requestId,
+                        new Freshness(0, true),
+                        0,
+                        _ -> session.respond(
+                                requestId,
+                                new Response.ProducerList(replica.getState()
+                                        .streamProducers(member)
+                                        .filter(producer -> producer.stream() >= firstStream)
+                                        .limit(Response.ProducerList.MAX_COUNT)
+                                        .toList())));
             case Request.Read read ->
                 gate.admit(
                         session,

@@ -11,6 +11,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.balvane.auditlog.format.ExpectedFailure;
 import org.balvane.auditlog.launcher.LaunchHooks;
 import org.balvane.auditlog.launcher.LocalCluster;
 import org.balvane.auditlog.launcher.MemberDirectory;
@@ -117,10 +118,47 @@ final class CredentialChangeIT {
     @Test
     void findsTheReceiptsOfPrunedEntries() throws Exception {
         List<Long> originalIndexes = deliverAsEarlierProducer();
+        pruneAllEntries();
+
+        try (GatewayProcess changed = startWithNewCredential()) {
+            assertThat(changed.get("reader", "/v1/shards/0/entries?from=1").body())
+                    .containsIgnoringCase("pruned");
+            assertThat(readIndexes(postBatch(changed, "b\nc"))).isEqualTo(originalIndexes);
+        }
+        assertThat(followNewSource(2)).as("the log of a member's first gateway").doesNotContain("store_lost");
+    }
+
+    @Test
+    @ExpectedFailure(message = "the log of a member's second gateway")
+    void reportsNoLossForANewSourceIfAnotherGatewaysEntriesArePruned() throws Exception {
+        deliverAsEarlierProducer();
+        pruneAllEntries();
+
+        assertThat(followNewSource(0, "data_directory = 'second'", "stream = 2000"))
+                .as("the log of a member's second gateway")
+                .doesNotContain("store_lost");
+    }
+
+    /** Returns the gateway's log once it has searched for earlier records of the source. */
+    private String followNewSource(int member, String... settings) throws Exception {
+        new GatewayProcess(cluster, member, settings).close();
+        FollowedSource source = SourcePool.createSource(root, "new", "lines");
+        try (GatewayProcess gateway =
+                new GatewayProcess(cluster, member, FollowedSource.formatSettings(List.of(source)), "plaintext = true").start()) {
+            waitUntil("the search", () -> gateway.readLog().contains(source.name() + ": searched the log"));
+            return gateway.readLog();
+        }
+    }
+
+    /** First adds an entry of member 3 under the key of the new source. Nodes keep the keys of pruned entries in their index. */
+    private void pruneAllEntries() throws Exception {
+        try (GatewayProcess other = new GatewayProcess(cluster, 3, "plaintext = true").start()) {
+            waitUntil("the entry is saved", () -> other.post("/v1/entries", "d", "Routing-Key", "new", "Idempotency-Key", "d").statusCode() == 201);
+        }
         for (NodeId node : cluster.getNodes()) {
             waitUntil(
                     node + " has every entry",
-                    () -> cluster.getProbe(node).readMetrics().contains("auditlog_tree_size 3"));
+                    () -> cluster.getProbe(node).readMetrics().contains("auditlog_tree_size 4"));
         }
         cluster.stop(cluster.getNodes());
         for (NodeId node : cluster.getNodes()) {
@@ -128,15 +166,9 @@ final class CredentialChangeIT {
             Path archive = root.resolve("archive-" + node.member());
             Path data = cluster.getDirectory().getMember(node.member()).getDataDirectory(0);
             Auditlog.runSuccessfully("archive", "--genesis", genesis, "--archive", archive, data);
-            Auditlog.runSuccessfully("prune", "--genesis", genesis, "--archive", archive, "--before-index", 3, data);
+            Auditlog.runSuccessfully("prune", "--genesis", genesis, "--archive", archive, "--before-index", 4, data);
         }
         startNodes();
-
-        try (GatewayProcess changed = startWithNewCredential()) {
-            assertThat(changed.get("reader", "/v1/shards/0/entries?from=1").body())
-                    .containsIgnoringCase("pruned");
-            assertThat(readIndexes(postBatch(changed, "b\nc"))).isEqualTo(originalIndexes);
-        }
     }
 
     /** Runs the original data directory under the earlier credential, and returns the indexes of b and c. */

@@ -54,7 +54,8 @@ public sealed interface Request extends Encodable {
                     decoder -> new GetSessionStart(ProducerId.readFrom(decoder), decoder.readI64()))
             .register(16, GetClientState.class, decoder -> new GetClientState(ProducerId.readFrom(decoder)))
             .register(17, GetHistoryStatus.class, decoder -> new GetHistoryStatus())
-            .register(18, GetHeaders.class, decoder -> new GetHeaders(decoder.readU64()));
+            .register(18, GetHeaders.class, decoder -> new GetHeaders(decoder.readU64()))
+            .register(19, ListProducers.class, decoder -> new ListProducers(decoder.readU16(), decoder.readU16()));
 
     /**
      * The first request of a connection. The node sends each epoch after {@code knownEpoch} as a {@link
@@ -99,6 +100,17 @@ public sealed interface Request extends Encodable {
         @Override
         public void writeTo(Encoder encoder) {
             encoder.write(producer);
+        }
+    }
+
+    /**
+     * Asks for the {@link Response.ProducerList} of {@code member}'s first producers whose stream is at least {@code firstStream}. The
+     * node confirms freshness first.
+     */
+    record ListProducers(int member, int firstStream) implements Request {
+        @Override
+        public void writeTo(Encoder encoder) {
+            encoder.writeU16(member).writeU16(firstStream);
         }
     }
 

@@ -8,6 +8,7 @@ import org.balvane.auditlog.format.Encodable;
 import org.balvane.auditlog.format.Encoder;
 import org.balvane.auditlog.format.Evidence;
 import org.balvane.auditlog.format.Hash;
+import org.balvane.auditlog.format.ProducerId;
 import org.balvane.auditlog.format.ProducerState;
 import org.balvane.auditlog.format.SignedConfiguration;
 import org.balvane.auditlog.format.TaggedCodec;
@@ -24,6 +25,7 @@ public sealed interface Response extends Encodable
                 Response.Conflict,
                 Response.ProducerEnd,
                 Response.ClientState,
+                Response.ProducerList,
                 Response.Head,
                 Response.Page,
                 Response.Inclusion,
@@ -71,7 +73,8 @@ public sealed interface Response extends Encodable
             .register(
                     16,
                     HistoryStatus.class,
-                    decoder -> new HistoryStatus(decoder.readU64(), decoder.readU64(), decoder.readBoolean()));
+                    decoder -> new HistoryStatus(decoder.readU64(), decoder.readU64(), decoder.readBoolean()))
+            .register(17, ProducerList.class, decoder -> new ProducerList(decoder.readList("producer", ProducerList.MAX_COUNT, ProducerId::readFrom)));
 
     /** Reads a node's free text, and replaces the control characters with which it could forge terminal or log output. */
     static String readText(Decoder decoder) {
@@ -132,6 +135,16 @@ public sealed interface Response extends Encodable
         @Override
         public void writeTo(Encoder encoder) {
             encoder.writeBoolean(hasEnded);
+        }
+    }
+
+    /** Producers with entries in the shard, pruned or not, in ascending order. */
+    record ProducerList(List<ProducerId> producers) implements Response {
+        public static final int MAX_COUNT = 16;
+
+        @Override
+        public void writeTo(Encoder encoder) {
+            encoder.writeList(producers);
         }
     }
 
