@@ -5,7 +5,7 @@
 **Cause.** rsyslog's disk queue has no group commit. `strace` counted about 4 syncs and 2 renames for each message. Dropping the syncs or the checkpoints
 [loses messages](rsyslog-power-loss-drops-queue.md).
 
-**Fix.** The [recipe's own spool](rsyslog-stop-during-outage-loses-messages.md) syncs once per batch of up to 1,000. Messages of 500 bytes to a real gateway, with
+**Fix.** The [recipe's own spool](rsyslog-stop-during-outage-loses-messages.md) syncs twice per batch of up to 1,000. Messages of 500 bytes to a real gateway, with
 4 nodes on 3 cores at a load average of 75 to 105:
 
 | Recipe | Messages/s |

@@ -6,6 +6,7 @@
 
 **Fix.** Each file has a seed in a synced state file. Only the first rotated file that starts like the live one inherits its seed, which is the copy of `copytruncate`. A rotated file's last
 line is shipped after 60 s without a write. Detecting a truncation by the last 4 KiB alone failed on long lines with equal ends, so the check covers the whole last line too.
+An independent tester (a model) found that a file which was created during a long pass lost its seed, since the listing from before that pass lacked it. Seeds now end only after two later listings.
 
 **Test.** `ShipperRecipesIT.syslogNgSavesALineWithoutATimeThatStartsTwoFiles` and `syslogNgSavesTheUnterminatedLastLineOfARotatedFile`.
 

@@ -238,14 +238,19 @@ final class LookupTest extends ClientTestBase {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void aGatewaysMalformedRecordWithoutANoticeQualifiesTheVerdict(boolean isSealed, @TempDir Path directory) throws Exception {
+    void aGatewaysMalformedRecordWithoutANoticeQualifiesTheVerdict(boolean isSealed, @TempDir Path directory)
+            throws Exception {
         SealingDirectory keys = createKeys(new SealingDirectory(directory));
         KeyMatcher matcher = new KeyMatcher(QUERY.key(), List.of(), keys.createOpener());
         for (String record : List.of("{\"p\":1,\"p\":2}", "[WARN] {text", "{\"p\":\"cut")) {
             Entry entry = new Entry(Bytes.fromUtf8("caller"), Bytes.fromUtf8(record));
-            shard.addEntries(GATEWAY_PRODUCER, List.of(isSealed ? keys.createSealer(1).seal(entry) : entry));
+            shard.addEntries(
+                    GATEWAY_PRODUCER, List.of(isSealed ? keys.createSealer(1).seal(entry) : entry));
 
-            assertThat(client.openLookup(OPEN_ENDED_QUERY).withMatcher(matcher).scanRange(_ -> {}).isComplete())
+            assertThat(client.openLookup(OPEN_ENDED_QUERY)
+                            .withMatcher(matcher)
+                            .scanRange(_ -> {})
+                            .isComplete())
                     .as(record)
                     .isEqualTo(!record.endsWith("cut"));
         }
@@ -256,7 +261,9 @@ final class LookupTest extends ClientTestBase {
     void aGatewaysRecordWithAnUnusableKeyWithoutANoticeQualifiesTheVerdict() throws Exception {
         shard.addEntries(GATEWAY_PRODUCER, List.of(new Entry(Bytes.fromUtf8("caller"), Bytes.fromUtf8("{\"p\":1.5}"))));
 
-        assertThat(scanRange(OPEN_ENDED_QUERY)).as("the verdict after an unusable key").doesNotContain("provably complete");
+        assertThat(scanRange(OPEN_ENDED_QUERY))
+                .as("the verdict after an unusable key")
+                .doesNotContain("provably complete");
     }
 
     private void assertCopyDoesNotOpen(SealingDirectory keys) throws Exception {

@@ -1,10 +1,10 @@
 package org.balvane.auditlog.client.lookup;
 
-import org.balvane.auditlog.client.ProducerStream;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.balvane.auditlog.client.ProducerStream;
 import org.balvane.auditlog.client.seal.Author;
 import org.balvane.auditlog.client.seal.EntryView;
 import org.balvane.auditlog.client.seal.KeyTagger;

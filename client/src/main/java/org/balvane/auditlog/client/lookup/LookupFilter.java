@@ -46,7 +46,8 @@ public final class LookupFilter {
                 .filter(method == LookupVerdict.Method.SCAN ? this::isInRange : this::isIndexMatch)
                 .toList();
         Iterator<KeyMatcher.Result> results = candidates.parallelStream()
-                .map(entry -> matcher.classifyEntry(entry.getLeaf().key(), entry.getData(), entry.getAuthor(), entry.getLeaf().producer().stream()))
+                .map(entry -> matcher.classifyEntry(
+                        entry.getLeaf().key(), entry.getData(), entry.getAuthor(), entry.getLeaf().producer().stream()))
                 .toList()
                 .iterator();
         cursorsByMatchIndex.clear();

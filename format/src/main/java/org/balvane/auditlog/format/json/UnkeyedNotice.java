@@ -1,15 +1,15 @@
 package org.balvane.auditlog.format.json;
 
-import tools.jackson.databind.json.JsonMapper;
-import tools.jackson.core.JsonParser;
-import tools.jackson.core.JacksonException;
-import java.util.regex.Pattern;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.regex.Pattern;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.Domain;
 import org.balvane.auditlog.format.Entry;
+import tools.jackson.core.JacksonException;
+import tools.jackson.core.JsonParser;
+import tools.jackson.databind.json.JsonMapper;
 
 /**
  * A gateway's statement that it saves records without some of their routing keys, so that a lookup may miss them. A missing key
@@ -26,7 +26,8 @@ public record UnkeyedNotice(int version, String auditlogNotice) {
 
     /** Returns whether {@code record} starts as a JSON object or an array of them does, but is not one JSON value. */
     public static boolean isMalformedRecord(Bytes record) {
-        String start = record.slice(0, Math.min(record.length(), MAX_START_BYTES)).toUtf8();
+        String start =
+                record.slice(0, Math.min(record.length(), MAX_START_BYTES)).toUtf8();
         if (!OBJECT_START.matcher(start).lookingAt()) {
             return false;
         }

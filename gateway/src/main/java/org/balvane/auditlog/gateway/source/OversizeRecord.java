@@ -3,6 +3,7 @@ package org.balvane.auditlog.gateway.source;
 import java.io.IOException;
 import java.io.InputStream;
 import java.security.MessageDigest;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import org.balvane.auditlog.client.input.RecordReader;
 import org.balvane.auditlog.format.Bytes;
@@ -25,6 +26,8 @@ import org.balvane.auditlog.gateway.store.Position;
  */
 record OversizeRecord(Bytes notice, Hash hash, CompletableFuture<Position> lastPart) {
     private static final String KEY_PREFIX = "auditlog:parts:";
+    /** A lost or restored store spools a record again, and its parts must not join the earlier ones. */
+    private static final String PROCESS_ID = UUID.randomUUID().toString();
 
     private record Notice(
             int version,
@@ -35,13 +38,17 @@ record OversizeRecord(Bytes notice, Hash hash, CompletableFuture<Position> lastP
             boolean kept,
             String partsKey) {}
 
-    /** Reads {@code record} to its end. Calls with the same {@code identity} and bytes spool each part only once. */
+    /** Reads {@code record} to its end. Calls of one process with the same {@code identity} and bytes spool each part only once. */
     static OversizeRecord spoolParts(
             SourceContext context, String source, String location, Bytes identity, InputStream record)
             throws IOException, InterruptedException {
         Bytes part = readPart(record);
-        Hash recordId = Hash.compute(
-                new Encoder().writeString(source).write(identity).write(part).toBytes());
+        Hash recordId = Hash.compute(new Encoder()
+                .writeString(PROCESS_ID)
+                .writeString(source)
+                .write(identity)
+                .write(part)
+                .toBytes());
         Bytes key = Bytes.fromUtf8(KEY_PREFIX + recordId);
         Idempotency idempotency = Idempotency.computeForRecord(KEY_PREFIX, key);
         MessageDigest digest = Hash.createDigest();

@@ -18,6 +18,7 @@ import java.util.Optional;
 import java.util.Properties;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
@@ -66,7 +67,9 @@ public final class Database implements AutoCloseable {
     private static final long WRITE_BACK_BYTES = 1 << 20;
     private static final Duration FREE_SPACE_POLL_INTERVAL = Duration.ofMillis(200);
     /** The reserve of a small disk is 1 in this many bytes. */
-    private static final int RESERVE_DIVISOR = 16;
+    private static final int RESERVE_DIVISOR = 3;
+    /** The writes that drain a spool may use all but 1 in this many bytes of the reserve. */
+    private static final int DRAINING_RESERVE_DIVISOR = 4;
 
     private static final int MAX_OPEN_FILE_COUNT = 512;
     private static final int BLOOM_BITS_PER_KEY = 10;
@@ -110,6 +113,9 @@ public final class Database implements AutoCloseable {
         }
 
         void delete(Table table, Bytes key) {
+            if (table == Table.SPOOL) {
+                hasDeletedEntries.set(true);
+            }
             run(() -> changes.delete(getHandle(table), key.toByteArray()));
         }
     }
@@ -120,7 +126,7 @@ public final class Database implements AutoCloseable {
 
     private final Path directory;
     private final FileStore disk;
-    /** The free space that writes leave to flushes and to the next start, since RocksDB takes no write after a failed one. */
+    /** The free space that new entries leave to receipts, to flushes and to the next start, since RocksDB takes no write after a failed one. */
     private final long reservedBytes;
 
     private final long previousWriteMillis;
@@ -130,6 +136,7 @@ public final class Database implements AutoCloseable {
     private final SyncCountFile syncCountFile;
     private final CompletableFuture<Void> discontinuity = new CompletableFuture<>();
     private final Map<Thread, Long> startNanosByThread = new ConcurrentHashMap<>();
+    private final AtomicBoolean hasDeletedEntries = new AtomicBoolean(true);
     private long syncCount;
 
     /**
@@ -182,14 +189,22 @@ public final class Database implements AutoCloseable {
         return previousWriteMillis;
     }
 
-    /** Describes the lack of free space for which {@link #write} waits. */
+    /** Describes the lack of free space for which {@link #waitForReserve} waits. */
     public Optional<String> findSpaceShortage() {
+        return findSpaceShortage(reservedBytes);
+    }
+
+    /** Must precede each write of new entries. The wait counts as a stall. */
+    void waitForReserve() {
+        runTimed(() -> waitForFreeSpace(reservedBytes));
+    }
+
+    private Optional<String> findSpaceShortage(long minBytes) {
         try {
             long freeBytes = disk.getUsableSpace();
-            return freeBytes >= reservedBytes
+            return freeBytes >= minBytes
                     ? Optional.empty()
-                    : Optional.of(
-                            "the gateway's disk has " + freeBytes + " bytes free; expected at least " + reservedBytes);
+                    : Optional.of("the gateway's disk has " + freeBytes + " bytes free; expected at least " + minBytes);
         } catch (IOException e) {
             throw convert(e);
         }
@@ -232,7 +247,7 @@ public final class Database implements AutoCloseable {
 
     /** Writes a batch to the operating system, where it survives the end of this process but not a power loss. */
     void write(Consumer<Batch> builder) {
-        runTimed(this::waitForFreeSpace);
+        runTimed(() -> waitForFreeSpace(reservedBytes / DRAINING_RESERVE_DIVISOR));
         try (WriteBatch changes = new WriteBatch()) {
             Batch batch = new Batch(changes);
             builder.accept(batch);
@@ -282,16 +297,29 @@ public final class Database implements AutoCloseable {
         syncCountFile.close();
     }
 
-    private void waitForFreeSpace() {
+    private void waitForFreeSpace(long minBytes) throws RocksDBException {
         for (boolean isReported = false; ; isReported = true) {
-            Optional<String> shortage = findSpaceShortage();
+            Optional<String> shortage = findSpaceShortage(minBytes);
             if (shortage.isEmpty()) {
                 return;
             }
             if (!isReported) {
                 LOG.error("Writes to {} wait: {}", directory, shortage.get());
             }
+            // Only a compaction frees the space of delivered entries. That of an empty table writes nothing.
+            if (minBytes == reservedBytes && hasDeletedEntries.get() && isSpoolEmpty()) {
+                hasDeletedEntries.set(false);
+                rocks.compactRange(getHandle(Table.SPOOL));
+            }
             LockSupport.parkNanos(FREE_SPACE_POLL_INTERVAL.toNanos());
+        }
+    }
+
+    private boolean isSpoolEmpty() throws RocksDBException {
+        try (RocksIterator rows = rocks.newIterator(getHandle(Table.SPOOL))) {
+            rows.seekToFirst();
+            rows.status();
+            return !rows.isValid();
         }
     }
 

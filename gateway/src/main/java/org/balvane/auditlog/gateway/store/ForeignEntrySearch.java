@@ -1,8 +1,8 @@
 package org.balvane.auditlog.gateway.store;
 
-import java.util.concurrent.ExecutionException;
 import java.io.IOException;
 import java.time.Instant;
+import java.util.concurrent.ExecutionException;
 import org.balvane.auditlog.client.AuditLogClient;
 import org.balvane.auditlog.client.KeyQuery;
 import org.balvane.auditlog.client.LogEntry;
@@ -19,7 +19,8 @@ import org.balvane.auditlog.format.receipt.Receipt;
  * Finds entries that this member spooled in another data directory. A producer's sequence number reveals a lost directory only if its
  * replacement has the same credential and stream.
  */
-public record ForeignEntrySearch(AuditLogClient client, ProducerStream stream, ReceiptStore receipts, EarlierProducers producers) {
+public record ForeignEntrySearch(
+        AuditLogClient client, ProducerStream stream, ReceiptStore receipts, EarlierProducers producers) {
     private static final class EntryFoundException extends IOException {
         private static final long serialVersionUID = 1;
 

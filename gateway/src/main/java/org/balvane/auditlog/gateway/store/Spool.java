@@ -333,6 +333,7 @@ public final class Spool {
     }
 
     private void writeSubmissions(List<Submission> pending) {
+        database.waitForReserve();
         List<Runnable> completions = new ArrayList<>();
         database.write(batch -> pending.forEach(submission -> completions.add(submission.write(batch))));
         batchRequests.clear();

@@ -143,8 +143,9 @@ final class CredentialChangeIT {
     private String followNewSource(int member, String... settings) throws Exception {
         new GatewayProcess(cluster, member, settings).close();
         FollowedSource source = SourcePool.createSource(root, "new", "lines");
-        try (GatewayProcess gateway =
-                new GatewayProcess(cluster, member, FollowedSource.formatSettings(List.of(source)), "plaintext = true").start()) {
+        try (GatewayProcess gateway = new GatewayProcess(
+                        cluster, member, FollowedSource.formatSettings(List.of(source)), "plaintext = true")
+                .start()) {
             waitUntil("the search", () -> gateway.readLog().contains(source.name() + ": searched the log"));
             return gateway.readLog();
         }
@@ -153,7 +154,11 @@ final class CredentialChangeIT {
     /** First adds an entry of member 3 under the key of the new source. Nodes keep the keys of pruned entries in their index. */
     private void pruneAllEntries() throws Exception {
         try (GatewayProcess other = new GatewayProcess(cluster, 3, "plaintext = true").start()) {
-            waitUntil("the entry is saved", () -> other.post("/v1/entries", "d", "Routing-Key", "new", "Idempotency-Key", "d").statusCode() == 201);
+            waitUntil(
+                    "the entry is saved",
+                    () -> other.post("/v1/entries", "d", "Routing-Key", "new", "Idempotency-Key", "d")
+                                    .statusCode()
+                            == 201);
         }
         for (NodeId node : cluster.getNodes()) {
             waitUntil(

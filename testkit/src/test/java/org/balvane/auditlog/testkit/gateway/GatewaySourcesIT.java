@@ -247,6 +247,7 @@ class GatewaySourcesIT {
                         "process=A id=3 <13>third",
                         "process=A id=1 <13>same");
                 sendRelp(abandoned, "syslog", "process=A id=3 <13>third");
+                sendRelp(abandoned, "close", "");
                 sendRelp(socket, "syslog", "<13>no id");
                 sendRelp(socket, "close", "");
             }
@@ -278,8 +279,17 @@ class GatewaySourcesIT {
             List<String> entries = gateway.readOwnEntries("CN=client-11,O=gateway");
             assertThat(entries).hasSize(3).endsWith("SEAL a");
             assertThat(gateway.readOversizeRecord(entries.getFirst())).isEqualTo(oversize);
+
+            gateway.kill();
+            try (GatewayProcess rebuilt =
+                            new GatewayProcess(cluster, 2, "data_directory = 'rebuilt'", "stream = 2000").start();
+                    SSLSocket repeating = openRelp(rebuilt, issueSender(rebuilt, 11))) {
+                sendRelp(repeating, "syslog", "process=A id=1 " + oversize);
+                assertThat(rebuilt.readOversizeRecord(entries.getFirst())).isEqualTo(oversize);
+            }
         } finally {
-            new GatewayProcess(cluster, 2, "plaintext = false").close();
+            new GatewayProcess(cluster, 2, "plaintext = false", "data_directory = 'gateway-data'", "stream = 1024")
+                    .close();
         }
     }
 

@@ -59,7 +59,8 @@ final class GatewayStoreIT {
         ExternalPrograms.requireCondition(Files.isWritable(Path.of("/dev/loop-control")), "needs loop devices");
         ExternalPrograms.requireProgram("mkfs.ext4", "e2fsprogs");
         DiskImage disk = new DiskImage(Files.createDirectories(root.resolve("full/disk")));
-        disk.create(160);
+        disk.create(256);
+        List<NodeId> half = cluster.selectNodes(node -> node.member() < 2);
         Path data = disk.mountPoint().resolve("data");
         try (GatewayProcess gateway = new GatewayProcess(
                         cluster, 2, "data_directory = '" + data + "'", "stream = 5000", "http.timeout_seconds = 1")
@@ -68,6 +69,20 @@ final class GatewayStoreIT {
                     () -> gateway.post("/v1/entries", "a", "Routing-Key", "full", "Idempotency-Key", "a")
                             .statusCode();
             saveBatch(gateway, "before");
+            cluster.pause(half);
+            try {
+                waitUntil(
+                        "the batch is spooled",
+                        () -> postBatch(gateway, "backlog").body().contains("stay spooled"));
+                // Less than the reserve stays free, but enough for receipts.
+                Path placeholder = Files.write(disk.mountPoint().resolve("placeholder"), new byte[60 << 20]);
+                disk.fill();
+                Files.delete(placeholder);
+            } finally {
+                cluster.resume(half);
+                cluster.waitUntilReady(cluster.getNodes(), Duration.ofMinutes(2));
+            }
+            waitUntil("the backlog is saved", () -> gateway.readMetric("spool_bytes{spool=\"http\"}") == 0);
             disk.fill();
 
             assertThat(sendEntry.call()).isEqualTo(503);

@@ -1,11 +1,12 @@
 package org.balvane.auditlog.testkit.gateway;
 
 import java.io.IOException;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.balvane.auditlog.format.ExternalPrograms;
 
@@ -96,9 +97,34 @@ final class Rsyslog implements AutoCloseable {
 
     /** Returns whether the documented settings have written {@code message} to their spool. */
     boolean hasSpooled(String message) throws IOException {
-        Path log = directory.resolve("auditlog.db-wal");
-        return Files.exists(log)
-                && Files.readString(log, StandardCharsets.ISO_8859_1).contains(message);
+        for (Path segment : listSegments()) {
+            try {
+                if (Files.readString(segment).contains(message)) {
+                    return true;
+                }
+            } catch (NoSuchFileException _) {
+                // It was acknowledged since the listing.
+            }
+        }
+        return false;
+    }
+
+    private List<Path> listSegments() throws IOException {
+        Path spool = directory.resolve("auditlog");
+        if (Files.notExists(spool)) {
+            return List.of();
+        }
+        try (Stream<Path> files = Files.list(spool)) {
+            return files.filter(file -> file.toString().endsWith(".segment")).toList();
+        }
+    }
+
+    /** Signals every process, as the logrotate hook of a systemd unit does. */
+    void sendHangup() throws IOException, InterruptedException {
+        String ids = Stream.concat(Stream.of(process.toHandle()), process.descendants())
+                .map(handle -> String.valueOf(handle.pid()))
+                .collect(Collectors.joining(" "));
+        Commands.runSuccessfully(directory, "sh", "-c", "kill -HUP " + ids);
     }
 
     void terminate() throws InterruptedException {

@@ -69,6 +69,7 @@ class ShipperRecipesIT {
             try (Rsyslog rsyslog = Rsyslog.startRelp(directory, gateway, gateway.getFile("sender.pem"))) {
                 rsyslog.sendMessages(List.of("before the outage"));
                 waitUntilSaved(gateway, "before the outage");
+                rsyslog.sendHangup();
                 gateway.sendSignal("STOP");
                 rsyslog.sendMessages(messages);
                 GatewayProcess.waitUntil("the spooled messages", () -> rsyslog.hasSpooled(messages.getLast()));
@@ -130,6 +131,26 @@ class ShipperRecipesIT {
                 });
                 assertThat(readMessages(gateway)).containsSubsequence(messages);
             }
+        } finally {
+            disk.convertToDirectory();
+        }
+    }
+
+    @Test
+    void rsyslogDrainsItsSpoolOnAFullDisk() throws Exception {
+        ExternalPrograms.requireCondition(Files.isWritable(Path.of("/dev/loop-control")), "needs loop devices");
+        ExternalPrograms.requireProgram("mkfs.ext4", "e2fsprogs");
+        DiskImage disk = new DiskImage(Files.createDirectory(directory.resolve("disk")));
+        disk.create(32);
+        try (GatewayProcess gateway = new GatewayProcess(cluster, 1);
+                Rsyslog rsyslog = Rsyslog.startRelp(disk.mountPoint(), gateway, gateway.getFile("sender.pem"))) {
+            rsyslog.sendMessages(List.of("before the disk is full"));
+            GatewayProcess.waitUntil("the spooled message", () -> rsyslog.hasSpooled("before the disk is full"));
+            disk.fill();
+
+            waitUntilSaved(gateway.start(), "before the disk is full");
+
+            GatewayProcess.waitUntil("an empty spool", () -> !rsyslog.hasSpooled("before the disk is full"));
         } finally {
             disk.convertToDirectory();
         }

@@ -74,7 +74,11 @@ public sealed interface Response extends Encodable
                     16,
                     HistoryStatus.class,
                     decoder -> new HistoryStatus(decoder.readU64(), decoder.readU64(), decoder.readBoolean()))
-            .register(17, ProducerList.class, decoder -> new ProducerList(decoder.readList("producer", ProducerList.MAX_COUNT, ProducerId::readFrom)));
+            .register(
+                    17,
+                    ProducerList.class,
+                    decoder -> new ProducerList(
+                            decoder.readList("producer", ProducerList.MAX_COUNT, ProducerId::readFrom)));
 
     /** Reads a node's free text, and replaces the control characters with which it could forge terminal or log output. */
     static String readText(Decoder decoder) {
