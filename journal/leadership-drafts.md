@@ -4,7 +4,6 @@ These commits are in the history through a merge that changed no file. None is t
 
 | Bug | Commit | Design | State |
 |---|---|---|---|
-| [17 keys forge a receipt](tentative-signatures-forge-a-receipt.md) | 7ed6795b | Sign only committed checkpoints | Fails 20 test cases |
 | A bare quorum's slow leader stays | 6ae30d37 | A heartbeat's hop omits its recipient | Compiles |
 | A slow follower disk keeps a starving leader | 5a2dab9c | A node with suspended timers joins `f + 1` suspicions | [Merged with changes](slow-follower-disk-keeps-starving-leader.md) |
 | A connection reset deposes the leader | 47692e55 | A peer is disconnected only after a refused dial | [Merged](connection-reset-deposes-the-leader.md) |

@@ -1,5 +1,7 @@
 # Signing the checkpoint with the commit vote
 
+**Reverted**, because the early signatures [help to forge a receipt](tentative-signatures-forge-a-receipt.md).
+
 ## Problem
 
 A block took three rounds of votes: prepare, commit and checkpoint. On 45 machines the last one took 28 ms of 204

@@ -297,9 +297,9 @@ inline send_prepare(node, slot, parent) {
 #define COUNTS_FOR(block, ancestor) (EXTENDS(block, ancestor) && TERM_OF(block) == TERM_OF(ancestor))
 #endif
 
-/* A commit vote carries the checkpoint signature, so a quorum of them is also a receipt. */
+/* A node signs a checkpoint only after a quorum of commit votes, so no receipt precedes that quorum. */
 #ifdef BUG_TENTATIVE_AS_FINAL
-/* Takes f + 1 signatures, one of them honest, for proof of a commit, which holds only for final checkpoint votes. */
+/* Signs the checkpoint with the commit vote. Peers take f + 1 signatures, one of them honest, for proof of a commit. */
 #define IS_COMMITTED_BY(votes) ((votes) != 0)
 #else
 #define IS_COMMITTED_BY(votes) ((votes) == ALL_NODES)

@@ -55,7 +55,6 @@ import org.balvane.auditlog.consensus.message.SnapshotReply;
 import org.balvane.auditlog.consensus.message.SnapshotRequest;
 import org.balvane.auditlog.consensus.message.Status;
 import org.balvane.auditlog.consensus.message.Suspicion;
-import org.balvane.auditlog.consensus.message.TentativeCheckpointVote;
 import org.balvane.auditlog.consensus.message.TermAnnouncement;
 import org.balvane.auditlog.consensus.message.TermProof;
 import org.balvane.auditlog.consensus.message.VoteRequest;
@@ -237,8 +236,8 @@ public final class Replica {
         prepareVoter = new PrepareVoter(
                 context, block -> chunkStates.get(block).isCollecting(), tree, votes, head, convictions, prepareTally);
         commitVoter = new CommitVoter(context, peers, tree, votes, convictions);
-        checkpointTally = new CheckpointTally(context, peers, tree, votes, head, headers, status::probe);
-        checkpointVoter = new CheckpointVoter(context, tree, votes, head, commitVoter, checkpointTally);
+        checkpointTally = new CheckpointTally(context, peers, tree, head, headers, status::probe);
+        checkpointVoter = new CheckpointVoter(context, tree, head, checkpointTally);
         terms = new TermKeeper(context, peers, tree, votes, head, health::getMillis, status::probe, this::onTermChange);
         recovery = new Recovery(context, timeouts, peers, tree, votes, head, health, terms, prepareVoter, status);
         elector = new Elector(
@@ -387,8 +386,7 @@ public final class Replica {
             case Prepare vote -> prepareTally.onVote(sender, vote, true);
             case EarlyPrepare vote -> prepareTally.onVote(sender, new Prepare(vote.block(), vote.signature()), false);
             case Commit vote -> commitVoter.onCommit(sender, vote);
-            case CheckpointVote vote -> checkpointTally.onFinalVote(sender, vote);
-            case TentativeCheckpointVote vote -> checkpointTally.onTentativeVote(sender, vote);
+            case CheckpointVote vote -> checkpointTally.onVote(sender, vote);
             case VoteRequest _ -> retransmitter.onVoteRequest(sender);
             case ForwardRequest request -> forwarder.onForwardRequest(sender, request);
             case LockRequest request -> freshness.onRequest(sender, request);
@@ -629,8 +627,6 @@ public final class Replica {
         prepareVoter.onTermChange(change.previousTerm());
         prepareTally.onTermChange();
         commitVoter.onTermChange();
-        checkpointVoter.onTermChange();
-        checkpointTally.onTermChange();
         elector.onTermChange();
         pacemaker.onTermChange(change);
         proposer.onTermChange(change.handover());

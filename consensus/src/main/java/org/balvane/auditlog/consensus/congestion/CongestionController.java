@@ -125,7 +125,13 @@ public final class CongestionController {
         double packetRate = (double) Message.PACKET_BYTES / (double) (sample.roundTripMillis() + Context.TICK_MILLIS);
         Set<CongestionSignal.Verdict> verdicts = EnumSet.of(
                 queueSignal.update((double) sample.queueMillis()), lossSignal.update(getSignificantLossRate(sample)));
+        // A short queue of this node's bytes would have drained in a long round in which it nearly stopped sending.
+        boolean isDelayUnrelated = !isCapacityKnown()
+                && 4 * sendRate < sampledSendRate
+                && 4 * sample.queueMillis() < roundMillis
+                && getSignificantLossRate(sample) <= lossSignal.getThreshold();
         if (verdicts.contains(CongestionSignal.Verdict.CONGESTED)
+                && !isDelayUnrelated
                 && sampledSendRate > MIN_WINDOW_PACKET_COUNT * packetRate) {
             lowerCapacity(
                     sample,

@@ -32,6 +32,7 @@ public final class BlockSchedule {
     private final Uplink uplink;
     private final BlockWindow window;
     private final Dissemination dissemination;
+    private long termStartMillis = Context.NEVER;
 
     public BlockSchedule(
             Context context,
@@ -48,6 +49,10 @@ public final class BlockSchedule {
         this.uplink = uplink;
         this.window = window;
         this.dissemination = dissemination;
+    }
+
+    void onTermStart() {
+        termStartMillis = context.getTimeMillis();
     }
 
     /**
@@ -70,7 +75,8 @@ public final class BlockSchedule {
         // A narrow link limits the block size, so a longer interval after a repair would leave that link idle.
         boolean isLinkBound =
                 dissemination.getMinIntervalMillis() > 0 && queuedBytes >= dissemination.getMaxPayloadBytes();
-        long queueMillis = isLinkBound ? 0 : window.getQueueMillis();
+        // A wait that exceeds the term's age was measured under the previous leader, which may have delayed its blocks.
+        long queueMillis = isLinkBound ? 0 : Math.min(window.getQueueMillis(), context.getTimeMillis() - termStartMillis);
         long efficientMillis = Math.max(
                 hasStragglers ? MIN_WINDOW_BLOCK_COUNT * minMillis : 0,
                 Math.max(batchingMillis, queueMillis / MIN_WINDOW_BLOCK_COUNT));

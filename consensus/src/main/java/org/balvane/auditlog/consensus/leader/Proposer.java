@@ -131,6 +131,7 @@ public final class Proposer {
 
     private void startTerm(Election election) {
         termStartMillis = context.getTimeMillis();
+        schedule.onTermStart();
         LedgerState parent = election.highestLock() == null
                 ? tree.getRoot()
                 : tree.findState(BlockKey.of(election.highestLock().block()));

@@ -13,7 +13,6 @@ public sealed interface Message extends Encodable
                 EarlyPrepare,
                 Commit,
                 CheckpointVote,
-                TentativeCheckpointVote,
                 Forward,
                 ForwardRequest,
                 Escalation,
@@ -75,7 +74,6 @@ public sealed interface Message extends Encodable
             .register(25, SnapshotRequest.class, SnapshotRequest::readFrom)
             .register(26, SnapshotReply.class, SnapshotReply::readFrom, SnapshotReply.MAX_SNAPSHOT_BYTES)
             .register(27, VoteRequest.class, decoder -> new VoteRequest())
-            .register(28, TentativeCheckpointVote.class, TentativeCheckpointVote::readFrom)
             .register(29, EarlyPrepare.class, EarlyPrepare::readFrom)
             .register(30, Heartbeat.class, Heartbeat::readFrom)
             .register(50, RelayReport.class, RelayReport::readFrom)

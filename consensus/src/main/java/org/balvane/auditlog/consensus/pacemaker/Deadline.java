@@ -6,7 +6,7 @@ public enum Deadline {
     ELECTION(3),
     /** The election, with which the first two blocks leave; the relay of their chunks; the votes that show that 2f + 1 nodes hold the second. */
     TERM_START(5),
-    /** From one block's cut to the next checkpoint: its chunks, their relay, two rounds of votes and one repeated vote. */
+    /** From one block's cut to its commit: its chunks, their relay, two rounds of votes and one repeated vote. */
     CHECKPOINT(5),
     /** A bundle or record on its way to the leader, the block's chunks, their relay and the votes. */
     INCLUSION(4);

@@ -34,7 +34,7 @@ public final class Pacemaker {
         ELECTING,
         /** A checkpoint, or a second block that 2f + 1 nodes hold, after which voting needs no leader. */
         STARTING,
-        /** Its next checkpoint. */
+        /** Its next commit. */
         RUNNING
     }
 
@@ -56,6 +56,7 @@ public final class Pacemaker {
     private final StatusExchange status;
     private final Debouncer blockedDeposal = new Debouncer(LedgerState.WINDOW_MILLIS);
     private State state = State.ELECTING;
+    private long committedHeight;
 
     // On the health clock.
     private long enteredMillis;
@@ -64,6 +65,7 @@ public final class Pacemaker {
     private long backlogTimeoutMillis;
     private long backlogStartMillis;
     private long progressMillis;
+    private long committedMillis;
     private long leaderHeardMillis;
 
     /** As of {@link #leaderHeardMillis}. The last checkpoints of a failed leader come late, and would hide the load. */
@@ -189,8 +191,14 @@ public final class Pacemaker {
                 progressMillis = health.getMillis();
             }
         }
-        if (state == State.RUNNING && head.getAdvancedHealthMillis() > progressMillis) {
-            progressMillis = head.getAdvancedHealthMillis();
+        if (tree.getCommittedHeight() > committedHeight) {
+            committedHeight = tree.getCommittedHeight();
+            committedMillis = health.getMillis();
+        }
+        // The leader's part ends with the commit, so a checkpoint counts only as far as its signatures were late.
+        long advancedMillis = Math.max(committedMillis, head.getAdvancedHealthMillis() - timeouts.getSigningMillis());
+        if (state == State.RUNNING && advancedMillis > progressMillis) {
+            progressMillis = advancedMillis;
             if (progressMillis - enteredMillis >= Timeouts.STABLE_MILLIS) {
                 timeouts.setRun(FailedRun.NONE);
             }

@@ -142,7 +142,7 @@ public final class Reporter {
     private void recordSample() {
         if (pendingReport != null && !escalator.isOverloaded()) {
             long inFlightBytes = timeouts.getInFlightBytes();
-            long waitedMillis = health.getMillis() - pendingSinceMillis;
+            long waitedMillis = health.getMillis() - pendingSinceMillis - timeouts.getSigningMillis();
             long sustainedMillis = timeouts.getSustainedTurnaroundMillis(inFlightBytes);
             long reserveMillis = timeouts.getTurnaroundMillis(inFlightBytes) - sustainedMillis;
             long excessMillis = spentReserveMillis + waitedMillis - sustainedMillis;

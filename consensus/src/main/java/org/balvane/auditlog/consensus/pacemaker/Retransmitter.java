@@ -93,8 +93,7 @@ public final class Retransmitter {
                 prepareVoter.getNewestVote(),
                 prepareVoter.getNewestEarlyVote(),
                 commitVoter.getNewestVote(),
-                checkpointVoter.getNewestFinalVote(),
-                checkpointVoter.getNewestTentativeVote())) {
+                checkpointVoter.getNewestVote())) {
             if (vote != null) {
                 context.send(recipients, vote);
             }

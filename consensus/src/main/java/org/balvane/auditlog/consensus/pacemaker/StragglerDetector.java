@@ -80,12 +80,17 @@ public final class StragglerDetector {
                 && head.isTermEstablished()
                 && tree.getBlocks().stream()
                         .anyMatch(block -> block.isDurable()
+                                && !block.isCommitted()
                                 && block.isInTerm(certified.epoch(), certified.term())
                                 && now - block.getFirstSeenMillis() > timeouts.getTurnaroundMillis(0));
         if (isHeaderOverdue) {
             overdueHeaderMillis = now;
         }
-        return isHeaderOverdue || now - storedMillis >= timeouts.getSustainedTurnaroundMillis(0);
+        return isHeaderOverdue || isStoredBlockOverdue();
+    }
+
+    private boolean isStoredBlockOverdue() {
+        return context.getTimeMillis() - storedMillis - timeouts.getSigningMillis() >= timeouts.getSustainedTurnaroundMillis(0);
     }
 
     /** Call it once per tick. */
@@ -110,16 +115,19 @@ public final class StragglerDetector {
         if (certified.leader() != context.self && !progress.isReachable(certified.leader())) {
             return false;
         }
+        // Faulty holders can withhold their later votes. A straggler must then fetch every block in flight before it
+        // can commit one, because peers repeat only their newest votes.
+        boolean isLongStall = storedHeight > certified.height() && isStoredBlockOverdue();
         // A straggler cannot see the next block, and its suspicion would stay valid after it has caught up.
         return isBehind
                 || tree.getBlocks().stream()
-                        .filter(block -> block.getHeight() == certified.height() + 1
+                        .filter(block -> (isLongStall || block.getHeight() == certified.height() + 1)
                                 && block.isDurable()
                                 && block.isInTerm(certified.epoch(), certified.term())
                                 && context.getTimeMillis() - block.getFirstSeenMillis()
                                         >= timeouts.getRetransmissionMillis())
                         .map(block -> peers.selectHolders(block.getId()).with(context.self))
-                        .anyMatch(holders -> holders.size() < context.getQuorum()
+                        .anyMatch(holders -> (holders.size() < context.getQuorum() || (isLongStall && !stragglers.subtract(holders).isEmpty()))
                                 && holders.union(stragglers).size() >= context.getQuorum());
     }
 }

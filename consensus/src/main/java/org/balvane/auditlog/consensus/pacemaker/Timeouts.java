@@ -79,6 +79,11 @@ public final class Timeouts {
                 Context.TICK_MILLIS + Deadline.INCLUSION.getHopCount() * estimator.getHopMillis());
     }
 
+    /** Returns the round of signatures from a block's commit to its checkpoint, which no turnaround includes. */
+    public long getSigningMillis() {
+        return estimator.getHopMillis();
+    }
+
     /** Returns the time after which a message is taken for lost if its answer has not come. */
     public long getRetransmissionMillis() {
         return 2 * (Context.TICK_MILLIS + estimator.getHopMillis());

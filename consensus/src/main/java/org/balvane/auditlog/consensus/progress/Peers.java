@@ -121,9 +121,8 @@ public final class Peers implements PeerClaims {
     }
 
     @Override
-    public void recordCheckpointVote(int voter, Checkpoint checkpoint, long committedHeight) {
+    public void recordCheckpointVote(int voter, Checkpoint checkpoint) {
         progress.recordVote(voter, new BlockKey(checkpoint.height(), checkpoint.headerHash()), head.getHeight());
-        peers.get(voter).committedHeight = committedHeight;
     }
 
     @Override

@@ -41,6 +41,7 @@ public final class BlockTree {
     private @Nullable List<PendingBlock> orderedBlocks;
     private LedgerState root;
     private @Nullable CertifiedHeader rootCheckpoint;
+    private long committedHeight;
 
     /** While a snapshot is being installed, nothing may be written or committed. */
     private boolean frozen;
@@ -57,6 +58,11 @@ public final class BlockTree {
 
     public long getRootHeight() {
         return root.getHeader().height();
+    }
+
+    /** Returns the greatest height that is known to be committed, with or without a checkpoint. */
+    public long getCommittedHeight() {
+        return Math.max(committedHeight, getRootHeight());
     }
 
     /** Returns null at genesis. */
@@ -282,8 +288,8 @@ public final class BlockTree {
         }
     }
 
-    /** Commits {@code block} if {@code voters}, who cast final checkpoint votes for it, include an honest node. */
-    void commitByFinalVotes(PendingBlock block, MemberSet voters) {
+    /** Commits {@code block} if {@code voters}, who signed its checkpoint, include an honest node. */
+    void commitByCheckpointVotes(PendingBlock block, MemberSet voters) {
         if (voters.size() > context.getCommittee().getFaultLimit() && !block.committed) {
             markCommitted(block);
         }
@@ -308,6 +314,7 @@ public final class BlockTree {
 
     private void markCommitted(PendingBlock block) {
         block.committed = true;
+        committedHeight = Math.max(committedHeight, block.getHeight());
         context.markChanged();
     }
 

@@ -5,7 +5,6 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.IntConsumer;
 import org.balvane.auditlog.consensus.message.CheckpointVote;
-import org.balvane.auditlog.consensus.message.TentativeCheckpointVote;
 import org.balvane.auditlog.consensus.runtime.Context;
 import org.balvane.auditlog.format.CertifiedHeader;
 import org.balvane.auditlog.format.Checkpoint;
@@ -14,22 +13,16 @@ import org.balvane.auditlog.format.MemberSignatures;
 import org.balvane.auditlog.format.Signature;
 import org.balvane.auditlog.format.SignedHeader;
 
-/**
- * Assembles certified checkpoints from final and tentative votes. A quorum may mix them: either one honest signer knows
- * that the block is committed, or the honest signers' commit votes commit it.
- */
+/** Assembles certified checkpoints from checkpoint votes. */
 public final class CheckpointTally {
     private final Context context;
     private final PeerClaims peers;
     private final BlockTree tree;
-    private final VoteJournal votes;
     private final CertifiedHead head;
     private final HeaderRegistry headers;
     private final IntConsumer onPeerAhead;
-    private final SignatureTally<Checkpoint> finalTally;
+    private final SignatureTally<Checkpoint> tally;
 
-    /** Only of the current term: in the next one, an honest member may sign another block at the same height. */
-    private final SignatureTally<Checkpoint> tentativeTally;
 
     private long certifiedHeight;
 
@@ -37,66 +30,47 @@ public final class CheckpointTally {
             Context context,
             PeerClaims peers,
             BlockTree tree,
-            VoteJournal votes,
             CertifiedHead head,
             HeaderRegistry headers,
             IntConsumer onPeerAhead) {
         this.context = context;
         this.peers = peers;
         this.tree = tree;
-        this.votes = votes;
         this.head = head;
         this.headers = headers;
         this.onPeerAhead = onPeerAhead;
-        this.finalTally = new SignatureTally<>(context, Checkpoint::getSignedMessage);
-        this.tentativeTally = new SignatureTally<>(context, Checkpoint::getSignedMessage);
+        this.tally = new SignatureTally<>(context, Checkpoint::getSignedMessage);
     }
 
     /** Returns nobody once {@code checkpoint} or a higher one is certified. */
     public MemberSet getSigners(Checkpoint checkpoint) {
-        return finalTally
-                .getVoters(checkpoint.height(), checkpoint)
-                .union(tentativeTally.getVoters(checkpoint.height(), checkpoint));
-    }
-
-    public void onTermChange() {
-        tentativeTally.clear();
+        return tally
+                .getVoters(checkpoint.height(), checkpoint);
     }
 
     public void onEpochChange() {
-        finalTally.clear();
+        tally.clear();
     }
 
     public void onCheckpoint() {
-        removeThrough(head.getHeight());
+        tally.removeThrough(head.getHeight());
     }
 
     /** Counts a vote from {@code voter}, which may be this node. */
-    public void onFinalVote(int voter, CheckpointVote vote) {
+    public void onVote(int voter, CheckpointVote vote) {
         Checkpoint checkpoint = vote.checkpoint();
-        if (!admit(voter, checkpoint, checkpoint.height() - 1)) {
+        if (!admit(voter, checkpoint)) {
             return;
         }
-        SignatureTally.Votes subject = finalTally.add(voter, checkpoint.height(), checkpoint, vote.signature());
+        SignatureTally.Votes subject = tally.add(voter, checkpoint.height(), checkpoint, vote.signature());
         if (subject != null) {
-            count(checkpoint, subject.getVoters());
-        }
-    }
-
-    /** Counts a vote from {@code voter}, which may be this node. */
-    public void onTentativeVote(int voter, TentativeCheckpointVote vote) {
-        Checkpoint checkpoint = vote.checkpoint();
-
-        if (admit(voter, checkpoint, vote.committedHeight())
-                && votes.isCurrent(checkpoint.epoch(), vote.term())
-                && tentativeTally.add(voter, checkpoint.height(), checkpoint, vote.signature()) != null) {
-            count(checkpoint, MemberSet.EMPTY);
+            count(checkpoint, subject);
         }
     }
 
     /** Records the voter's progress. Returns whether {@code checkpoint} may still need its vote. */
-    private boolean admit(int voter, Checkpoint checkpoint, long committedHeight) {
-        peers.recordCheckpointVote(voter, checkpoint, committedHeight);
+    private boolean admit(int voter, Checkpoint checkpoint) {
+        peers.recordCheckpointVote(voter, checkpoint);
         if (checkpoint.epoch() > context.getEpoch() || checkpoint.height() > head.getHorizon()) {
             onPeerAhead.accept(voter);
             return false;
@@ -106,8 +80,8 @@ public final class CheckpointTally {
                 && checkpoint.height() > Math.max(certifiedHeight, head.getHeight());
     }
 
-    private void count(Checkpoint checkpoint, MemberSet finalVoters) {
-        MemberSet signers = getSigners(checkpoint);
+    private void count(Checkpoint checkpoint, SignatureTally.Votes subject) {
+        MemberSet signers = subject.getVoters();
         if (signers.size() <= context.getCommittee().getFaultLimit()) {
             return;
         }
@@ -115,29 +89,17 @@ public final class CheckpointTally {
         boolean isNear = key.height() <= tree.getRootHeight() + BlockTree.MAX_PROPOSAL_DEPTH;
         PendingBlock block = isNear ? tree.trackEndorsed(key, signers) : null;
         if (block != null) {
-            tree.commitByFinalVotes(block, finalVoters);
+            tree.commitByCheckpointVotes(block, signers);
         }
         if (signers.size() == context.getQuorum()) {
-            Map<Integer, Signature> signatures = new TreeMap<>();
-            for (SignatureTally<Checkpoint> tally : List.of(finalTally, tentativeTally)) {
-                SignatureTally.Votes subject = tally.getSubjects(key.height()).get(checkpoint);
-                if (subject != null) {
-                    signatures.putAll(subject.getSignatures());
-                }
-            }
             certifiedHeight = key.height();
-            removeThrough(certifiedHeight);
+            tally.removeThrough(certifiedHeight);
             SignedHeader header = headers.find(key);
             if (header != null) {
-                head.accept(new CertifiedHeader(header.header(), MemberSignatures.of(signatures)));
+                head.accept(new CertifiedHeader(header.header(), subject.toSignatures()));
             } else if (isNear) {
-                head.attach(key, MemberSignatures.of(signatures));
+                head.attach(key, subject.toSignatures());
             }
         }
-    }
-
-    private void removeThrough(long height) {
-        finalTally.removeThrough(height);
-        tentativeTally.removeThrough(height);
     }
 }

@@ -13,7 +13,7 @@ public interface PeerClaims {
 
     void recordCommit(int voter, BlockId block);
 
-    void recordCheckpointVote(int voter, Checkpoint checkpoint, long committedHeight);
+    void recordCheckpointVote(int voter, Checkpoint checkpoint);
 
     /** Returns the peers that claim to hold {@code block} or a later one. */
     MemberSet selectHolders(BlockId block);

@@ -74,10 +74,6 @@ public final class PendingBlock {
     @Nullable
     PrepareCertificate prepareCertificate;
 
-    /** This node's signature of the checkpoint, if it has cast a tentative vote. */
-    @Nullable
-    Signature tentativeSignature;
-
     @Nullable
     MemberSignatures checkpointSignatures;
 

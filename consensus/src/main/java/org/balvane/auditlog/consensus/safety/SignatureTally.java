@@ -29,10 +29,6 @@ final class SignatureTally<K> {
             return voters;
         }
 
-        Map<Integer, Signature> getSignatures() {
-            return signatures;
-        }
-
         MemberSignatures toSignatures() {
             return MemberSignatures.of(signatures);
         }

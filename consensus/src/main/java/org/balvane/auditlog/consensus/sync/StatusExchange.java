@@ -103,6 +103,9 @@ public final class StatusExchange {
             context.send(sender, new TermAnnouncement(proof));
         }
         if (votes.isBehind(status.epoch(), status.term())
+                || (votes.isCurrent(status.epoch(), status.term())
+                        && status.hasElection()
+                        && votes.getElection() == null)
                 || status.epoch() < context.getEpoch()
                 || status.committedHeight() < tree.getRootHeight()) {
             probe(sender);

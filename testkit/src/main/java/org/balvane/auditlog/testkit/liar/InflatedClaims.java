@@ -7,7 +7,6 @@ import org.balvane.auditlog.consensus.message.Heartbeat;
 import org.balvane.auditlog.consensus.message.HistoryMissing;
 import org.balvane.auditlog.consensus.message.Message;
 import org.balvane.auditlog.consensus.message.Status;
-import org.balvane.auditlog.consensus.message.TentativeCheckpointVote;
 import org.balvane.auditlog.format.BlockId;
 import org.balvane.auditlog.format.Checkpoint;
 import org.balvane.auditlog.format.MemberSet;
@@ -59,7 +58,6 @@ final class InflatedClaims implements Behavior {
                                 liar.signEarlyPrepare(id),
                                 new Commit(id),
                                 vote,
-                                new TentativeCheckpointVote(term, height, vote.checkpoint(), vote.signature()),
                                 new Status(status.bootId(), epoch, term, true, height, height),
                                 new HistoryMissing(height))));
     }

@@ -15,7 +15,6 @@ import org.balvane.auditlog.consensus.message.Prepare;
 import org.balvane.auditlog.consensus.message.Proposal;
 import org.balvane.auditlog.consensus.message.Status;
 import org.balvane.auditlog.consensus.message.Suspicion;
-import org.balvane.auditlog.consensus.message.TentativeCheckpointVote;
 import org.balvane.auditlog.consensus.message.TermEndCause;
 import org.balvane.auditlog.format.BlockHeader;
 import org.balvane.auditlog.format.BlockId;
@@ -84,8 +83,7 @@ final class Liar {
         return message instanceof Prepare
                 || message instanceof EarlyPrepare
                 || message instanceof Commit
-                || message instanceof CheckpointVote
-                || message instanceof TentativeCheckpointVote;
+                || message instanceof CheckpointVote;
     }
 
     /** Returns a {@link Proposal} or {@link Chunk} with another header. */
@@ -167,14 +165,6 @@ final class Liar {
 
     CheckpointVote signCheckpoint(Checkpoint checkpoint) {
         return new CheckpointVote(checkpoint, signer.sign(checkpoint.getSignedMessage()));
-    }
-
-    TentativeCheckpointVote signAgain(TentativeCheckpointVote vote) {
-        return new TentativeCheckpointVote(
-                vote.term(),
-                vote.committedHeight(),
-                vote.checkpoint(),
-                signCheckpoint(vote.checkpoint()).signature());
     }
 
     Suspicion signSuspicion(Complaint complaint) {

@@ -9,7 +9,6 @@ import org.balvane.auditlog.consensus.message.Prepare;
 import org.balvane.auditlog.consensus.message.RecordOffer;
 import org.balvane.auditlog.consensus.message.Status;
 import org.balvane.auditlog.consensus.message.Suspicion;
-import org.balvane.auditlog.consensus.message.TentativeCheckpointVote;
 import org.balvane.auditlog.format.BlockHeader;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.FormatException;
@@ -72,7 +71,6 @@ final class Mutation implements Behavior {
             case Prepare vote -> liar.signPrepare(vote.block());
             case EarlyPrepare vote -> liar.signEarlyPrepare(vote.block());
             case CheckpointVote vote -> liar.signCheckpoint(vote.checkpoint());
-            case TentativeCheckpointVote vote -> liar.signAgain(vote);
             case Suspicion suspicion -> liar.signSuspicion(suspicion.complaint());
             case Ballot ballot -> liar.signBallot(ballot.candidacy(), ballot.lock());
             case RecordOffer(Report report) ->

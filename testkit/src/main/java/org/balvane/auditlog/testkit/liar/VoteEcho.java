@@ -6,7 +6,6 @@ import org.balvane.auditlog.consensus.message.EarlyPrepare;
 import org.balvane.auditlog.consensus.message.Message;
 import org.balvane.auditlog.consensus.message.Prepare;
 import org.balvane.auditlog.consensus.message.Suspicion;
-import org.balvane.auditlog.consensus.message.TentativeCheckpointVote;
 import org.balvane.auditlog.format.MemberSet;
 
 /** See {@link Lie#VOTE_FOR_ALL}. A peer counts one vote per height, so the replica's own votes are dropped. */
@@ -33,10 +32,6 @@ final class VoteEcho implements Behavior {
                 liar.send(sender, new Commit(vote.block()));
             } else if (message instanceof CheckpointVote vote) {
                 liar.send(sender, liar.signCheckpoint(vote.checkpoint()));
-            } else if (message instanceof TentativeCheckpointVote vote) {
-                liar.send(
-                        sender,
-                        liar.random.nextBoolean() ? liar.signAgain(vote) : liar.signCheckpoint(vote.checkpoint()));
             } else if (message instanceof Suspicion suspicion) {
                 liar.send(sender, liar.signSuspicion(suspicion.complaint()));
             }

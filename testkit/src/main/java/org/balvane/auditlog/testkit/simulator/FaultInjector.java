@@ -19,7 +19,6 @@ import org.balvane.auditlog.consensus.message.EarlyPrepare;
 import org.balvane.auditlog.consensus.message.Message;
 import org.balvane.auditlog.consensus.message.Prepare;
 import org.balvane.auditlog.consensus.message.Proposal;
-import org.balvane.auditlog.consensus.message.TentativeCheckpointVote;
 import org.balvane.auditlog.consensus.message.TermAnnouncement;
 import org.balvane.auditlog.format.Handover;
 import org.balvane.auditlog.format.MemberSet;
@@ -57,7 +56,6 @@ final class FaultInjector {
             Prepare.class,
             EarlyPrepare.class,
             Commit.class,
-            TentativeCheckpointVote.class,
             CheckpointVote.class,
             Ballot.class,
             Proposal.class,

@@ -25,7 +25,6 @@ import org.balvane.auditlog.consensus.message.RangeReply;
 import org.balvane.auditlog.consensus.message.RangeRequest;
 import org.balvane.auditlog.consensus.message.SnapshotReply;
 import org.balvane.auditlog.consensus.message.SnapshotRequest;
-import org.balvane.auditlog.consensus.message.TentativeCheckpointVote;
 import org.balvane.auditlog.format.BlockHeader;
 import org.balvane.auditlog.format.BlockId;
 import org.balvane.auditlog.format.CertifiedRange;
@@ -112,7 +111,7 @@ class PullScenarioTest {
         MemberSet stuck = scenario.getFollowers(5);
         // They commit a few blocks above their root, but get no checkpoint for them.
         scenario.network.setFilter((_, recipient, message) -> switch (message) {
-            case CheckpointVote _, TentativeCheckpointVote _, RangeMessage _ -> !stuck.contains(recipient);
+            case CheckpointVote _, RangeMessage _ -> !stuck.contains(recipient);
             default -> true;
         });
         scenario.runFor(200);

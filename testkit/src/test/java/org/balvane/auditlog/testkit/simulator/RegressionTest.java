@@ -28,7 +28,6 @@ import org.balvane.auditlog.consensus.message.SnapshotReply;
 import org.balvane.auditlog.consensus.message.SnapshotRequest;
 import org.balvane.auditlog.consensus.message.Status;
 import org.balvane.auditlog.consensus.message.Suspicion;
-import org.balvane.auditlog.consensus.message.TentativeCheckpointVote;
 import org.balvane.auditlog.consensus.message.TermAnnouncement;
 import org.balvane.auditlog.consensus.message.TermProof;
 import org.balvane.auditlog.consensus.message.VoteRequest;
@@ -295,9 +294,7 @@ class RegressionTest {
                     (sender, recipient, message) -> !(message instanceof RecordOffer
                             || message instanceof Suspicion
                             || (message instanceof CheckpointVote vote
-                                    && vote.checkpoint().height() > forkHeight)
-                            || (message instanceof TentativeCheckpointVote tentative
-                                    && tentative.checkpoint().height() > forkHeight));
+                                    && vote.checkpoint().height() > forkHeight));
             scenario.network.setFilter(
                     (sender, recipient, message) -> stopsCheckpoints.accepts(sender, recipient, message)
                             && !(message instanceof HeaderRequest || message instanceof RangeMessage));
@@ -448,7 +445,6 @@ class RegressionTest {
                 withheld.add(proposal);
             }
             long certifiedHeight = switch (message) {
-                case TentativeCheckpointVote vote -> vote.checkpoint().height();
                 case CheckpointVote vote -> vote.checkpoint().height();
                 case RangeMessage reply -> reply.range().last().header().height();
                 default -> 0;

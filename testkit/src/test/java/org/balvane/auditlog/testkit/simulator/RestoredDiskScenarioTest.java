@@ -11,7 +11,10 @@ class RestoredDiskScenarioTest {
     @Test
     @ExpectedFailure(message = "PRIVATE_RECEIPTS: .* certify both")
     void restoredNodeAndOneLiarDoNotForkTheLog() {
-        Scenario scenario = Scenario.start(4);
+        Settings settings = Scenario.createSettings(4);
+        // A stale read would end the run before the fork.
+        settings.readIntervalMillis = 1_000_000;
+        Scenario scenario = new Scenario(settings);
         scenario.shard.crash(3);
         List<DiskImage> backups = List.of(
                 scenario.shard.getDisk(1).copy(), scenario.shard.getDisk(2).copy());

@@ -11,7 +11,6 @@ import org.balvane.auditlog.consensus.ReplicaStatus;
 import org.balvane.auditlog.consensus.Tuning;
 import org.balvane.auditlog.consensus.message.Commit;
 import org.balvane.auditlog.consensus.message.Message;
-import org.balvane.auditlog.consensus.message.TentativeCheckpointVote;
 import org.balvane.auditlog.format.BlockId;
 import org.balvane.auditlog.format.Handover;
 import org.balvane.auditlog.format.MemberSet;
@@ -76,8 +75,7 @@ final class Scenario {
 
     /** Returns whether {@code message} is a vote that helps to commit a block of {@code term}. */
     static boolean isCommitVote(Message message, long term) {
-        return (message instanceof Commit(BlockId block) && block.term() == term)
-                || (message instanceof TentativeCheckpointVote vote && vote.term() == term);
+        return message instanceof Commit(BlockId block) && block.term() == term;
     }
 
     long getTimeMillis() {

@@ -2,6 +2,7 @@ package org.balvane.auditlog.testkit.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.balvane.auditlog.consensus.message.CheckpointVote;
 import org.balvane.auditlog.format.BlockHeader;
 import org.junit.jupiter.api.Test;
 
@@ -17,7 +18,7 @@ class SignedBlockScenarioTest {
         scenario.shard.crash(followers[1]);
         scenario.runFor(20_000);
         scenario.network.setFilter(
-                (_, recipient, message) -> recipient != signer || !Scenario.isCommitVote(message, scenario.getTerm()));
+                (_, recipient, message) -> recipient != signer || !(message instanceof CheckpointVote));
         scenario.waitUntil(() -> scenario.shard.getNewestHeader().treeSize()
                 > scenario.shard.getNode(signer).getCheckpointedHeader().treeSize());
         BlockHeader signed = scenario.shard.getNewestHeader();

@@ -16,7 +16,6 @@ import org.balvane.auditlog.consensus.message.RangeMessage;
 import org.balvane.auditlog.consensus.message.SnapshotReply;
 import org.balvane.auditlog.consensus.message.SnapshotRequest;
 import org.balvane.auditlog.consensus.message.Status;
-import org.balvane.auditlog.consensus.message.TentativeCheckpointVote;
 import org.balvane.auditlog.format.BlockHeader;
 import org.balvane.auditlog.format.CertifiedHeader;
 import org.balvane.auditlog.format.MemberSet;
@@ -128,8 +127,7 @@ class SnapshotScenarioTest {
                 isSnapshotSent.set(true);
             }
             return (recipient != node.getMember() && !isShardStalled.get())
-                    || !(message instanceof TentativeCheckpointVote
-                            || message instanceof CheckpointVote
+                    || !(message instanceof CheckpointVote
                             || message instanceof RangeMessage);
         });
         scenario.runFor(1000);

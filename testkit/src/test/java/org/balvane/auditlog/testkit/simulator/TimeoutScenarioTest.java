@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.Set;
 import java.util.stream.LongStream;
 import org.balvane.auditlog.consensus.message.Ballot;
+import org.balvane.auditlog.consensus.message.CheckpointVote;
 import org.balvane.auditlog.consensus.message.Message;
 import org.balvane.auditlog.consensus.message.RangeMessage;
 import org.balvane.auditlog.format.MemberSet;
@@ -79,13 +80,15 @@ class TimeoutScenarioTest {
         // Only one node learns of the checkpoints of term 2, and no later block is checkpointed.
         scenario.network.setFilter((sender, recipient, message) -> !(message instanceof RangeMessage
                         && sender == informed)
-                && (!isCommitVoteAfterTerm1(message) || (recipient == informed && Scenario.isCommitVote(message, 2))));
+                && (message instanceof CheckpointVote
+                        ? recipient == informed || scenario.getStatus(sender).term() == 1
+                        : !isCommitVoteAfterTerm2(message)));
         scenario.handOver();
         scenario.waitUntil(() -> scenario.getStatus(observer).term() == 6
                 && scenario.getStatus(observer).leader() >= 0);
         scenario.runFor(1600);
 
-        scenario.network.setFilter((_, _, message) -> !isCommitVoteAfterTerm1(message));
+        scenario.network.setFilter((_, _, message) -> !(message instanceof CheckpointVote || isCommitVoteAfterTerm2(message)));
         scenario.waitUntil(() -> scenario.shard
                         .getNode(observer)
                         .getReplica()
@@ -105,7 +108,7 @@ class TimeoutScenarioTest {
         return scenario.shard.getNextCandidates(lastOffset).subtract(scenario.shard.getNextCandidates(firstOffset - 1));
     }
 
-    private static boolean isCommitVoteAfterTerm1(Message message) {
-        return LongStream.rangeClosed(2, 6).anyMatch(term -> Scenario.isCommitVote(message, term));
+    private static boolean isCommitVoteAfterTerm2(Message message) {
+        return LongStream.rangeClosed(3, 6).anyMatch(term -> Scenario.isCommitVote(message, term));
     }
 }

@@ -12,7 +12,6 @@ import org.balvane.auditlog.consensus.message.Proposal;
 import org.balvane.auditlog.consensus.message.RangeMessage;
 import org.balvane.auditlog.consensus.message.Status;
 import org.balvane.auditlog.consensus.message.Suspicion;
-import org.balvane.auditlog.consensus.message.TentativeCheckpointVote;
 import org.balvane.auditlog.format.Block;
 import org.balvane.auditlog.format.BlockHeader;
 import org.balvane.auditlog.format.BlockId;
@@ -30,7 +29,7 @@ class VotingTrapTest {
         int leader = scenario.shard.getLeader();
         long height = scenario.shard.getNewestHeader().height();
         scenario.network.setFilter((sender, recipient, message) -> switch (message) {
-            case CheckpointVote _, TentativeCheckpointVote _ -> recipient == leader;
+            case CheckpointVote _ -> recipient == leader;
             case RangeMessage _ -> false;
             default -> true;
         });
@@ -77,7 +76,6 @@ class VotingTrapTest {
                 Proposal.class,
                 Prepare.class,
                 Commit.class,
-                TentativeCheckpointVote.class,
                 CheckpointVote.class,
                 Forward.class
             })

@@ -7,7 +7,6 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.balvane.auditlog.consensus.message.CheckpointVote;
 import org.balvane.auditlog.consensus.message.Message;
-import org.balvane.auditlog.consensus.message.TentativeCheckpointVote;
 import org.balvane.auditlog.format.Block;
 import org.balvane.auditlog.format.BlockHeader;
 import org.balvane.auditlog.format.CertifiedHeader;
@@ -35,12 +34,8 @@ final class PrivateReceiptChecker extends Checker {
 
     @Override
     public void onSend(SimulatedNode node, Message message) {
-        if (node.isHonest()) {
-            switch (message) {
-                case CheckpointVote vote -> addSigner(vote.checkpoint(), node.getMember());
-                case TentativeCheckpointVote vote -> addSigner(vote.checkpoint(), node.getMember());
-                default -> {}
-            }
+        if (node.isHonest() && message instanceof CheckpointVote vote) {
+            addSigner(vote.checkpoint(), node.getMember());
         }
     }
 

@@ -11,7 +11,6 @@ import org.balvane.auditlog.consensus.message.EarlyPrepare;
 import org.balvane.auditlog.consensus.message.LockReply;
 import org.balvane.auditlog.consensus.message.Message;
 import org.balvane.auditlog.consensus.message.Prepare;
-import org.balvane.auditlog.consensus.message.TentativeCheckpointVote;
 import org.balvane.auditlog.format.BlockId;
 import org.balvane.auditlog.format.Candidacy;
 import org.balvane.auditlog.format.Checkpoint;
@@ -32,7 +31,6 @@ final class VoteRuleChecker extends Checker {
     /** What one member has sent. */
     private static final class Votes {
         final NavigableMap<BlockId, Hash> preparedHashes = new TreeMap<>(BlockId.ORDER);
-        final NavigableMap<BlockId, Hash> signedHashes = new TreeMap<>(BlockId.ORDER);
 
         @Nullable
         Ballot ballot;
@@ -75,7 +73,6 @@ final class VoteRuleChecker extends Checker {
                     votes.highestCommit = block;
                 }
             }
-            case TentativeCheckpointVote vote -> checkTentativeVote(node, votes, vote);
             case Ballot ballot
             when !ballot.equals(votes.ballot) -> {
                 Candidacy previous = votes.ballot == null ? null : votes.ballot.candidacy();
@@ -100,20 +97,6 @@ final class VoteRuleChecker extends Checker {
         require(
                 recordUnique(votes.preparedHashes, block, block.hash()),
                 () -> node + " prepares a second block in the slot of " + block);
-    }
-
-    /** A commit vote of the same term must cover the signed block. */
-    private void checkTentativeVote(SimulatedNode node, Votes votes, TentativeCheckpointVote vote) {
-        Checkpoint checkpoint = vote.checkpoint();
-        BlockId block = new BlockId(checkpoint.epoch(), vote.term(), checkpoint.height(), checkpoint.headerHash());
-        BlockId commit = votes.highestCommit;
-        checkTerm(node, votes, block);
-        require(
-                commit != null && commit.term() == block.term() && !block.isAfter(commit),
-                () -> node + " signs the checkpoint of " + block + " while its highest commit vote is for " + commit);
-        require(
-                recordUnique(votes.signedHashes, block, block.hash()),
-                () -> node + " signs a second checkpoint in the slot of " + block);
     }
 
     private void checkTerm(SimulatedNode node, Votes votes, BlockId block) {

@@ -1,16 +1,14 @@
 package org.balvane.auditlog.testkit.simulator;
 
+import org.balvane.auditlog.format.BlockId;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.HashSet;
 import java.util.Set;
 import org.balvane.auditlog.consensus.message.CheckpointVote;
 import org.balvane.auditlog.consensus.message.Commit;
-import org.balvane.auditlog.consensus.message.EarlyPrepare;
 import org.balvane.auditlog.consensus.message.Prepare;
-import org.balvane.auditlog.consensus.message.TentativeCheckpointVote;
 import org.balvane.auditlog.format.Checkpoint;
-import org.balvane.auditlog.format.ExpectedFailure;
 import org.balvane.auditlog.format.Hash;
 import org.balvane.auditlog.format.MemberSet;
 import org.balvane.auditlog.testkit.liar.Lie;
@@ -18,8 +16,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Checkpoint signatures that travel with the commit vote. */
-class TentativeCheckpointScenarioTest {
+/** Honest nodes sign the checkpoints of committed blocks only. */
+class CheckpointScenarioTest {
     /** Exactly a quorum is up, so every vote counts. */
     @ParameterizedTest
     @ValueSource(ints = {1, 3, 4})
@@ -43,54 +41,26 @@ class TentativeCheckpointScenarioTest {
         assertThat(restarted).allMatch(scenario::read);
     }
 
+    /** Each such signature would lower the number of keys that forge a receipt for the replaced block. */
     @Test
-    void tentativeVotesAloneCertifyBlocks() {
-        Scenario scenario = Scenario.start(7);
-
-        scenario.network.setFilter(
-                (_, _, message) -> !(message instanceof Commit || message instanceof CheckpointVote));
-
-        scenario.assertStableFor(5000);
-        assertThat(scenario.shard.hasNewReceipt()).isTrue();
-    }
-
-    /** Each such signature lowers the number of keys that forge a receipt, should the block be replaced. */
-    @Test
-    @ExpectedFailure(message = "signed checkpoints of uncommitted blocks")
-    void uncommittedBlockHasNoHonestCheckpointSignature() {
-        Scenario scenario = Scenario.start(4);
-        int signer = scenario.shard.getLeader();
-        Set<Checkpoint> signed = new HashSet<>();
-        scenario.network.setFilter((_, recipient, message) -> {
-            if (message instanceof TentativeCheckpointVote vote) {
-                signed.add(vote.checkpoint());
-            }
-            return recipient == signer || !(message instanceof Prepare || message instanceof EarlyPrepare);
-        });
-        scenario.runFor(1000);
-
-        signed.removeIf(checkpoint ->
-                checkpoint.height() <= scenario.shard.getNewestHeader().height());
-        assertThat(signed).as("signed checkpoints of uncommitted blocks").isEmpty();
-    }
-
-    /** The checkers fail the run if the signer takes its own and the liar's signature for proof of a commit. */
-    @Test
-    void blockWithAMinorityOfTentativeVotesIsReplaced() {
+    void lockedBlockThatIsReplacedHasNoHonestCheckpointSignature() {
         Scenario scenario = Scenario.startWithLiars(4, 3);
         int signer = scenario.shard.getLeader();
         scenario.shard.setLies(Set.of(Lie.VOTE_FOR_ALL));
-        Set<Checkpoint> signed = new HashSet<>();
+        Set<Hash> signed = new HashSet<>();
+        Set<BlockId> locked = new HashSet<>();
         scenario.network.setFilter((sender, recipient, message) -> {
-            if (sender == signer && message instanceof TentativeCheckpointVote vote) {
-                signed.add(vote.checkpoint());
+            if (sender == signer && message instanceof CheckpointVote vote) {
+                signed.add(vote.checkpoint().headerHash());
+            } else if (sender == signer && message instanceof Commit(BlockId block)) {
+                locked.add(block);
             }
             return recipient == signer || !(message instanceof Prepare);
         });
         scenario.runFor(1000);
         long certifiedHeight = scenario.shard.getNewestHeader().height();
-        signed.removeIf(checkpoint -> checkpoint.height() <= certifiedHeight);
-        assertThat(signed).isNotEmpty();
+        locked.removeIf(block -> block.height() <= certifiedHeight);
+        assertThat(locked).isNotEmpty();
 
         scenario.shard.setLies(Set.of());
         scenario.network.isolate(MemberSet.of(signer));
@@ -104,6 +74,7 @@ class TentativeCheckpointScenarioTest {
                 .getDisk(signer)
                 .getCommittedBlocks()
                 .forEach(block -> logged.add(block.header().computeHash()));
-        assertThat(signed).noneMatch(checkpoint -> logged.contains(checkpoint.headerHash()));
+        assertThat(locked).noneMatch(block -> logged.contains(block.hash()));
+        assertThat(signed).isSubsetOf(logged);
     }
 }
