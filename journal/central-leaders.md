@@ -1,5 +1,7 @@
 # Central leaders
 
+**Removed**, because [liars captured the leadership](liars-capture-the-central-leader.md).
+
 ## Problem
 
 On the five sites of the wide-area profile, the propagation floor of an append depends on the leader's site, and the ring chose that site blindly.

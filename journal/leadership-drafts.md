@@ -8,6 +8,5 @@ These commits are in the history through a merge that changed no file. None is t
 | A slow follower disk keeps a starving leader | 5a2dab9c | A node with suspended timers joins `f + 1` suspicions | [Merged with changes](slow-follower-disk-keeps-starving-leader.md) |
 | A connection reset deposes the leader | 47692e55 | A peer is disconnected only after a refused dial | [Merged](connection-reset-deposes-the-leader.md) |
 | Slow receipts collapse a client's throughput | 05af957d | The stall timeout and queue follow the receipt time | [Replaced](slow-shard-collapses-send-window.md) |
-| Liars capture the central leader's role | 5914c892 | Remove the option, and report no round trips | Unfinished |
 
 A build with the first three also failed three cases of `SlowQuorumScenarioTest`, `SignedBlockScenarioTest`, `RestoredDiskScenarioTest` and, on a busy host, one saturated-link schedule.

@@ -13,34 +13,19 @@ import org.balvane.auditlog.format.FormatException;
  * @param maxUncodedFanOutBytes a block is sent whole if all its copies together are this small, which saves all relay
  *     messages and a sync
  * @param snapshotLagBlocks how far behind a node must be to continue from a snapshot
- * @param preferCentralLeader makes this node hand over as leader if the log shows a more central member. On 45
- *     machines the p50 is then 148 ms, against 168 ms from the worst site. It is off because f liars' false round trips
- *     can make an honest leader that is not settled hand over to one of them. Turn it on if that latency matters more
- *     (journal/central-leaders.md)
  */
 public record Tuning(
         int blockIntervalMillis,
         int dataChunkPercent,
         boolean sendWholeBlocks,
         int maxUncodedFanOutBytes,
-        int snapshotLagBlocks,
-        boolean preferCentralLeader) {
-    public static final Tuning DEFAULT = new Tuning(0, 75, false, 128 * 1024, 10_000, false);
+        int snapshotLagBlocks) {
+    public static final Tuning DEFAULT = new Tuning(0, 75, false, 128 * 1024, 10_000);
 
     public Tuning {
         FormatException.checkRange("blockIntervalMillis", blockIntervalMillis, 0, 250);
         FormatException.checkRange("dataChunkPercent", dataChunkPercent, 1, 100);
         FormatException.checkRange("maxUncodedFanOutBytes", maxUncodedFanOutBytes, 0, Integer.MAX_VALUE);
         FormatException.checkRange("snapshotLagBlocks", snapshotLagBlocks, 1, Integer.MAX_VALUE);
-    }
-
-    public Tuning withPreferCentralLeader(boolean isPreferred) {
-        return new Tuning(
-                blockIntervalMillis,
-                dataChunkPercent,
-                sendWholeBlocks,
-                maxUncodedFanOutBytes,
-                snapshotLagBlocks,
-                isPreferred);
     }
 }

@@ -62,6 +62,10 @@ final class Centrality {
         return section;
     }
 
+    boolean hasRoundTrips(int observer) {
+        return matrix.isRowMeasured(observer);
+    }
+
     boolean isSettled(int member) {
         return settled.contains(member);
     }

@@ -215,9 +215,9 @@ public final class LedgerState {
         return contents.reputation().canRenewTerm();
     }
 
-    /** Returns whether round trips can still make the leader hand over, so that reports should carry them. */
-    public boolean needsRoundTrips() {
-        return contents.isUnderEvaluation(header.leader()) && header.handover() != Handover.REMOTE;
+    /** Returns whether the state holds a measured round trip that {@code observer} reported. */
+    public boolean hasRoundTrips(int observer) {
+        return contents.centrality().hasRoundTrips(observer);
     }
 
     /** Returns the first candidate after a child block with the flag REMOTE, or -1 if that flag would be invalid. */

@@ -53,7 +53,6 @@ final class CentralityTest {
         chain.appendRecords(List.of());
         assertThat(getHeader().summary().eligible()).isEqualTo(MemberSet.ofAll(MEMBER_COUNT));
         assertThat(chain.getState().getStanding(leader).strikes()).isZero();
-        assertThat(chain.getState().needsRoundTrips()).isFalse();
     }
 
     @Test

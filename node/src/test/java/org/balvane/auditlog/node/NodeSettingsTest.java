@@ -1,5 +1,6 @@
 package org.balvane.auditlog.node;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.charset.StandardCharsets;
@@ -30,6 +31,11 @@ final class NodeSettingsTest {
         assertThatThrownBy(() -> parseSettings(line))
                 .isInstanceOf(FormatException.class)
                 .hasMessageContaining(line.substring(0, line.indexOf(' ')));
+    }
+
+    @Test
+    void removedSettingIsIgnored() {
+        assertThat(parseSettings("tuning.prefer_central_leader = true")).isEqualTo(parseSettings(""));
     }
 
     @Test

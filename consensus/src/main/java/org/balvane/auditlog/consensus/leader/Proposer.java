@@ -125,8 +125,7 @@ public final class Proposer {
 
     private boolean isResigning() {
         return requestedHandover != Handover.NONE
-                && requestedHandover != Handover.ROLLBACK
-                && requestedHandover != Handover.REMOTE;
+                && requestedHandover != Handover.ROLLBACK;
     }
 
     private void startTerm(Election election) {
@@ -147,9 +146,6 @@ public final class Proposer {
     }
 
     private void extendTerm(LedgerState parent) {
-        if (requestedHandover == Handover.REMOTE && parent.findCentralSuccessor() < 0) {
-            requestedHandover = Handover.NONE;
-        }
         // Followers judge a new leader by its second block.
         boolean isRequired =
                 requestedHandover != Handover.NONE || parent.getHeader().isTermStart();

@@ -23,7 +23,7 @@ import org.balvane.auditlog.format.Report;
 import org.balvane.auditlog.ledger.Backoff;
 import org.balvane.auditlog.ledger.LedgerState;
 
-/** Makes the leader hand over when its own disk or link is slow or a central member can lead, and renew its term when a node has an old disk. */
+/** Makes the leader hand over when its own disk or link is slow, and renew its term when a node has an old disk. */
 public final class HandoverPolicy {
 
     /** Degraded time counts up and other time counts down, so occasional stalls never add up to this. */
@@ -137,11 +137,6 @@ public final class HandoverPolicy {
         if ((isDiskFailing || isLinkFailing || (isDegraded && isBackoffOver)) && context.permitsResignation()) {
             proposer.requestHandover(Handover.DEGRADED);
         }
-        if (context.config.tuning().preferCentralLeader()
-                && context.permitsResignation()
-                && isCentralSuccessorReady()) {
-            proposer.requestHandover(Handover.REMOTE);
-        }
         if (!rolledBack.isEmpty() && tree.getRoot().canRenewTerm()) {
             proposer.requestHandover(Handover.ROLLBACK);
         }
@@ -155,18 +150,6 @@ public final class HandoverPolicy {
             slowRoundTripMillis = roundTripMillis;
         }
         slowLinkMillis = isLinkSlow() ? slowLinkMillis + Context.TICK_MILLIS : 0;
-    }
-
-    /** A handover that only lowers the latency waits until the successor votes, and no catch-up or backlog competes with it. */
-    private boolean isCentralSuccessorReady() {
-        int successor = tree.getRoot().findCentralSuccessor();
-        MemberSet voters = progress.getVoters();
-        return successor >= 0
-                && !uplink.isSaturated()
-                && progress.getReachable().subtract(voters).size() <= context.getStragglerLimit()
-                && voters.contains(successor)
-                && !estimator.isSaturated(successor)
-                && !estimator.areProcessorsSaturated();
     }
 
     /**

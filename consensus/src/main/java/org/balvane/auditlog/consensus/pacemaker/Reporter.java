@@ -28,7 +28,6 @@ public final class Reporter {
 
     private final Context context;
     private final ProgressTracker progress;
-    private final NetworkEstimator estimator;
     private final BlockTree tree;
     private final VoteJournal votes;
     private final CertifiedHead head;
@@ -66,7 +65,6 @@ public final class Reporter {
     public Reporter(
             Context context,
             ProgressTracker progress,
-            NetworkEstimator estimator,
             BlockTree tree,
             VoteJournal votes,
             CertifiedHead head,
@@ -77,7 +75,6 @@ public final class Reporter {
             Recovery recovery) {
         this.context = context;
         this.progress = progress;
-        this.estimator = estimator;
         this.tree = tree;
         this.votes = votes;
         this.head = head;
@@ -175,7 +172,7 @@ public final class Reporter {
                 votes.getTerm(),
                 wasLeaderSlow,
                 recovery.isRolledBack(),
-                tree.getRoot().needsRoundTrips() ? encodeRoundTrips() : Bytes.EMPTY);
+                tree.getRoot().hasRoundTrips(context.self) ? encodeUnmeasuredRoundTrips() : Bytes.EMPTY);
         Report report = Report.sign(context.getOrigin(), context.self, observation, context.getSigner());
         records.publish(report);
         reportedMillis = health.getMillis();
@@ -191,12 +188,10 @@ public final class Reporter {
         slowTurnaround = false;
     }
 
-    private Bytes encodeRoundTrips() {
+    /** Erases what an earlier release reported. Without honest round trips no leader is remote, so the flag REMOTE is invalid. */
+    private Bytes encodeUnmeasuredRoundTrips() {
         byte[] roundTripsMillis = new byte[freshCounts.length];
-        for (int member : context.others) {
-            roundTripsMillis[member] =
-                    (byte) Math.min(estimator.getLeastRoundTripMillis(member), Observation.MAX_ROUND_TRIP_MILLIS);
-        }
+        Arrays.fill(roundTripsMillis, (byte) Observation.MAX_ROUND_TRIP_MILLIS);
         return Bytes.wrap(roundTripsMillis);
     }
 

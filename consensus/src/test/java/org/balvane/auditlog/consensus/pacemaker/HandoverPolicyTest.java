@@ -24,7 +24,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** When a leader flags its last block, and why. */
 class HandoverPolicyTest {
-    private final ScriptedShard shard = new ScriptedShard(1, Tuning.DEFAULT.withPreferCentralLeader(true));
+    private final ScriptedShard shard = new ScriptedShard(1, Tuning.DEFAULT);
     private final int peer = shard.findCandidate(2);
 
     @BeforeEach
@@ -116,41 +116,10 @@ class HandoverPolicyTest {
     }
 
     @Test
-    void remoteLeaderHandsOverToTheCentralMember() {
+    void remoteLeaderKeepsItsTerm() {
         reportPeerAsCentral();
 
-        assertThat(waitForHandover(Handover.REMOTE)).isLessThan(200);
-        shard.waitUntil(() -> shard.replica.getStatus().term() == 2);
-        assertThat(shard.getCandidate()).isEqualTo(peer);
-    }
-
-    @Test
-    void handoverWaitsWhileTheSuccessorsLinkIsSaturated() {
-        shard.saturatedPeers = MemberSet.of(peer);
-
-        assertCentralHandoverWaitsFor(() -> shard.saturatedPeers = MemberSet.EMPTY);
-    }
-
-    @Test
-    void handoverWaitsWhileOtherLinksAreSaturated() {
-        shard.saturatedPeers = shard.peers.without(peer);
-
-        assertCentralHandoverWaitsFor(() -> shard.saturatedPeers = MemberSet.EMPTY);
-    }
-
-    @Test
-    void handoverWaitsWhileProcessorsAreSaturated() {
-        shard.peerLoopDelayMicros = 20_000;
-
-        assertCentralHandoverWaitsFor(() -> shard.peerLoopDelayMicros = 0);
-    }
-
-    @ParameterizedTest
-    @ValueSource(ints = {2, 3})
-    void handoverWaitsWhileTheSuccessorOrAnotherPeerClaimsHeightsWithoutVoting(int candidateTerm) {
-        shard.nonVoters = MemberSet.of(shard.findCandidate(candidateTerm));
-
-        assertCentralHandoverWaitsFor(() -> shard.nonVoters = MemberSet.EMPTY);
+        assertNoHandoverFor(3000);
     }
 
     @Test
@@ -199,14 +168,6 @@ class HandoverPolicyTest {
             shard.waitUntil(() ->
                     shard.replica.getCheckpointedState().getHeader().summary().window() > window);
         }
-    }
-
-    private void assertCentralHandoverWaitsFor(Runnable endCondition) {
-        assertNoHandoverFor(1000);
-        reportPeerAsCentral();
-        assertNoHandoverFor(3000);
-        endCondition.run();
-        assertThat(waitForHandover(Handover.REMOTE)).isLessThan(1000);
     }
 
     private void leadAfterDegradedHandover() {

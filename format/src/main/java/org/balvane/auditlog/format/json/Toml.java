@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.stream.Collectors;
 import org.balvane.auditlog.format.FormatException;
 import tools.jackson.core.JacksonException;
+import tools.jackson.core.JsonPointer;
 import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.MapperFeature;
@@ -31,10 +32,22 @@ public final class Toml {
         return parse(file.toString(), TextFiles.read(file).toByteArray(), type, defaults);
     }
 
-    /** Parses {@code content}; {@code source} names it in error messages. */
-    public static <T> T parse(String source, byte[] content, Class<T> type, Map<String, ?> defaults) {
+    /**
+     * Parses {@code content}; {@code source} names it in error messages.
+     *
+     * @param ignoredSettings the JSON pointers of settings that only earlier releases have
+     */
+    public static <T> T parse(
+            String source, byte[] content, Class<T> type, Map<String, ?> defaults, String... ignoredSettings) {
         try {
-            return MAPPER.treeToValue(merge(MAPPER.valueToTree(defaults), MAPPER.readTree(content)), type);
+            ObjectNode settings = merge(MAPPER.valueToTree(defaults), MAPPER.readTree(content));
+            for (String ignored : ignoredSettings) {
+                JsonPointer pointer = JsonPointer.compile(ignored);
+                if (settings.at(pointer.head()) instanceof ObjectNode table) {
+                    table.remove(pointer.last().getMatchingProperty());
+                }
+            }
+            return MAPPER.treeToValue(settings, type);
         } catch (JacksonException e) {
             throw new FormatException(source + ": " + describe(e), e);
         }

@@ -43,7 +43,7 @@ final class FalseReports implements Behavior {
 
     /** Calls the liars near, and a third of the honest members, which changes with each window, far. */
     private Bytes falsifyRoundTrips(Observation real) {
-        byte[] roundTripsMillis = new byte[real.roundTripsMillis().length()];
+        byte[] roundTripsMillis = new byte[liar.acceptsRoundTrips ? liar.memberCount : 0];
         for (int member = 0; member < roundTripsMillis.length; member++) {
             if (liar.getHonestMembers().contains(member) && (member + real.window()) % 3 == 0) {
                 roundTripsMillis[member] = (byte) Observation.MAX_ROUND_TRIP_MILLIS;

@@ -46,8 +46,7 @@ public final class RandomRun {
                 false,
                 // Few of the simulated blocks are large enough to be coded, and only those are prepared early.
                 seed % 2 == 0 ? 0 : Tuning.DEFAULT.maxUncodedFanOutBytes(),
-                RandomChoices.choose(random, List.of(10, Tuning.DEFAULT.snapshotLagBlocks())),
-                seed % 3 != 0);
+                RandomChoices.choose(random, List.of(10, Tuning.DEFAULT.snapshotLagBlocks())));
         settings.producerCount = random.nextInt(1, 4);
         settings.bundleIntervalMillis = RandomChoices.choose(random, List.of(60, 250, 500, 500));
         settings.maxEntryBytes = RandomChoices.choose(random, List.of(16, 16, 8192));

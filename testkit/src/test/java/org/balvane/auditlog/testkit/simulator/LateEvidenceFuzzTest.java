@@ -40,7 +40,7 @@ class LateEvidenceFuzzTest {
         settings.bundleIntervalMillis = 20;
         settings.retainedBlockCount = 100_000;
         settings.tuning = new Tuning(
-                0, Tuning.DEFAULT.dataChunkPercent(), false, Tuning.DEFAULT.maxUncodedFanOutBytes(), 100, false);
+                0, Tuning.DEFAULT.dataChunkPercent(), false, Tuning.DEFAULT.maxUncodedFanOutBytes(), 100);
         settings.liars = Scenario.findCandidates(settings, 1, 1);
         scenario = new Scenario(settings);
         // A candidate that recovers after term 1 has begun cannot lead it.
