@@ -343,7 +343,8 @@ public final class Replica {
             return;
         }
         if (context.isMuted(sender)) {
-            listSignedHeaders(message).forEach(header -> headers.compareFromMutedPeer(sender, header));
+            // A leader must not escape its ban this way. Any peer can cause as many checks with authentic headers.
+            listSignedHeaders(message).forEach(header -> headers.compare(sender, header));
             context.finishEvent();
             return;
         }

@@ -17,9 +17,6 @@ import org.jspecify.annotations.Nullable;
 public final class HeaderRegistry {
     private static final int CAPACITY = 2 * BlockTree.MAX_PROPOSAL_DEPTH;
 
-    /** A muted peer may cause one comparison per tick, and may draw them this far ahead. */
-    private static final long MUTED_BURST_MILLIS = 5000;
-
     /** A verified header. */
     public static final class Registration {
         public final SignedHeader signedHeader;
@@ -49,9 +46,6 @@ public final class HeaderRegistry {
 
     /** The contents of {@link #bySlot} without the search, because every chunk and prepare vote looks one up. */
     private final Map<Slot, Registration> slotIndex = new HashMap<>();
-
-    /** By muted peer: the time up to which it has drawn its comparisons. */
-    private final Map<Integer, Long> comparedUntilMillis = new HashMap<>();
 
     public HeaderRegistry(Context context, Convictions convictions, EquivocationDetector detector) {
         this.context = context;
@@ -108,16 +102,6 @@ public final class HeaderRegistry {
         if (findRegistration(signedHeader.header()) == null) {
             compareWithNeighbors(sender, signedHeader);
             detector.addRelayedHeader(sender, signedHeader);
-        }
-    }
-
-    /** Like {@link #compare}, at a limited rate, so that a leader cannot avoid a ban by having itself muted first. */
-    public void compareFromMutedPeer(int sender, SignedHeader signedHeader) {
-        long now = context.getTimeMillis();
-        long untilMillis = Math.max(now, comparedUntilMillis.getOrDefault(sender, now));
-        if (untilMillis < now + MUTED_BURST_MILLIS && findRegistration(signedHeader.header()) == null) {
-            comparedUntilMillis.put(sender, untilMillis + Context.TICK_MILLIS);
-            compare(sender, signedHeader);
         }
     }
 

@@ -58,15 +58,18 @@ class LyingLeaderScenarioTest {
         assertThat(relayedHeaders).containsOnly(valid);
     }
 
-    @Test
-    void mutedLeaderIsBannedForAConflictingHeader() {
+    @ParameterizedTest
+    @ValueSource(ints = {1, 500})
+    void mutedLeaderIsBannedForAConflictingHeader(int invalidHeaderCount) {
         Scenario scenario = startWithLyingLeader();
         int leader = scenario.shard.getLeader();
         PayloadDescriptor payload = scenario.shard.getNewestHeader().payload();
         SignedHeader invalid =
                 new SignedHeader(signHeader(scenario, 20, payload).header(), INVALID_SIGNATURE);
 
-        sendFromLeader(scenario, new HeaderReply(List.of(invalid)));
+        for (int count = 0; count < invalidHeaderCount; count++) {
+            sendFromLeader(scenario, new HeaderReply(List.of(invalid)));
+        }
         sendFromLeader(scenario, new HeaderReply(List.of(signHeader(scenario, 0, payload))));
         scenario.runFor(10_000);
 
