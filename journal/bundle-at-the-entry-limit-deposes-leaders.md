@@ -5,4 +5,3 @@
 - **Fix:** `BundlePool` begins a block with the member that was skipped for the entry count.
 - **Test:** `HostileBundleTest.bundleAtTheEntryLimitIsLoggedBesideALightLoad`. In one run of the tester's script, 14 bundles waited up to 0.3 s, and no leader was deposed.
 - **Cost:** such bundles can fill every second block, which delays the other members by a block.
-- **Not fixed:** from the source, `findLongestRun` prefers an unverified run, so a forged long one may starve a producer.

@@ -24,6 +24,7 @@ import org.balvane.auditlog.format.Bundle;
 import org.balvane.auditlog.format.ClientCertificate;
 import org.balvane.auditlog.format.Limits;
 import org.balvane.auditlog.format.ProducerId;
+import org.balvane.auditlog.format.PublicKey;
 import org.balvane.auditlog.ledger.LedgerState;
 import org.jspecify.annotations.Nullable;
 
@@ -144,6 +145,11 @@ public final class BundlePool {
 
         int account = getAccount(sender, bundle.getProducer());
         if (!isAppendable(tip, bundle.getProducer(), certificate) || !hasRoom(sender, bundle, tip)) {
+            return;
+        }
+        // The assembly would find a forgery too, but only after it has taken the turn of another member's bundles.
+        if (sender != context.self && sender != bundle.getProducer().member() && !isAuthentic(tip, forward)) {
+            context.reject(sender, "forwarded " + bundle + " has an invalid signature");
             return;
         }
         ProducerQueue queue = producers
@@ -282,6 +288,16 @@ public final class BundlePool {
         return certificate == null
                 ? state.canAppendWithRegisteredKey(producer)
                 : state.canAppend(producer, certificate);
+    }
+
+    /** Requires {@link #isAppendable}. */
+    private boolean isAuthentic(LedgerState tip, Forward forward) {
+        PublicKey key = tip.findClientKey(forward.bundle().getProducer().getClientId());
+        ClientCertificate certificate = forward.certificate();
+        if (key == null && certificate != null && tip.isAuthentic(certificate)) {
+            key = certificate.publicKey();
+        }
+        return key != null && forward.bundle().isSignedBy(key, context.getCommittee());
     }
 
     /** A bundle near the entry limit fits only in first position. It may fill the block, so at most every second block begins with one. */
