@@ -78,12 +78,10 @@ final class ClusterCheckTest {
         assertThat(findViolations()).containsExactly(expected);
     }
 
-    @ParameterizedTest
-    @CsvSource({"false, false, true", "true, true, true", "true, false, false"})
-    void catchesAnEquivocatorWithoutAProofUnlessItsTermEndedForAnotherReason(
-            boolean hasTermEnded, boolean isAccused, boolean isViolation) {
-        addEquivocation(hasTermEnded, isAccused);
-        assertThat(findViolations()).isEqualTo(isViolation ? Set.of(Promise.P6) : Set.of());
+    @Test
+    void catchesAnEquivocatorWithoutAProof() {
+        addEquivocation();
+        assertThat(findViolations()).containsExactly(Promise.P6);
     }
 
     @ParameterizedTest
@@ -91,21 +89,21 @@ final class ClusterCheckTest {
     void catchesAnEquivocatorWithoutAProofUnlessOneHeaderWentOnlyToAnAbsentMember(
             int absentMember, boolean isViolation) {
         addFault(absentMember, FaultKind.DOWN, List.of(), 9000, 15_000);
-        addEquivocation(false, false);
+        addEquivocation();
         assertThat(findViolations()).isEqualTo(isViolation ? Set.of(Promise.P6) : Set.of());
     }
 
     @ParameterizedTest
-    @CsvSource({"STARTING, true", "LYING, false"})
-    void catchesAnEquivocatorWithoutAProofUnlessPeersMayStillIgnoreIt(FaultKind earlierFault, boolean isViolation) {
-        addFault(2, earlierFault, List.of(), 8000, 9900);
-        addEquivocation(false, false);
-        assertThat(findViolations()).isEqualTo(isViolation ? Set.of(Promise.P6) : Set.of());
+    @CsvSource({"STARTING, 9900", "LYING, 9900", "LYING, 20000"})
+    void catchesAnEquivocatorWithoutAProofDespiteItsOtherFaults(FaultKind otherFault, long endMillis) {
+        addFault(2, otherFault, List.of(), 8000, endMillis);
+        addEquivocation();
+        assertThat(findViolations()).containsExactly(Promise.P6);
     }
 
     @Test
     void acceptsTheConvictionOfAnEquivocator() {
-        addEquivocation(true, true);
+        addEquivocation();
         convictedMembers.add(2);
         assertThat(findViolations()).isEmpty();
     }
@@ -155,6 +153,17 @@ final class ClusterCheckTest {
         assertThat(findViolations()).containsExactly(Promise.P8);
     }
 
+    /** Members 0, 1 and 2 stay a quorum unless one of them fails too. */
+    @ParameterizedTest
+    @CsvSource({"EQUIVOCATED, 3, true", "PAUSED, 3, true", "PAUSED, 2, false"})
+    void catchesAPauseThatSpansFaultsOutsideAStableQuorum(FaultKind kind, int secondMember, boolean isViolation) {
+        addFault(3, kind, List.of(), 14_000, 14_100);
+        addFault(secondMember, kind, List.of(), 17_000, 17_100);
+        operations.removeIf(operation -> isBetween(operation, 10_500, 22_500));
+
+        assertThat(findViolations()).isEqualTo(isViolation ? Set.of(Promise.P8) : Set.of());
+    }
+
     private static Operation createOperation(
             int member, Operation.Kind kind, long startMillis, long endMillis, long position, long certifiedSize) {
         return new Operation(member, kind, 1000 * startMillis, 1000 * endMillis, position, certifiedSize, List.of());
@@ -170,10 +179,10 @@ final class ClusterCheckTest {
     }
 
     /** Member 2 sends one header to members 0 and 1, and another to member 3. */
-    private void addEquivocation(boolean hasTermEnded, boolean isAccused) {
+    private void addEquivocation() {
         addFault(2, FaultKind.EQUIVOCATED, List.of(), 10_000, 10_000);
         equivocations.add(
-                new Event.Equivocation(2, 10_000, List.of(List.of(0, 1), List.of(3)), hasTermEnded, isAccused));
+                new Event.Equivocation(2, 10_000, List.of(List.of(0, 1), List.of(3))));
     }
 
     private Set<Promise> findViolations() {

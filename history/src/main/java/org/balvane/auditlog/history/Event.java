@@ -124,14 +124,12 @@ public sealed interface Event {
      * A leader sent different headers of one height.
      *
      * @param recipients the members that were sent each header, and were heard from within {@link #DELIVERY_MILLIS} of it
-     * @param hasTermEnded whether the leader left the term within {@link #DELIVERY_MILLIS}
-     * @param isAccused whether a peer suspected it of equivocation within that time
      */
     @JsonTypeName("equivocation")
     record Equivocation(
-            int member, long timeMillis, List<List<Integer>> recipients, boolean hasTermEnded, boolean isAccused)
+            int member, long timeMillis, List<List<Integer>> recipients)
             implements Event {
-        /** Shorter than the timeouts, so that an unnoticed equivocation cannot end its term within this time. */
+        /** The time in which a leader sends the chunks of a block, and hears from every connected peer. */
         public static final long DELIVERY_MILLIS = 400;
     }
 

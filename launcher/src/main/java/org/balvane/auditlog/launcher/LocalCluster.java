@@ -17,7 +17,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeoutException;
-import java.util.function.IntConsumer;
+import java.util.function.ObjIntConsumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.balvane.auditlog.format.json.GenesisFile;
@@ -107,11 +107,11 @@ public final class LocalCluster implements AutoCloseable {
     }
 
     public void start(Collection<NodeId> nodes) throws IOException, InterruptedException, TimeoutException {
-        start(nodes, _ -> {});
+        start(nodes, (_, _) -> {});
     }
 
-    /** Starts or resumes {@code nodes} and waits until each listens; {@code onProgress} gets the number that do. */
-    public void start(Collection<NodeId> nodes, IntConsumer onProgress)
+    /** Starts or resumes {@code nodes} and waits until each listens; {@code onProgress} gets each one that does, and their number. */
+    public void start(Collection<NodeId> nodes, ObjIntConsumer<NodeId> onProgress)
             throws IOException, InterruptedException, TimeoutException {
         record Starting(NodeId node, NodeProcess process, NodeProbe probe, Instant deadline) {}
         resume(nodes);
@@ -134,7 +134,7 @@ public final class LocalCluster implements AutoCloseable {
                         .filter(health -> health.pid() == pid)
                         .isPresent()) {
                     starting.remove(entry);
-                    onProgress.accept(nodes.size() - waiting.size() - starting.size());
+                    onProgress.accept(entry.node(), nodes.size() - waiting.size() - starting.size());
                 } else if (entry.process().hasExited()) {
                     throw new IOException(entry.node() + " exited at start-up. " + describeLog(entry.node()));
                 } else if (Instant.now().isAfter(entry.deadline())) {

@@ -9,9 +9,6 @@ import org.balvane.auditlog.history.FaultKind;
 
 /** P6 across members: every log of every shard convicts and bans each provable equivocator, and no honest member. */
 final class ConvictionCheck {
-    /** Peers ignore a member for this long after another lie. */
-    private static final long IGNORED_MILLIS = 5000;
-
     /** Time for the recipients to compare their headers, and to store and relay the proof. */
     private static final long PROOF_MILLIS = 2000;
 
@@ -53,19 +50,14 @@ final class ConvictionCheck {
                 .formatted(equivocators, provableMembers);
     }
 
-    /**
-     * Returns whether two of the headers must have reached connected honest nodes within their term. A term that was
-     * already ending for another reason may have ended before they arrived, and nodes drop the proposals of ended terms.
-     */
+    /** Returns whether two of the headers must have reached connected honest nodes, which then had time to sync them. */
     private static boolean isProvable(Event.Equivocation equivocation, FaultTimeline timeline) {
         long timeMillis = equivocation.timeMillis();
-        BitSet quorum = timeline.findStableQuorum(timeMillis, timeMillis + PROOF_MILLIS);
+        BitSet quorum =
+                timeline.findStableQuorum(timeMillis, timeMillis + PROOF_MILLIS, Set.of(equivocation.member()));
         long deliveredCount = equivocation.recipients().stream()
                 .filter(members -> members.stream().anyMatch(quorum::get))
                 .count();
-        return quorum.get(equivocation.member())
-                && !timeline.mayHaveLied(equivocation.member(), timeMillis - IGNORED_MILLIS, timeMillis)
-                && deliveredCount >= 2
-                && (equivocation.isAccused() || !equivocation.hasTermEnded());
+        return quorum.get(equivocation.member()) && deliveredCount >= 2;
     }
 }

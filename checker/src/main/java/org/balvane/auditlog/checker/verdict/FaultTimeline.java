@@ -29,7 +29,7 @@ final class FaultTimeline {
     private static final Set<FaultKind> UNHEALTHY_KINDS =
             EnumSet.complementOf(EnumSet.of(FaultKind.BLOCKED, FaultKind.CLIENT_DOWN));
 
-    /** A time in which {@code member} sent load to a healthy, connected quorum that lost no member. */
+    /** A time in which {@code member} sent load to a quorum whose members were all healthy and connected throughout. */
     record HealthyPeriod(int member, long startMillis, long endMillis) {}
 
     /** One fault, from the event that began it to the event that ended or replaced it. */
@@ -88,16 +88,12 @@ final class FaultTimeline {
                         .anyMatch(side -> signers.stream().filter(side::get).count() >= quorum);
     }
 
-    /** Returns the members that formed a connected quorum throughout the interval, with no fault but equivocation. */
-    BitSet findStableQuorum(long startMillis, long endMillis) {
+    /** Returns the members that formed a connected quorum throughout the interval, with no fault but the lies of {@code liars}. */
+    BitSet findStableQuorum(long startMillis, long endMillis, Set<Integer> liars) {
         return findHealthyQuorum(findPossibleFaults(startMillis, endMillis).stream()
-                .filter(fault -> fault.kind() != FaultKind.EQUIVOCATED)
+                .filter(fault -> fault.kind() != FaultKind.EQUIVOCATED
+                        && !(fault.kind() == FaultKind.LYING && liars.contains(fault.member())))
                 .toList());
-    }
-
-    boolean mayHaveLied(int member, long startMillis, long endMillis) {
-        return !findMembersWithout(findPossibleFaults(startMillis, endMillis), EnumSet.of(FaultKind.LYING))
-                .get(member);
     }
 
     /** With {@code isExternal}, the clients of members outside the quorum reach it too. */
@@ -123,11 +119,12 @@ final class FaultTimeline {
         for (int index = 0; index < states.size(); index++) {
             State first = states.get(index);
             BitSet senders = (BitSet) first.senders().clone();
+            BitSet stableSide = (BitSet) first.side().clone();
             for (int next = index + 1; next < states.size() && !senders.isEmpty(); next++) {
                 State later = states.get(next);
-                boolean hasLostMember = !first.side().stream().allMatch(later.side()::get);
+                stableSide.and(later.side());
                 for (int member : senders.stream().toArray()) {
-                    if (hasLostMember || !later.senders().get(member)) {
+                    if (stableSide.cardinality() < quorum || !later.senders().get(member)) {
                         senders.clear(member);
                         if (later.timeMillis() > coveredUntilMillis[member]) {
                             periods.add(new HealthyPeriod(member, first.timeMillis(), later.timeMillis()));

@@ -108,7 +108,7 @@ final class PeriodTable {
             rows.addFirst(new Row(
                     period.startMillis(),
                     endMillis,
-                    timeline.findStableQuorum(middleMillis, middleMillis).cardinality(),
+                    timeline.findStableQuorum(middleMillis, middleMillis, Set.of()).cardinality(),
                     period.cause()));
             endMillis = period.startMillis();
         }

@@ -210,7 +210,7 @@ public final class ClusterCommand {
             }
         }
         try {
-            cluster.start(nodes, startedCount -> {
+            cluster.start(nodes, (_, startedCount) -> {
                 if (startedCount % PROGRESS_NODE_COUNT == 0) {
                     System.err.println("Started " + startedCount + " of " + nodes.size() + " nodes");
                 }

@@ -3,6 +3,8 @@ package org.balvane.auditlog.testkit.faults;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeoutException;
@@ -44,8 +46,15 @@ public final class FaultInjector {
     void start(MemberSet members) throws IOException, InterruptedException, TimeoutException {
         resume(members);
         recordStart(members);
-        cluster.start(getNodes(members));
-        state.setFault(FaultKind.STARTING, members, false);
+        // Faults are recorded by member, so a member's nodes start together. P8's time then begins with the quorum.
+        List<NodeId> starting = new ArrayList<>(getNodes(members));
+        starting.sort(Comparator.comparingInt(NodeId::member));
+        cluster.start(List.copyOf(starting), (listening, _) -> {
+            starting.remove(listening);
+            if (starting.stream().noneMatch(node -> node.member() == listening.member())) {
+                state.setFault(FaultKind.STARTING, MemberSet.of(listening.member()), false);
+            }
+        });
     }
 
     /** Launches the members that are down, and does not wait. The caller ends their fault STARTING. */

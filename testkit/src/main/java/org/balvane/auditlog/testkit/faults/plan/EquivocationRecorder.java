@@ -20,6 +20,8 @@ import org.balvane.auditlog.consensus.message.TermEndCause;
 import org.balvane.auditlog.format.BlockHeader;
 import org.balvane.auditlog.format.Limits;
 import org.balvane.auditlog.format.MemberSet;
+import java.util.function.Predicate;
+import org.balvane.auditlog.format.SignedHeader;
 import org.balvane.auditlog.history.Event;
 import org.balvane.auditlog.history.FaultKind;
 import org.balvane.auditlog.testkit.liar.ForwardingHost;
@@ -29,6 +31,7 @@ final class EquivocationRecorder extends ForwardingHost {
     private static final int MAX_HEIGHT_COUNT = 64;
 
     private final int member;
+    private final Predicate<SignedHeader> isAuthentic;
     private final BooleanSupplier hasLied;
     private final Consumer<Event> history;
 
@@ -38,40 +41,34 @@ final class EquivocationRecorder extends ForwardingHost {
     private final long[] heardMillis = new long[Limits.MAX_MEMBER_COUNT];
     private long proposedTerm = -1;
     private long recordedTerm = -1;
-    private long newestTerm = -1;
-    private long accusedTerm = -1;
 
-    EquivocationRecorder(int member, ReplicaHost host, BooleanSupplier hasLied, Consumer<Event> history) {
+    EquivocationRecorder(int member, ReplicaHost host, Predicate<SignedHeader> isAuthentic, BooleanSupplier hasLied, Consumer<Event> history) {
         super(host);
         this.member = member;
+        this.isAuthentic = isAuthentic;
         this.hasLied = hasLied;
         this.history = history;
     }
 
-    void observeIncoming(int sender, Message message) {
+    void observeIncoming(int sender) {
         heardMillis[sender] = host.getWallClockMillis();
-        if (message instanceof Suspicion suspicion && suspicion.cause() == TermEndCause.EQUIVOCATION) {
-            accusedTerm = Math.max(accusedTerm, suspicion.complaint().term());
-        }
     }
 
     @Override
     public void send(MemberSet recipients, Message message) {
         switch (message) {
             case Proposal proposal ->
-                observeHeader(recipients, proposal.header().header());
-            case Chunk chunk -> observeHeader(recipients, chunk.header().header());
-            case Status status -> newestTerm = Math.max(newestTerm, status.term());
-            case Ballot ballot ->
-                newestTerm = Math.max(newestTerm, ballot.candidacy().term());
-            case Prepare vote -> newestTerm = Math.max(newestTerm, vote.block().term());
+                observeHeader(recipients, proposal.header());
+            case Chunk chunk -> observeHeader(recipients, chunk.header());
             default -> {}
         }
         host.send(recipients, message);
     }
 
-    private void observeHeader(MemberSet recipients, BlockHeader header) {
-        if (header.leader() != member) {
+    private void observeHeader(MemberSet recipients, SignedHeader signed) {
+        BlockHeader header = signed.header();
+        // A lie may send headers with invalid signatures, which prove nothing.
+        if (header.leader() != member || !isAuthentic.test(signed)) {
             return;
         }
         if (header.term() != proposedTerm) {
@@ -109,7 +106,7 @@ final class EquivocationRecorder extends ForwardingHost {
                             .toList())
                     .toList();
             history.accept(
-                    new Event.Equivocation(member, timeMillis, recipients, newestTerm > term, accusedTerm >= term));
+                    new Event.Equivocation(member, timeMillis, recipients));
         });
     }
 }

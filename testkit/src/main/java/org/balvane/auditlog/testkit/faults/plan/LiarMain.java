@@ -6,6 +6,7 @@ import java.util.Objects;
 import org.balvane.auditlog.consensus.ReplicaConfig;
 import org.balvane.auditlog.consensus.ReplicaHost;
 import org.balvane.auditlog.consensus.message.Message;
+import org.balvane.auditlog.format.SignedHeader;
 import org.balvane.auditlog.history.HistoryFile;
 import org.balvane.auditlog.node.NodeDecorator;
 import org.balvane.auditlog.node.NodeMain;
@@ -38,18 +39,25 @@ public final class LiarMain implements NodeDecorator {
 
     @Override
     public ReplicaHost decorateHost(ReplicaConfig config, ReplicaHost host) {
-        recorder = new EquivocationRecorder(config.member(), host, liar::hasLied, history::writeEvent);
+        recorder = new EquivocationRecorder(config.member(), host, signed -> isAuthentic(config, signed), liar::hasLied, history::writeEvent);
         return liar.decorateHost(config, recorder);
     }
 
     @Override
     public boolean shouldDeliver(int sender, Message message) {
-        Objects.requireNonNull(recorder).observeIncoming(sender, message);
+        Objects.requireNonNull(recorder).observeIncoming(sender);
         return liar.shouldDeliver(sender, message);
     }
 
     @Override
     public void observeSiblingMessage(SiblingMessage message) {
         liar.observeSiblingMessage(message);
+    }
+
+    /** Ed25519 signatures are deterministic. */
+    private static boolean isAuthentic(ReplicaConfig config, SignedHeader signed) {
+        return signed.header().origin().equals(config.genesis().getOrigin(config.shard()))
+                && config.signers().stream()
+                        .anyMatch(signer -> SignedHeader.sign(signed.header(), signer).equals(signed));
     }
 }

@@ -31,13 +31,14 @@ import org.junit.jupiter.params.provider.CsvSource;
 final class EquivocationRecorderTest {
     private static final long TIME_MILLIS = 7000;
     private static final Signature SIGNATURE = new Signature(Bytes.wrap(new byte[Signature.LENGTH]));
+    private static final Hash FORGED_HASH = new Hash(5, 6, 7, 8);
     private static final BlockHeader HEADER = createHeader();
 
     private final List<Event> history = new ArrayList<>();
     private final List<Runnable> timers = new ArrayList<>();
     private boolean hasLied = true;
     private final EquivocationRecorder recorder =
-            new EquivocationRecorder(HEADER.leader(), new FakeHost(), () -> hasLied, history::add);
+            new EquivocationRecorder(HEADER.leader(), new FakeHost(), signed -> !signed.header().parentHash().equals(FORGED_HASH), () -> hasLied, history::add);
 
     private final class FakeHost implements ReplicaHost {
         @Override
@@ -65,10 +66,10 @@ final class EquivocationRecorderTest {
     }
 
     @Test
-    void recordsNothingIfTheTermEndsBeforeTheLieBegins() {
+    void recordsNothingWithoutTwoAuthenticHeaders() {
         sendProposal(HEADER.parentHash(), 4);
         sendProposal(HEADER.parentHash(), 5);
-        sendStatus(HEADER.term() + 1);
+        sendProposal(FORGED_HASH, 6);
         timers.forEach(Runnable::run);
         assertThat(history).isEmpty();
     }
@@ -82,25 +83,21 @@ final class EquivocationRecorderTest {
         assertThat(history).singleElement().isInstanceOf(Event.Defect.class);
     }
 
-    @ParameterizedTest
-    @CsvSource({"false, NO_PROGRESS, false", "true, CENSORSHIP, false", "true, EQUIVOCATION, true"})
-    void recordsConflictingProposalsOnce(boolean hasTermEnded, TermEndCause cause, boolean isAccused) {
+    @Test
+    void recordsConflictingProposalsOnce() {
         int leader = HEADER.leader();
         sendProposal(HEADER.parentHash(), 4);
         sendProposal(new Hash(1, 2, 3, 4), 5);
         sendProposal(HEADER.parentHash(), 6);
         sendProposal(HEADER.parentHash(), 7); // Nothing is heard from this member.
-        for (int sender : List.of(4, 5, 6)) {
-            recorder.observeIncoming(sender, new Suspicion(new Complaint(0, HEADER.term(), 0), cause, SIGNATURE));
-        }
-        sendStatus(HEADER.term() + (hasTermEnded ? 1 : 0));
+        List.of(4, 5, 6).forEach(recorder::observeIncoming);
         timers.forEach(Runnable::run);
         assertThat(history)
                 .containsExactly(
                         new Event.Fault(leader, FaultKind.EQUIVOCATED, true, List.of(), TIME_MILLIS, TIME_MILLIS),
                         new Event.Fault(leader, FaultKind.EQUIVOCATED, false, List.of(), TIME_MILLIS, TIME_MILLIS),
                         new Event.Equivocation(
-                                leader, TIME_MILLIS, List.of(List.of(4, 6), List.of(5)), hasTermEnded, isAccused));
+                                leader, TIME_MILLIS, List.of(List.of(4, 6), List.of(5))));
     }
 
     private static BlockHeader createHeader() {
@@ -120,9 +117,5 @@ final class EquivocationRecorderTest {
                 HEADER.summary(),
                 HEADER.handover());
         recorder.send(MemberSet.of(recipient), new Proposal(new SignedHeader(header, SIGNATURE), Bytes.EMPTY));
-    }
-
-    private void sendStatus(long term) {
-        recorder.send(MemberSet.of(4), new Status(0, 0, term, false, 0, 0));
     }
 }
