@@ -181,8 +181,7 @@ final class ClusterCheckTest {
     /** Member 2 sends one header to members 0 and 1, and another to member 3. */
     private void addEquivocation() {
         addFault(2, FaultKind.EQUIVOCATED, List.of(), 10_000, 10_000);
-        equivocations.add(
-                new Event.Equivocation(2, 10_000, List.of(List.of(0, 1), List.of(3))));
+        equivocations.add(new Event.Equivocation(2, 10_000, List.of(List.of(0, 1), List.of(3))));
     }
 
     private Set<Promise> findViolations() {

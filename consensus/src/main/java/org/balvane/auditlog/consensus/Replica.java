@@ -269,8 +269,7 @@ public final class Replica {
         broadcast = new EscalationBroadcast(context, uplink, progress, votes, service, censorship);
         escalator = new Escalator(
                 context, uplink, tree, head, health, timeouts, progress, service, forwarder, censorship, broadcast);
-        reporter = new Reporter(
-                context, progress, tree, votes, head, health, timeouts, records, escalator, recovery);
+        reporter = new Reporter(context, progress, tree, votes, head, health, timeouts, records, escalator, recovery);
         pacemaker = new Pacemaker(
                 context,
                 reporter,
@@ -446,7 +445,10 @@ public final class Replica {
 
     /** Makes the next block the last of this term. Returns false unless this node leads. */
     public boolean requestHandover(Handover cause) {
-        if (cause == Handover.NONE || cause == Handover.VERDICT || cause == Handover.CONFIGURATION || cause == Handover.REMOTE) {
+        if (cause == Handover.NONE
+                || cause == Handover.VERDICT
+                || cause == Handover.CONFIGURATION
+                || cause == Handover.REMOTE) {
             throw new IllegalArgumentException("handover cause " + cause + " cannot be requested");
         }
         boolean accepted = proposer.requestHandover(cause);

@@ -126,9 +126,7 @@ public sealed interface Event {
      * @param recipients the members that were sent each header, and were heard from within {@link #DELIVERY_MILLIS} of it
      */
     @JsonTypeName("equivocation")
-    record Equivocation(
-            int member, long timeMillis, List<List<Integer>> recipients)
-            implements Event {
+    record Equivocation(int member, long timeMillis, List<List<Integer>> recipients) implements Event {
         /** The time in which a leader sends the chunks of a block, and hears from every connected peer. */
         public static final long DELIVERY_MILLIS = 400;
     }

@@ -53,8 +53,7 @@ final class ConvictionCheck {
     /** Returns whether two of the headers must have reached connected honest nodes, which then had time to sync them. */
     private static boolean isProvable(Event.Equivocation equivocation, FaultTimeline timeline) {
         long timeMillis = equivocation.timeMillis();
-        BitSet quorum =
-                timeline.findStableQuorum(timeMillis, timeMillis + PROOF_MILLIS, Set.of(equivocation.member()));
+        BitSet quorum = timeline.findStableQuorum(timeMillis, timeMillis + PROOF_MILLIS, Set.of(equivocation.member()));
         long deliveredCount = equivocation.recipients().stream()
                 .filter(members -> members.stream().anyMatch(quorum::get))
                 .count();

@@ -108,7 +108,8 @@ final class PeriodTable {
             rows.addFirst(new Row(
                     period.startMillis(),
                     endMillis,
-                    timeline.findStableQuorum(middleMillis, middleMillis, Set.of()).cardinality(),
+                    timeline.findStableQuorum(middleMillis, middleMillis, Set.of())
+                            .cardinality(),
                     period.cause()));
             endMillis = period.startMillis();
         }

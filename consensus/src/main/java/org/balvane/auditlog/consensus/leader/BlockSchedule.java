@@ -25,6 +25,9 @@ public final class BlockSchedule {
     /** The window holds at least this many blocks, so that all stages of the pipeline work at once. */
     private static final int MIN_WINDOW_BLOCK_COUNT = 4;
 
+    /** The chunks, their relay with the prepare votes, the commit votes and the signatures. */
+    private static final int BLOCK_HOP_COUNT = 4;
+
     private final Context context;
     private final ProgressTracker progress;
     private final NetworkEstimator estimator;
@@ -75,8 +78,10 @@ public final class BlockSchedule {
         // A narrow link limits the block size, so a longer interval after a repair would leave that link idle.
         boolean isLinkBound =
                 dissemination.getMinIntervalMillis() > 0 && queuedBytes >= dissemination.getMaxPayloadBytes();
-        // A wait that exceeds the term's age was measured under the previous leader, which may have delayed its blocks.
-        long queueMillis = isLinkBound ? 0 : Math.min(window.getQueueMillis(), context.getTimeMillis() - termStartMillis);
+        // A wait that neither the term's age nor a block's hops explain is the previous leader's, which may have been faulty.
+        long maxQueueMillis =
+                Math.max(context.getTimeMillis() - termStartMillis, BLOCK_HOP_COUNT * estimator.getHopMillis());
+        long queueMillis = isLinkBound ? 0 : Math.min(window.getQueueMillis(), maxQueueMillis);
         long efficientMillis = Math.max(
                 hasStragglers ? MIN_WINDOW_BLOCK_COUNT * minMillis : 0,
                 Math.max(batchingMillis, queueMillis / MIN_WINDOW_BLOCK_COUNT));

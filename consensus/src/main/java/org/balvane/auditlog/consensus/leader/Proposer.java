@@ -124,8 +124,7 @@ public final class Proposer {
     }
 
     private boolean isResigning() {
-        return requestedHandover != Handover.NONE
-                && requestedHandover != Handover.ROLLBACK;
+        return requestedHandover != Handover.NONE && requestedHandover != Handover.ROLLBACK;
     }
 
     private void startTerm(Election election) {

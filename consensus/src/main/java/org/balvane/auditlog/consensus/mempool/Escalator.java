@@ -191,7 +191,8 @@ public final class Escalator {
 
     private boolean isLate(Forwarder.Backlog backlog) {
         // The wait for this node's own link is not the leader's.
-        long waitedMillis = (wasLinkSaturated() ? backlog.sentAgeMillis() : backlog.queuedAgeMillis()) - timeouts.getSigningMillis();
+        long waitedMillis = (wasLinkSaturated() ? backlog.sentAgeMillis() : backlog.queuedAgeMillis())
+                - timeouts.getSigningMillis();
         return waitedMillis >= timeouts.getTurnaroundMillis(0)
                 && waitedMillis
                         >= timeouts.getTurnaroundMillis(

@@ -90,7 +90,8 @@ public final class StragglerDetector {
     }
 
     private boolean isStoredBlockOverdue() {
-        return context.getTimeMillis() - storedMillis - timeouts.getSigningMillis() >= timeouts.getSustainedTurnaroundMillis(0);
+        return context.getTimeMillis() - storedMillis - timeouts.getSigningMillis()
+                >= timeouts.getSustainedTurnaroundMillis(0);
     }
 
     /** Call it once per tick. */
@@ -127,7 +128,9 @@ public final class StragglerDetector {
                                 && context.getTimeMillis() - block.getFirstSeenMillis()
                                         >= timeouts.getRetransmissionMillis())
                         .map(block -> peers.selectHolders(block.getId()).with(context.self))
-                        .anyMatch(holders -> (holders.size() < context.getQuorum() || (isLongStall && !stragglers.subtract(holders).isEmpty()))
+                        .anyMatch(holders -> (holders.size() < context.getQuorum()
+                                        || (isLongStall
+                                                && !stragglers.subtract(holders).isEmpty()))
                                 && holders.union(stragglers).size() >= context.getQuorum());
     }
 }

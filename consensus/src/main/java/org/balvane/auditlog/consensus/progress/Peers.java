@@ -123,6 +123,7 @@ public final class Peers implements PeerClaims {
     @Override
     public void recordCheckpointVote(int voter, Checkpoint checkpoint) {
         progress.recordVote(voter, new BlockKey(checkpoint.height(), checkpoint.headerHash()), head.getHeight());
+        peers.get(voter).committedHeight = checkpoint.height() - 1;
     }
 
     @Override

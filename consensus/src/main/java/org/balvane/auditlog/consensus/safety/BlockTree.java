@@ -13,6 +13,7 @@ import org.balvane.auditlog.format.BlockHeader;
 import org.balvane.auditlog.format.BlockId;
 import org.balvane.auditlog.format.CertifiedHeader;
 import org.balvane.auditlog.format.CertifiedRange;
+import org.balvane.auditlog.format.Handover;
 import org.balvane.auditlog.format.MemberSet;
 import org.balvane.auditlog.format.MemberSignatures;
 import org.balvane.auditlog.format.SignedHeader;
@@ -60,9 +61,9 @@ public final class BlockTree {
         return root.getHeader().height();
     }
 
-    /** Returns the greatest height that is known to be committed, with or without a checkpoint. */
+    /** Returns the greatest height that is known to be committed, with or without a checkpoint. A block that ends its term does not count. */
     public long getCommittedHeight() {
-        return Math.max(committedHeight, getRootHeight());
+        return committedHeight;
     }
 
     /** Returns null at genesis. */
@@ -314,7 +315,9 @@ public final class BlockTree {
 
     private void markCommitted(PendingBlock block) {
         block.committed = true;
-        committedHeight = Math.max(committedHeight, block.getHeight());
+        if (block.header != null && block.header.handover() == Handover.NONE) {
+            committedHeight = Math.max(committedHeight, block.getHeight());
+        }
         context.markChanged();
     }
 

@@ -1,16 +1,11 @@
 package org.balvane.auditlog.consensus.safety;
 
-import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
 import java.util.function.IntConsumer;
 import org.balvane.auditlog.consensus.message.CheckpointVote;
 import org.balvane.auditlog.consensus.runtime.Context;
 import org.balvane.auditlog.format.CertifiedHeader;
 import org.balvane.auditlog.format.Checkpoint;
 import org.balvane.auditlog.format.MemberSet;
-import org.balvane.auditlog.format.MemberSignatures;
-import org.balvane.auditlog.format.Signature;
 import org.balvane.auditlog.format.SignedHeader;
 
 /** Assembles certified checkpoints from checkpoint votes. */
@@ -22,7 +17,6 @@ public final class CheckpointTally {
     private final HeaderRegistry headers;
     private final IntConsumer onPeerAhead;
     private final SignatureTally<Checkpoint> tally;
-
 
     private long certifiedHeight;
 
@@ -44,8 +38,7 @@ public final class CheckpointTally {
 
     /** Returns nobody once {@code checkpoint} or a higher one is certified. */
     public MemberSet getSigners(Checkpoint checkpoint) {
-        return tally
-                .getVoters(checkpoint.height(), checkpoint);
+        return tally.getVoters(checkpoint.height(), checkpoint);
     }
 
     public void onEpochChange() {

@@ -4,11 +4,9 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Objects;
 import org.balvane.auditlog.consensus.message.CheckpointVote;
-import org.balvane.auditlog.consensus.message.Commit;
 import org.balvane.auditlog.consensus.runtime.Context;
 import org.balvane.auditlog.format.Checkpoint;
 import org.balvane.auditlog.format.Handover;
-import org.balvane.auditlog.format.Signature;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,11 +23,7 @@ public final class CheckpointVoter {
     private final CheckpointTally tally;
     private @Nullable CheckpointVote newestVote;
 
-    public CheckpointVoter(
-            Context context,
-            BlockTree tree,
-            CertifiedHead head,
-            CheckpointTally tally) {
+    public CheckpointVoter(Context context, BlockTree tree, CertifiedHead head, CheckpointTally tally) {
         this.context = context;
         this.tree = tree;
         this.head = head;

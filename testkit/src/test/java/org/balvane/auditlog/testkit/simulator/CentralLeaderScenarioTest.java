@@ -1,15 +1,9 @@
 package org.balvane.auditlog.testkit.simulator;
 
-import org.balvane.auditlog.ledger.LedgerState;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.Collections;
-import java.util.List;
-import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
-import org.balvane.auditlog.format.Handover;
-import org.balvane.auditlog.format.MemberSet;
+import org.balvane.auditlog.ledger.LedgerState;
 import org.balvane.auditlog.testkit.liar.Lie;
 import org.junit.jupiter.api.Test;
 
@@ -17,7 +11,7 @@ import org.junit.jupiter.api.Test;
 class CentralLeaderScenarioTest {
     @Test
     void forgedRoundTripsNeverNameACentralSuccessor() {
-        Scenario scenario = Scenario.startWithLiars(10, 1);
+        Scenario scenario = Scenario.startWithLiars(10, 2);
         scenario.shard.setLies(Set.of(Lie.PRETEND_CENTRAL, Lie.FALSE_REPORTS));
 
         assertThat(scenario.simulation.runUntil(() -> getState(scenario).findCentralSuccessor() >= 0, 30_000))
@@ -35,7 +29,8 @@ class CentralLeaderScenarioTest {
 
         scenario.shard.setLies(Set.of());
 
-        assertThat(scenario.waitUntil(() -> !getState(scenario).hasRoundTrips(observer))).isLessThan(5000);
+        assertThat(scenario.waitUntil(() -> !getState(scenario).hasRoundTrips(observer)))
+                .isLessThan(5000);
     }
 
     private static LedgerState getState(Scenario scenario) {

@@ -429,8 +429,8 @@ class LateEvidenceScenarioTest {
         settings.network = NetworkProfile.LAN;
         settings.bundleIntervalMillis = 20;
         settings.retainedBlockCount = 100_000;
-        settings.tuning = new Tuning(
-                0, Tuning.DEFAULT.dataChunkPercent(), false, Tuning.DEFAULT.maxUncodedFanOutBytes(), 100);
+        settings.tuning =
+                new Tuning(0, Tuning.DEFAULT.dataChunkPercent(), false, Tuning.DEFAULT.maxUncodedFanOutBytes(), 100);
         settings.liars = Scenario.findCandidates(settings, 1, 1);
         return new Scenario(settings);
     }

@@ -9,7 +9,7 @@ import org.junit.jupiter.api.Test;
 class RestoredDiskScenarioTest {
     /** Member 1 is restored. Member 2 is the liar, whose only lie is to present its earlier state. */
     @Test
-    @ExpectedFailure(message = "PRIVATE_RECEIPTS: .* certify both")
+    @ExpectedFailure(message = "VOTE_RULES: .* conflicts with an honest signature")
     void restoredNodeAndOneLiarDoNotForkTheLog() {
         Settings settings = Scenario.createSettings(4);
         // A stale read would end the run before the fork.

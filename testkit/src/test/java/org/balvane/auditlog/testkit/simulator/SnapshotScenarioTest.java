@@ -127,8 +127,7 @@ class SnapshotScenarioTest {
                 isSnapshotSent.set(true);
             }
             return (recipient != node.getMember() && !isShardStalled.get())
-                    || !(message instanceof CheckpointVote
-                            || message instanceof RangeMessage);
+                    || !(message instanceof CheckpointVote || message instanceof RangeMessage);
         });
         scenario.runFor(1000);
         if (hasStoredDescendants) {

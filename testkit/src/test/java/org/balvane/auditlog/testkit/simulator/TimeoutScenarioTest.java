@@ -88,7 +88,8 @@ class TimeoutScenarioTest {
                 && scenario.getStatus(observer).leader() >= 0);
         scenario.runFor(1600);
 
-        scenario.network.setFilter((_, _, message) -> !(message instanceof CheckpointVote || isCommitVoteAfterTerm2(message)));
+        scenario.network.setFilter(
+                (_, _, message) -> !(message instanceof CheckpointVote || isCommitVoteAfterTerm2(message)));
         scenario.waitUntil(() -> scenario.shard
                         .getNode(observer)
                         .getReplica()

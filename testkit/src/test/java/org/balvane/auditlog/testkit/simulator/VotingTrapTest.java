@@ -71,14 +71,7 @@ class VotingTrapTest {
     }
 
     @ParameterizedTest
-    @ValueSource(
-            classes = {
-                Proposal.class,
-                Prepare.class,
-                Commit.class,
-                CheckpointVote.class,
-                Forward.class
-            })
+    @ValueSource(classes = {Proposal.class, Prepare.class, Commit.class, CheckpointVote.class, Forward.class})
     void briefLossOfOneMessageTypeDoesNotEndTheTermOfABareQuorum(Class<?> type) {
         Scenario scenario = Scenario.start(4);
         scenario.shard.crash(scenario.getFollower());

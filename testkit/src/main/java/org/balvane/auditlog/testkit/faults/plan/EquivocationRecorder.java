@@ -7,20 +7,15 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.balvane.auditlog.consensus.ReplicaHost;
-import org.balvane.auditlog.consensus.message.Ballot;
 import org.balvane.auditlog.consensus.message.Chunk;
 import org.balvane.auditlog.consensus.message.Message;
-import org.balvane.auditlog.consensus.message.Prepare;
 import org.balvane.auditlog.consensus.message.Proposal;
-import org.balvane.auditlog.consensus.message.Status;
-import org.balvane.auditlog.consensus.message.Suspicion;
-import org.balvane.auditlog.consensus.message.TermEndCause;
 import org.balvane.auditlog.format.BlockHeader;
 import org.balvane.auditlog.format.Limits;
 import org.balvane.auditlog.format.MemberSet;
-import java.util.function.Predicate;
 import org.balvane.auditlog.format.SignedHeader;
 import org.balvane.auditlog.history.Event;
 import org.balvane.auditlog.history.FaultKind;
@@ -42,7 +37,12 @@ final class EquivocationRecorder extends ForwardingHost {
     private long proposedTerm = -1;
     private long recordedTerm = -1;
 
-    EquivocationRecorder(int member, ReplicaHost host, Predicate<SignedHeader> isAuthentic, BooleanSupplier hasLied, Consumer<Event> history) {
+    EquivocationRecorder(
+            int member,
+            ReplicaHost host,
+            Predicate<SignedHeader> isAuthentic,
+            BooleanSupplier hasLied,
+            Consumer<Event> history) {
         super(host);
         this.member = member;
         this.isAuthentic = isAuthentic;
@@ -57,8 +57,7 @@ final class EquivocationRecorder extends ForwardingHost {
     @Override
     public void send(MemberSet recipients, Message message) {
         switch (message) {
-            case Proposal proposal ->
-                observeHeader(recipients, proposal.header());
+            case Proposal proposal -> observeHeader(recipients, proposal.header());
             case Chunk chunk -> observeHeader(recipients, chunk.header());
             default -> {}
         }
@@ -105,8 +104,7 @@ final class EquivocationRecorder extends ForwardingHost {
                             .boxed()
                             .toList())
                     .toList();
-            history.accept(
-                    new Event.Equivocation(member, timeMillis, recipients));
+            history.accept(new Event.Equivocation(member, timeMillis, recipients));
         });
     }
 }

@@ -39,7 +39,8 @@ public final class LiarMain implements NodeDecorator {
 
     @Override
     public ReplicaHost decorateHost(ReplicaConfig config, ReplicaHost host) {
-        recorder = new EquivocationRecorder(config.member(), host, signed -> isAuthentic(config, signed), liar::hasLied, history::writeEvent);
+        recorder = new EquivocationRecorder(
+                config.member(), host, signed -> isAuthentic(config, signed), liar::hasLied, history::writeEvent);
         return liar.decorateHost(config, recorder);
     }
 
@@ -58,6 +59,7 @@ public final class LiarMain implements NodeDecorator {
     private static boolean isAuthentic(ReplicaConfig config, SignedHeader signed) {
         return signed.header().origin().equals(config.genesis().getOrigin(config.shard()))
                 && config.signers().stream()
-                        .anyMatch(signer -> SignedHeader.sign(signed.header(), signer).equals(signed));
+                        .anyMatch(signer ->
+                                SignedHeader.sign(signed.header(), signer).equals(signed));
     }
 }

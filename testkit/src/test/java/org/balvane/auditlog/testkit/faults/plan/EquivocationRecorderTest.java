@@ -7,12 +7,8 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.balvane.auditlog.consensus.ReplicaHost;
-import org.balvane.auditlog.consensus.message.Complaint;
 import org.balvane.auditlog.consensus.message.Message;
 import org.balvane.auditlog.consensus.message.Proposal;
-import org.balvane.auditlog.consensus.message.Status;
-import org.balvane.auditlog.consensus.message.Suspicion;
-import org.balvane.auditlog.consensus.message.TermEndCause;
 import org.balvane.auditlog.format.BlockHeader;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.Hash;
@@ -25,8 +21,6 @@ import org.balvane.auditlog.testkit.simulator.Settings;
 import org.balvane.auditlog.testkit.simulator.SimulatedShard;
 import org.balvane.auditlog.testkit.simulator.Simulation;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 
 final class EquivocationRecorderTest {
     private static final long TIME_MILLIS = 7000;
@@ -37,8 +31,12 @@ final class EquivocationRecorderTest {
     private final List<Event> history = new ArrayList<>();
     private final List<Runnable> timers = new ArrayList<>();
     private boolean hasLied = true;
-    private final EquivocationRecorder recorder =
-            new EquivocationRecorder(HEADER.leader(), new FakeHost(), signed -> !signed.header().parentHash().equals(FORGED_HASH), () -> hasLied, history::add);
+    private final EquivocationRecorder recorder = new EquivocationRecorder(
+            HEADER.leader(),
+            new FakeHost(),
+            signed -> !signed.header().parentHash().equals(FORGED_HASH),
+            () -> hasLied,
+            history::add);
 
     private final class FakeHost implements ReplicaHost {
         @Override
@@ -96,8 +94,7 @@ final class EquivocationRecorderTest {
                 .containsExactly(
                         new Event.Fault(leader, FaultKind.EQUIVOCATED, true, List.of(), TIME_MILLIS, TIME_MILLIS),
                         new Event.Fault(leader, FaultKind.EQUIVOCATED, false, List.of(), TIME_MILLIS, TIME_MILLIS),
-                        new Event.Equivocation(
-                                leader, TIME_MILLIS, List.of(List.of(4, 6), List.of(5))));
+                        new Event.Equivocation(leader, TIME_MILLIS, List.of(List.of(4, 6), List.of(5))));
     }
 
     private static BlockHeader createHeader() {
