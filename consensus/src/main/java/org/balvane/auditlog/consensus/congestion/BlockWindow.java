@@ -43,6 +43,9 @@ public final class BlockWindow {
                 .filter(PendingBlock::isProposed)
                 .mapToLong(PendingBlock::getPayloadLength)
                 .sum();
+        if (chain.stream().anyMatch(block -> block.getHeader().isTermStart())) {
+            window.retainRate(clock.getAsLong());
+        }
         PendingBlock newest = chain.getLast();
         recordCommit(
                 byteCount,

@@ -30,6 +30,11 @@ public final class DeliveryWindow {
         maxRate = Math.max(maxRate, (double) deliveredBytes.getSince(nowMillis - periodMillis) / (double) periodMillis);
     }
 
+    /** Keeps the maximum for one more period, since a period that includes a change of leader understates the rate. */
+    void retainRate(long nowMillis) {
+        rotatedMillis = nowMillis;
+    }
+
     /** Returns the highest recent throughput, in bytes per millisecond. */
     public double getRate() {
         return Math.max(maxRate, previousMaxRate);

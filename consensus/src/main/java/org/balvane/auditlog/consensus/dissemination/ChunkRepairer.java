@@ -129,7 +129,8 @@ public final class ChunkRepairer {
                 int[] candidates = relays.intersect(peers.getUsable())
                         .subtract(state.substitutes)
                         .toArray();
-                if (state.substitutes.size() >= neededCount || candidates.length == 0) {
+                // A substitute may itself have been found absent since it was chosen.
+                if (state.substitutes.subtract(absent).size() >= neededCount || candidates.length == 0) {
                     break;
                 }
                 int substitute = candidates[context.random.nextInt(candidates.length)];

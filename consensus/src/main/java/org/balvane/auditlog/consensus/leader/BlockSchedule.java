@@ -78,7 +78,8 @@ public final class BlockSchedule {
         // A narrow link limits the block size, so a longer interval after a repair would leave that link idle.
         boolean isLinkBound =
                 dissemination.getMinIntervalMillis() > 0 && queuedBytes >= dissemination.getMaxPayloadBytes();
-        // A wait that neither the term's age nor a block's hops explain is the previous leader's, which may have been faulty.
+        // A wait that neither the term's age nor a block's hops explain is the previous leader's, which may have been
+        // faulty.
         long maxQueueMillis =
                 Math.max(context.getTimeMillis() - termStartMillis, BLOCK_HOP_COUNT * estimator.getHopMillis());
         long queueMillis = isLinkBound ? 0 : Math.min(window.getQueueMillis(), maxQueueMillis);

@@ -79,7 +79,7 @@ final class SaturationSweepTest {
     @Test
     @ExpectedFailure(message = "light-p99")
     void fourMembersOnLongLossyLinksKeepTheLightP99() {
-        for (long seed : new long[] {2, 3}) {
+        for (long seed : new long[] {2, 3, 4, 6}) {
             assertThat(SweepRun.runCase(
                                     new SweepCase(Variant.NARROW, 4, 50, 300, 5, 250, 1.5, 1, seed), new RunOptions())
                             .findFailures())
