@@ -21,6 +21,7 @@ The first draft (7ed6795b) gave the progress timer a sixth hop and failed 20 cas
 | A successor with 60 ms of extra delay was deposed | It took the delay for a queue of the bytes that it had sent before the outage | A short delay in a long, nearly idle round is no first congestion |
 | A lost election was repaired too late | A node ignored a status that showed the election it lacked | It asks that peer |
 | A bare quorum with a slow node drained its backlog late | A period that included the change of leader replaced the block window's rate | The rate is kept for one more period. Entries over 3 s old: 2 of 24 seeds, against 4 of 18 without this and 3 of 18 before the round |
+| That backlog also drained late once the delay ended | The packets that a shorter route overtook counted as lost, so every node lowered its rate | Loss is not sampled for the length of such a step |
 | Blocks in flight took 861 ms after relays crashed | The leader counted a substitute that had crashed too | It replaces one that is reported absent |
 
 Three tests relied on a signature that travels with the commit vote. `SignedBlockScenarioTest` and `TimeoutScenarioTest` now drop checkpoint votes to reach the same states, and `RestoredDiskScenarioTest` sees its fork at the first conflicting signature.

@@ -33,6 +33,9 @@ final class PeerPath {
     /** The part of the one-way delay above {@link #leastDelayMillis} that a longer route has added. */
     private double routeDelayMillis;
 
+    /** Until then, packets on a route that has become shorter overtake earlier ones, which the peer reports as lost. */
+    private long reorderedUntilMillis = Context.NEVER;
+
     void countBytes(int byteCount) {
         receivedBytes = (receivedBytes + byteCount) & Integer.MAX_VALUE;
     }
@@ -69,6 +72,9 @@ final class PeerPath {
             newestCounts = counts;
             if (sampledEcho == null && echo.sentMillis() >= sampleStartMillis) {
                 sampledEcho = echo;
+                sampledCounts = counts;
+            }
+            if (echo.sentMillis() < reorderedUntilMillis) {
                 sampledCounts = counts;
             }
         }
@@ -181,6 +187,10 @@ final class PeerPath {
                     && Math.abs(getDelayMillis(echo) - getDelayMillis(newestEcho)) <= PathSample.MAX_JITTER_MILLIS) {
                 routeDelayMillis += stepMillis;
             }
+        }
+        double decreaseMillis = Math.max(0, -getExcessMillis(echo));
+        if (decreaseMillis > 2 * Context.TICK_MILLIS) {
+            reorderedUntilMillis = echo.sentMillis() + (long) decreaseMillis;
         }
         routeDelayMillis = Math.min(routeDelayMillis, (double) getDelayMillis(echo) - leastDelayMillis);
     }
