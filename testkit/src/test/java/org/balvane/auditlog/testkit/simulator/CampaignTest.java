@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
-import org.balvane.auditlog.format.ExpectedFailure;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -35,7 +34,6 @@ class CampaignTest {
     }
 
     @Test
-    @ExpectedFailure(message = "exit code of seed")
     void healthyLeadersOfKnownSeedsStay() {
         for (String seed : List.of("910066314", "910094334")) {
             assertThat(new CommandLine(new SimulateCommand()).execute("--seed", seed, "--count", "1"))
