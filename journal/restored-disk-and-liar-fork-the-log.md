@@ -20,4 +20,7 @@ members with the last one, so one of those must be honest and have a current dis
 
 The runbook therefore deletes `data/` after a restore, which makes the node wait for `q` others.
 
+**Checked independently** by another model, which found the proof sound. A clock does not separate the runs, since R may be down equally long in both. Nor does the third round of votes:
+R signs nothing in the second run, and has forgotten its signature in the first.
+
 **Test.** `RestoredDiskScenarioTest`, marked as an expected failure.

@@ -12,6 +12,7 @@ import org.balvane.auditlog.consensus.message.Proposal;
 import org.balvane.auditlog.consensus.runtime.Context;
 import org.balvane.auditlog.format.Block;
 import org.balvane.auditlog.format.BlockHeader;
+import org.balvane.auditlog.format.ExpectedFailure;
 import org.balvane.auditlog.format.Handover;
 import org.balvane.auditlog.format.Hash;
 import org.balvane.auditlog.format.Leadership;
@@ -384,6 +385,68 @@ class LateEvidenceScenarioTest {
             scenario.runFor(10);
             assertThat(scenario.shard.getDisk(witness).getRetainedHeaders()).isEqualTo(RetainedHeaders.EMPTY);
         }
+    }
+
+    @Test
+    @ExpectedFailure(message = "the liar is banned")
+    void onlyWitnessThatCrashesBeforeItsSyncConvictsTheLeader() {
+        BlockHeader fork = forkHeader(scenario.shard.getNewestHeader(), 10);
+        sendHeader(witness, fork);
+        scenario.shard.crash(witness);
+
+        scenario.shard.start(witness);
+
+        assertLiarIsBannedAfter10Seconds();
+    }
+
+    @Test
+    @ExpectedFailure(message = "the liar is banned")
+    void twoUncommittedHeadersConvictASignerThatOverflowsTheQueueBetweenThem() {
+        BlockHeader root = scenario.shard.getNewestHeader();
+        sendHeader(witness, createUnelectedHeader(root, 999_999, 1));
+        sendFlood(witness, Flood.FUTURE_TERMS, root, 0);
+
+        sendHeader(witness, createUnelectedHeader(root, 999_999, 2));
+
+        assertLiarIsBannedAfter10Seconds();
+    }
+
+    @Test
+    @ExpectedFailure(message = "the liar is banned")
+    void headerThatConflictsWithABlockThatAllNodesHavePrunedConvictsTheLeader() {
+        scenario.settings.retainedBlockCount = 8;
+        BlockHeader fork = forkHeader(scenario.shard.getNewestHeader(), 0);
+        waitForLongDistance();
+
+        sendHeader(witness, fork);
+
+        assertLiarIsBannedAfter10Seconds();
+    }
+
+    @Test
+    @ExpectedFailure(message = "NO_HONEST_BAN")
+    void stolenRetiredKeyDoesNotBanItsMember() {
+        int victim = scenario.getFollowers(2).without(witness).toArray()[0];
+        Signer stolen =
+                scenario.simulation.getConsortium().getSigningKeys(victim).getFirst();
+        BlockHeader root = scenario.shard.getNewestHeader();
+        scenario.simulation.rotateKeys(MemberSet.of(victim));
+        scenario.waitUntil(() -> scenario.shard.getNewestHeader().epoch() == 1);
+
+        for (long bootId = 1; bootId <= 2; bootId++) {
+            Leadership leadership = new Leadership(0, 999, victim, bootId, 1);
+            BlockHeader forged = new BlockHeader(
+                    root.origin(), leadership, 1, Hash.ZERO, root.payload(), root.summary(), Handover.NONE);
+            scenario.shard.getNode(witness).receive(liar, new HeaderOffer(SignedHeader.sign(forged, stolen)));
+        }
+
+        scenario.runFor(2000);
+        assertThat(scenario.getStanding(victim).banned()).isFalse();
+    }
+
+    private void assertLiarIsBannedAfter10Seconds() {
+        scenario.runFor(10_000);
+        assertThat(scenario.getStanding(liar).banned()).as("the liar is banned").isTrue();
     }
 
     private void sendFlood(int recipient, Flood flood, BlockHeader base, int firstIndex) {
