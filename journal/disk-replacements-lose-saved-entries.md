@@ -24,3 +24,6 @@ see forged-history-holds-the-repair-thread.md.
 With all four disks replaced, no node remembered the pruning. Waiting cannot help then, and no failure can take a copy, so `status` names the
 height and counts no failure. That needs an answer from every node, and none may have a retained or damaged file: after
 [a snapshot](snapshots-discard-the-last-honest-copies.md), such a file can hold the last copy. The same test has the case.
+
+A tester (a model) read that a node which prunes above its gap reports the gap as pruned too, so two such nodes of four excused each other.
+A node's pruning now counts only above its own gaps: `HistoryStatusTest.pruningAboveAGapDoesNotExcuseIt`.

@@ -11,4 +11,10 @@ An independent tester (a model) found it on real processes.
 An independent tester (a model) then tried the fix. 
 - An archive moved with `download` lost `members/`. It is now copied (`RetentionIT.aDownloadedArchiveKeepsItsMembers`).
 - `prune` fails on an earlier release's archive that it cannot write to. That stays: without the file, another member could delete the only copy.
-- **Open:** an earlier release's archive does not say who uses it, so each member must run `archive` once before anyone runs `expire` (`RetentionIT.anArchiveOfAnEarlierReleaseKeepsOtherMembersSegments`, an expected failure). Overlapping segments are no usable sign of sharing: one member's archive has them after a lost disk.
+- An earlier release's archive does not say who uses it. Nodes seal at different heights, so a shared one has overlapping segments, and
+  `expire` now deletes nothing in such an archive until the operator has created `members/complete`
+  (`RetentionIT.anEarlierReleasesArchiveOfSeveralNodesIsKeptUntilItsMembersAreKnown`). The cost is that step for one member's archive that
+  has outlived a lost disk, which overlaps too.
+- **Open:** if all nodes sealed at the same heights, the second member's `archive` stored nothing. The archive is then byte for byte that of
+  one member, where `expire` must work, so no rule can tell them apart (`RetentionIT.anArchiveOfAnEarlierReleaseKeepsOtherMembersSegments`,
+  an expected failure).

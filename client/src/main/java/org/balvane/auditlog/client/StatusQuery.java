@@ -156,7 +156,8 @@ final class StatusQuery {
     private @Nullable String findHistoryProblem(int member) {
         long missingHeight = Objects.requireNonNull(histories.get(member)).missingHeight();
         long prunedCount = histories.values().stream()
-                .filter(history -> history.prunedHeight() >= missingHeight)
+                // A node that prunes during its backfill has not archived its gap.
+                .filter(history -> history.prunedHeight() >= missingHeight && history.missingHeight() < missingHeight)
                 .count();
         boolean hasHolder = histories.values().stream()
                 .anyMatch(history -> Math.max(history.prunedHeight(), history.missingHeight()) < missingHeight);

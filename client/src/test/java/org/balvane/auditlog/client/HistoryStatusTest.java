@@ -3,6 +3,7 @@ package org.balvane.auditlog.client;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.balvane.auditlog.transport.api.Response;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -22,6 +23,15 @@ final class HistoryStatusTest extends ClientTestBase {
         assertThat(status.available()).isTrue();
         assertThat(status.toleratedFailures()).isEqualTo(expectedCount);
         assertThat(status.nodes().getFirst().error() == null).isEqualTo(expectedCount == 1);
+    }
+
+    @Test
+    void pruningAboveAGapDoesNotExcuseIt() throws Exception {
+        shard.addEntries(OTHER_PRODUCER, createEntries("a"));
+        setLie(0, Response.HistoryStatus.class, _ -> new Response.HistoryStatus(40, 60, false));
+        setLie(1, Response.HistoryStatus.class, _ -> new Response.HistoryStatus(40, 60, false));
+
+        assertThat(client.fetchStatus(0).get().toleratedFailures()).isZero();
     }
 
     @ParameterizedTest

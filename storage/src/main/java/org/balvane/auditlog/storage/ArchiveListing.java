@@ -17,6 +17,7 @@ import java.util.function.BinaryOperator;
 import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import org.balvane.auditlog.format.BlockHeader;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.ConfigurationChain;
@@ -51,6 +52,7 @@ public final class ArchiveListing {
     private final SortedSet<String> memberNames = new TreeSet<>();
     private final Archive archive;
     private final int shard;
+    private boolean hasCompleteMemberList;
 
     /**
      * The name of an empty file, which records that one version of a segment was read back and verified.
@@ -148,6 +150,30 @@ public final class ArchiveListing {
         }
     }
 
+    public boolean hasCompleteMemberList() {
+        return hasCompleteMemberList;
+    }
+
+    /** Returns the key of the empty file which says that every member that uses the archive has registered. */
+    public String getCompleteMemberListKey() {
+        return getMemberPrefix(shard) + "complete";
+    }
+
+    public void markMemberListComplete() throws IOException {
+        if (!hasCompleteMemberList) {
+            archive.writeFile(getCompleteMemberListKey(), new byte[0]);
+            hasCompleteMemberList = true;
+        }
+    }
+
+    /** Returns whether two segments hold one height, as those of two nodes do. */
+    public boolean hasOverlappingSegments() {
+        List<SegmentRange> ranges = listSegments();
+        return IntStream.range(1, ranges.size())
+                .anyMatch(index ->
+                        ranges.get(index).firstHeight() <= ranges.get(index - 1).lastHeight());
+    }
+
     /** Adds the members that have registered since the listing was read. */
     public void reloadMembers() throws IOException {
         archive.listFiles(getMemberPrefix(shard)).forEach(this::addFile);
@@ -220,6 +246,8 @@ public final class ArchiveListing {
             expiryKeysBySigner.merge(expiry.group(1), key, BinaryOperator.maxBy(Comparator.<String>naturalOrder()));
         } else if (key.startsWith(getMemberPrefix(shard)) && key.endsWith(MEMBER_SUFFIX)) {
             memberNames.add(key.substring(getMemberPrefix(shard).length(), key.length() - MEMBER_SUFFIX.length()));
+        } else if (key.equals(getCompleteMemberListKey())) {
+            hasCompleteMemberList = true;
         } else if (marker.matches()) {
             markersByPrefix.put(
                     marker.group(1),

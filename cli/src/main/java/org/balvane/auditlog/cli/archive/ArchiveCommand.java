@@ -75,6 +75,9 @@ public final class ArchiveCommand implements Callable<Integer> {
                 archive.getGenesis(),
                 spec.commandLine().getErr());
         transfer.getListing().registerMember(expiries.memberName());
+        if (transfer.getListing().listSegments().isEmpty()) {
+            transfer.getListing().markMemberListComplete();
+        }
         archive.deleteAbandonedFiles(shard);
         Expiry ownExpiry = expiries.own();
         for (SegmentFile file : files) {

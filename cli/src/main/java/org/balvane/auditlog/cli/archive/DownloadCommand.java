@@ -67,6 +67,9 @@ public final class DownloadCommand implements Callable<Integer> {
                 for (String name : listing.getMemberNames()) {
                     transfer.getListing().registerMember(name);
                 }
+                if (listing.hasCompleteMemberList()) {
+                    transfer.getListing().markMemberListComplete();
+                }
                 for (Expiry expiry : expiries) {
                     target.uploadExpiry(expiry);
                 }

@@ -134,6 +134,14 @@ public final class ExpireCommand implements Callable<Integer> {
         int shard = expiry.header().origin().shard();
         archive.deleteAbandonedFiles(shard);
         ArchiveListing listing = archive.readListing(shard);
+        if (!listing.hasCompleteMemberList() && listing.hasOverlappingSegments()) {
+            return recordKeptSegments(
+                    expiry,
+                    "since " + archive
+                            + " holds the copies of several nodes, and an earlier release did not record their members;"
+                            + " once every member that uses it has run 'auditlog archive', create the empty file "
+                            + listing.getCompleteMemberListKey() + " there and repeat the command");
+        }
         Set<String> ignoredNames = listFormerMembers(source.getConfigurations());
         ignoredNames.add(expiry.signer().name());
         Set<String> dependentNames = new TreeSet<>();
@@ -156,10 +164,17 @@ public final class ExpireCommand implements Callable<Integer> {
         if (dependentNames.isEmpty()) {
             return expiry.toString();
         }
+        return recordKeptSegments(
+                expiry,
+                "for the members that also use " + archive + " and have not expired them: "
+                        + String.join(", ", dependentNames));
+    }
+
+    private String recordKeptSegments(Expiry expiry, String cause) {
         String result = "the record of " + expiry.signer().name() + " up to index "
-                + expiry.header().treeSize() + " is stored, but segments were kept for the members that also use "
-                + archive + " and have not expired them: " + String.join(", ", dependentNames);
-        failures.add(new CommandException(ExitCode.UNAVAILABLE, "shard " + shard + ": " + result));
+                + expiry.header().treeSize() + " is stored, but segments were kept " + cause;
+        failures.add(new CommandException(
+                ExitCode.UNAVAILABLE, "shard " + expiry.header().origin().shard() + ": " + result));
         return result;
     }
 

@@ -272,13 +272,31 @@ final class RetentionIT extends OfflineTestBase {
     void aDownloadedArchiveKeepsItsMembers() throws Exception {
         runOnArchive("download", root.resolve("moved")).expectExitCode(0);
         archive = root.resolve("moved");
+        assertThat(archive.resolve("shards/0/members/complete")).exists();
         checkOtherMemberDeletesNothing();
+    }
+
+    @Test
+    void anEarlierReleasesArchiveOfSeveralNodesIsKeptUntilItsMembersAreKnown() throws Exception {
+        runOnArchive("archive", TestLogs.writeLog(root.resolve("other"), chain, 8))
+                .expectExitCode(0);
+        Files.delete(archive.resolve("shards/0/members/member-0.member"));
+        Files.deleteIfExists(archive.resolve("shards/0/members/complete"));
+        int segmentCount = SegmentFiles.list(archive).size();
+
+        checkOtherMemberDeletesNothing();
+        assertThat(SegmentFiles.list(archive)).hasSize(segmentCount);
+
+        Files.createFile(archive.resolve("shards/0/members/complete"));
+        runExpire("expire --delete --before-index=100");
+        assertThat(SegmentFiles.list(archive)).hasSizeLessThan(segmentCount);
     }
 
     @Test
     @ExpectedFailure(message = "the first index after another member's expiry")
     void anArchiveOfAnEarlierReleaseKeepsOtherMembersSegments() throws Exception {
         Files.delete(archive.resolve("shards/0/members/member-0.member"));
+        Files.delete(archive.resolve("shards/0/members/complete"));
         checkOtherMemberDeletesNothing();
     }
 
