@@ -25,5 +25,6 @@ With all four disks replaced, no node remembered the pruning. Waiting cannot hel
 height and counts no failure. That needs an answer from every node, and none may have a retained or damaged file: after
 [a snapshot](snapshots-discard-the-last-honest-copies.md), such a file can hold the last copy. The same test has the case.
 
-A tester (a model) read that a node which prunes above its gap reports the gap as pruned too, so two such nodes of four excused each other.
+A node that prunes above its gap reports the gap as pruned too, so two such nodes of four excused each other. An independent tester (a model)
+lost saved entries that way with two more replacements.
 A node's pruning now counts only above its own gaps: `HistoryStatusTest.pruningAboveAGapDoesNotExcuseIt`.

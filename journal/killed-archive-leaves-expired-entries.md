@@ -8,3 +8,6 @@ An independent tester (a model) found it on real processes.
   missed the files that earlier releases left.
 - **Test:** `RetentionIT.aKilledUploadLeavesNoCopyOfExpiredEntries`.
 - **Cost:** One more listing per run. The archive's file system must have locks.
+
+A second tester (a model) found that a file of another account, in a sticky directory, then made every other member's `archive` fail.
+`archive` now names such a file and goes on; `expire` exits with 3 (`ArchivingTest.anAbandonedUploadOfAnotherAccountIsOnlyReported`).

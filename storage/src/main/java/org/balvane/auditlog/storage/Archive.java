@@ -60,8 +60,10 @@ public interface Archive extends Closeable {
         return listFiles(prefix).stream().map(StoredFile::key).toList();
     }
 
-    /** Deletes the temporary files below {@code prefix} that a killed writer has left. */
-    default void deleteAbandonedFiles(String prefix) throws IOException {}
+    /** Deletes the temporary files below {@code prefix} that a killed writer has left. Returns why any had to stay. */
+    default List<String> deleteAbandonedFiles(String prefix) throws IOException {
+        return List.of();
+    }
 
     /** Deletes every stored version of a file. */
     void deleteFile(String key) throws IOException;

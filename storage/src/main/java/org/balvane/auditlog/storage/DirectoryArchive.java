@@ -142,10 +142,11 @@ public final class DirectoryArchive implements Archive {
     }
 
     @Override
-    public void deleteAbandonedFiles(String prefix) throws IOException {
+    public List<String> deleteAbandonedFiles(String prefix) throws IOException {
+        List<String> problems = new ArrayList<>();
         for (Path path : Disk.list(root.resolve(prefix))) {
             if (Files.isDirectory(path)) {
-                deleteAbandonedFiles(prefix + path.getFileName() + "/");
+                problems.addAll(deleteAbandonedFiles(prefix + path.getFileName() + "/"));
             } else if (TEMPORARY_NAME
                     .matcher(String.valueOf(path.getFileName()))
                     .matches()) {
@@ -156,9 +157,12 @@ public final class DirectoryArchive implements Archive {
                     }
                 } catch (NoSuchFileException _) {
                     // Its writer has finished since the listing.
+                } catch (FileSystemException e) {
+                    problems.add("cannot delete the unfinished upload " + path + ": " + e);
                 }
             }
         }
+        return problems;
     }
 
     @Override

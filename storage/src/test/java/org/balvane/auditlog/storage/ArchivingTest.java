@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.file.AccessDeniedException;
 import java.nio.file.FileVisitResult;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -12,6 +13,7 @@ import java.nio.file.attribute.BasicFileAttributes;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import org.balvane.auditlog.format.Bytes;
 import org.junit.jupiter.api.Test;
@@ -53,6 +55,21 @@ class ArchivingTest {
         archive.upload("file", Files.writeString(directory.resolve("second"), "second"));
         assertThat(root.resolve("file")).hasContent("first");
         assertThat(Disk.list(root)).hasSize(1);
+    }
+
+    @Test
+    void anAbandonedUploadOfAnotherAccountIsOnlyReported() throws IOException {
+        Path file = Files.writeString(directory.resolve(UUID.randomUUID() + ".tmp"), "content");
+        Disk disk = new Disk() {
+            @Override
+            void delete(Path path) throws IOException {
+                throw new AccessDeniedException(path.toString());
+            }
+        };
+        assertThat(new DirectoryArchive(disk, directory).deleteAbandonedFiles(""))
+                .singleElement()
+                .asString()
+                .contains(file.toString());
     }
 
     @Test

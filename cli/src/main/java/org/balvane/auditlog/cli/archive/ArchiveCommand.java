@@ -78,7 +78,9 @@ public final class ArchiveCommand implements Callable<Integer> {
         if (transfer.getListing().listSegments().isEmpty()) {
             transfer.getListing().markMemberListComplete();
         }
-        archive.deleteAbandonedFiles(shard);
+        // In a shared archive, such a file may belong to another account.
+        archive.deleteAbandonedFiles(shard)
+                .forEach(problem -> spec.commandLine().getErr().println("shard " + shard + ": " + problem));
         Expiry ownExpiry = expiries.own();
         for (SegmentFile file : files) {
             SegmentRange range = Objects.requireNonNull(file.range());

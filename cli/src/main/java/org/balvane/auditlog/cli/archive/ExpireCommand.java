@@ -132,7 +132,10 @@ public final class ExpireCommand implements Callable<Integer> {
     /** Deletes the files that {@code expiry} covers and no other member relies on, and returns the result as text. */
     private String deleteExpiredFiles(VerifiedArchive archive, ArchivedShard source, Expiry expiry) throws IOException {
         int shard = expiry.header().origin().shard();
-        archive.deleteAbandonedFiles(shard);
+        for (String problem : archive.deleteAbandonedFiles(shard)) {
+            failures.add(new CommandException(
+                    ExitCode.UNAVAILABLE, "shard " + shard + ": " + problem + "; it may hold expired entries"));
+        }
         ArchiveListing listing = archive.readListing(shard);
         if (!listing.hasCompleteMemberList() && listing.hasOverlappingSegments()) {
             return recordKeptSegments(

@@ -93,8 +93,8 @@ final class VerifiedArchive implements Closeable {
         archive.deleteFile(key);
     }
 
-    void deleteAbandonedFiles(int shard) throws IOException {
-        archive.deleteAbandonedFiles(Archive.getPrefix(shard));
+    List<String> deleteAbandonedFiles(int shard) throws IOException {
+        return archive.deleteAbandonedFiles(Archive.getPrefix(shard));
     }
 
     /** Returns false if the archive has a file of that name, which stays. */
