@@ -92,7 +92,10 @@ public final class KeyLookup {
         return searchedSize;
     }
 
-    /** Asks a node's index, which can omit matches. No node may learn another member's tag, so with one it reads the whole range. */
+    /**
+     * Asks the indexes of f+1 nodes. With the client's own tag it asks only its member's node, which can omit matches. No node may
+     * learn another member's tag, so with one it reads the whole range.
+     */
     public LookupVerdict searchIndex(Sink sink) throws IOException, VerificationException, InterruptedException {
         RangeStart start = findRangeStart();
         LookupFilter filter = startFilter(start, LookupVerdict.Method.INDEX);
@@ -200,6 +203,9 @@ public final class KeyLookup {
                 || matches.indexes().stream().anyMatch(index -> index < request.firstIndex() || index >= nextIndex)) {
             throw new VerificationException(
                     "the matches do not lie between index " + request.firstIndex() + " and " + nextIndex);
+        }
+        if (matcher.getTagCount() == 0 && !IndexCheck.confirmMatches(shard, request, matches)) {
+            return filterPage(anyNode, request.firstIndex(), filter);
         }
         NavigableSet<Long> pending = new TreeSet<>(matches.indexes());
         PageSource pages = (index, maxBytes) -> {

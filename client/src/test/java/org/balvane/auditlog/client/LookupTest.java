@@ -225,6 +225,16 @@ final class LookupTest extends ClientTestBase {
     }
 
     @Test
+    void oneIndexCannotOmitAMatchOfAPlaintextKey() throws Exception {
+        setLie(
+                0,
+                Response.KeyMatches.class,
+                honest -> new Response.KeyMatches(honest.startIndex(), List.of(), honest.nextIndex()));
+        client.openLookup(QUERY).searchIndex(this::collectIndexes);
+        assertThat(found).containsExactly(2L, 4L);
+    }
+
+    @Test
     @ExpectedFailure(message = "(?s).*matches of the index.*")
     void indexCannotOmitAMatch() throws Exception {
         setLie(
