@@ -76,6 +76,9 @@ final class AppendPipeline {
     private boolean paused;
     private boolean ticking;
 
+    /** Whether each run of bundles gets its own nonce, so that two copies of an idle process, as from a VM snapshot, sign different leaves. */
+    private boolean renewsNonce;
+
     /** Whether a caller of {@link #prepare} waits for the state query, which must then keep its timeout. */
     private boolean isPreparing;
 
@@ -186,11 +189,13 @@ final class AppendPipeline {
 
     private CompletableFuture<ProducerState> queryState() {
         if (stateQuery == null) {
+            long nonce = ProducerStateQuery.generateNonce();
             stateQuery = ProducerStateQuery.fetchSessionStart(
-                    shard, producer, link::recordProblem, () -> !isIdle() && !isPreparing);
+                    shard, producer, nonce, link::recordProblem, () -> !isIdle() && !isPreparing);
             shard.handle(
                     stateQuery,
                     state -> {
+                        renewsNonce = automatic && state.withSessionNonce(nonce).equals(state);
                         startSequence(state);
                         sendBundles();
                     },
@@ -245,6 +250,9 @@ final class AppendPipeline {
             // after it.
             long marginMillis = Math.min(2 * window.getSteadyDelayMillis(), shard.getTimeoutMillis() / 2);
             expireUnsigned(Futures.getTimeMillis() - shard.getTimeoutMillis() + marginMillis);
+        }
+        if (renewsNonce && sequence.isEmpty()) {
+            sequence.replaceNonce(ProducerStateQuery.generateNonce());
         }
         // Entries are signed as late as possible: until then, a timeout can say that they are not saved.
         while (window.hasRoom() && !unsigned.isEmpty()) {

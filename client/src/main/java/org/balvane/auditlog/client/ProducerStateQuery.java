@@ -20,11 +20,14 @@ final class ProducerStateQuery {
 
     private ProducerStateQuery() {}
 
-    /** Finds the state from which this process signs, which has a new session nonce. See {@link AgreementQuery#start}. */
+    static long generateNonce() {
+        return RANDOM.nextLong();
+    }
+
+    /** Finds the state from which this process signs, which holds {@code nonce} if the shard allows one. See {@link AgreementQuery#start}. */
     static CompletableFuture<ProducerState> fetchSessionStart(
-            ShardContext shard, ProducerId producer, Consumer<Throwable> onProblem, BooleanSupplier isStillNeeded) {
-        return start(
-                shard, producer, new Request.GetSessionStart(producer, RANDOM.nextLong()), onProblem, isStillNeeded);
+            ShardContext shard, ProducerId producer, long nonce, Consumer<Throwable> onProblem, BooleanSupplier isStillNeeded) {
+        return start(shard, producer, new Request.GetSessionStart(producer, nonce), onProblem, isStillNeeded);
     }
 
     static CompletableFuture<ProducerState> fetchEnd(ShardContext shard, ProducerId producer) {

@@ -75,6 +75,12 @@ final class SignedSequence {
         return bundlesByFirstSequence.isEmpty();
     }
 
+    /** Starts a new session. The sequence must be empty, because a block takes the bundles of only one session per producer. */
+    void replaceNonce(long nonce) {
+        savedEnd = savedEnd.withSessionNonce(nonce);
+        signedEnd = savedEnd;
+    }
+
     /** Returns the bundles that hold {@code sequence} or later entries without a receipt. */
     Collection<SignedBundle> getBundlesFrom(long sequence) {
         Long first = bundlesByFirstSequence.floorKey(sequence);

@@ -150,6 +150,13 @@ final class AppendTest extends ClientTestBase {
     }
 
     @Test
+    void identicalEntryOfACopyOfAnIdleProcessIsNoRetry() throws Exception {
+        append("before the copy");
+        shard.addEntries(firstProducer, createEntries("same"));
+        assertThat(append("same").getIndex()).isEqualTo(2);
+    }
+
+    @Test
     void provenConflictRenumbersTheEntry() throws Exception {
         client.prepareAppends().get();
         shard.addEntries(firstProducer, createEntries("late entry of the previous process"));
