@@ -1,11 +1,13 @@
 # Client cases that stay open
 
-These come from the project's own records. The arguments are on paper; no alternative was built.
+These come from the project's own records. In most, two cases that need opposite results give the program the same input.
 
 | Case | Why it stays | Test |
 |---|---|---|
-| Two copies of one process or unfinished spool append identical plaintext, and get one entry | The second copy has the same state, and sends the same bytes, as a replay after a crash, which must store nothing. No node or client can treat the two differently | `AppendTest.identicalEntriesOfTwoCopiesOfASpoolStayTwo`, expected to fail |
+| Two copies of one unfinished spool append identical plaintext, and get one entry | The second copy has the same state, and sends the same bytes, as a replay after a crash, which must store nothing. No node or client can treat the two differently | `AppendTest.identicalEntriesOfTwoCopiesOfASpoolStayTwo`, expected to fail |
 | The same for two machines on one stream, until an upgraded shard reaches ledger version 3 | Earlier versions have no room for a nonce, and [the other options](client-exactly-once.md#two-machines-with-one-credential) are unsafe or add entries. Refusing plaintext until then would stop every such producer for up to a day | The same test: without a nonce, both have one state |
-| After an interrupted `append`, a new input that repeats a submitted line is refused | An edited input and a new one with an equal line are the same bytes. Accepting them stores the first's lines twice, for good; refusing them loses nothing, and names the way to continue | `ClientCommandsIT.changedCommandCannotContinueAnInterruptedAppend` holds the refusal |
-| A default `lookup` omits what the index omits | The index is not under the Merkle tree, and a second node's index would show that member the key or tag. The verdict never claims completeness; `--complete` does not use the index | `LookupTest.indexCannotOmitAMatch`, expected to fail |
+| After an interrupted `append`, a new input that repeats a submitted line is refused | An edited input and a new one with an equal line are the same bytes. Accepting them stores the first's lines twice, for good; refusing them loses nothing, and names the way to continue | `AmbiguousInputTest.newInputMayRepeatALineOfAnInterruptedOne`, expected to fail; `ClientCommandsIT.changedCommandCannotContinueAnInterruptedAppend` holds the opposite case |
+| A rerun repeats an `append` that was killed between the deletion of its marker and its exit | No step is atomic with the exit. A marker that outlived the exit would make a deliberate second append of the same input save nothing | `AmbiguousInputTest.appendThatWasKilledAfterItsSummaryContinues`, expected to fail; `ClientCommandsIT.linesComeBackAndRepeatedInputIsAppendedAgain` holds the opposite case |
+| A producer that dies inside a line leaves a fragment | A pipe does not carry its writer's exit code, so that is the same input as a last line without a newline, which is an entry | `AmbiguousInputTest.fragmentOfADeadProducerIsNoEntry`, expected to fail |
+| A successor's copy of its predecessor's sealed entry opens | A banned member rejoins under a new name, and then delivers its spool: the same bytes under the same configuration | `LookupTest.copyOfAnEntryOfSealVersion1DoesNotOpen` shows the related case |
 | A read that presents a receipt covers only that receipt | It must answer without a quorum, and then no node can know of later receipts | `ClientCommandsIT.withoutAQuorumOnlyAPresentedReceiptIsServed` holds that promise |

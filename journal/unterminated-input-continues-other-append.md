@@ -1,9 +1,9 @@
-# An unterminated input is refused after an interrupted append (open)
+# An unterminated input was refused after an interrupted append
 
-**Found by** an independent tester (a model). With receipts on a pipe, an input that first differs in a last line without a newline exits with 2.
-
-**Cause.** That line is not compared, since it may be the start of a submitted one whose producer died.
-
-**Fix.** None yet. The journal holds only digests, so it cannot tell a fragment from another line, and treating the input as new would store a fragment and repeat the lines before it.
-
-**Test.** `PipeStateTest.inputThatDiffersInAnUnterminatedLineIsNew`, an expected failure.
+- **Found by:** an independent tester (a model).
+- **Symptom:** With receipts on a pipe, an input that first differed in a last line without a newline exited with 2.
+- **Cause:** That line was not compared, since it may be the start of a submitted one whose producer died, and a digest cannot tell.
+- **Fix:** `InputSample` keeps the first 64 KiB of submitted entries, sealed as they were sent. A line that is no prefix of the submitted one makes the input new. Beyond the sample, the input is still refused.
+- **Not chosen:** Comparing the line as a whole would repeat every line before a fragment. Digests of all prefixes would reveal the text byte by byte.
+- **Test:** `PipeStateTest.inputThatDiffersInAnUnterminatedLineIsNew`, and the same in `ClientCommandsIT`.
+- **Cost:** One more file while such an append is unfinished.

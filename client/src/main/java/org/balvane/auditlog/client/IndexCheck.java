@@ -42,8 +42,14 @@ record IndexCheck(Set<Long> indexes, long nextIndex) {
                     }
                     return other.nextIndex() <= request.firstIndex()
                             ? CompletableFuture.completedFuture(Answer.UNKNOWN)
-                            : askNode(connection, new Request.FindKey(
-                                    request.treeSize(), other.nextIndex(), request.keys(), request.sinceMillis(), request.untilMillis()));
+                            : askNode(
+                                    connection,
+                                    new Request.FindKey(
+                                            request.treeSize(),
+                                            other.nextIndex(),
+                                            request.keys(),
+                                            request.sinceMillis(),
+                                            request.untilMillis()));
                 })
                 .exceptionallyCompose(error -> (error instanceof CompletionException ? error.getCause() : error)
                                         instanceof RefusedException refusal

@@ -26,7 +26,11 @@ final class ProducerStateQuery {
 
     /** Finds the state from which this process signs, which holds {@code nonce} if the shard allows one. See {@link AgreementQuery#start}. */
     static CompletableFuture<ProducerState> fetchSessionStart(
-            ShardContext shard, ProducerId producer, long nonce, Consumer<Throwable> onProblem, BooleanSupplier isStillNeeded) {
+            ShardContext shard,
+            ProducerId producer,
+            long nonce,
+            Consumer<Throwable> onProblem,
+            BooleanSupplier isStillNeeded) {
         return start(shard, producer, new Request.GetSessionStart(producer, nonce), onProblem, isStillNeeded);
     }
 

@@ -49,7 +49,8 @@ public final class ProducerStream implements AutoCloseable {
      * its own {@linkplain ProducerState#withSessionNonce nonce}, so only entries that are resubmitted from the same result count as retries.
      */
     public CompletableFuture<ProducerState> fetchState(int shard) {
-        return ProducerStateQuery.fetchSessionStart(shards.apply(shard), id, ProducerStateQuery.generateNonce(), _ -> {}, () -> false);
+        return ProducerStateQuery.fetchSessionStart(
+                shards.apply(shard), id, ProducerStateQuery.generateNonce(), _ -> {}, () -> false);
     }
 
     /** Like {@link #fetchState(int)}, but without a nonce, and for any {@code producer}, such as the one that this stream replaces. */

@@ -5,6 +5,7 @@ import static org.balvane.auditlog.transport.TestNetwork.waitUntil;
 
 import java.io.File;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -18,7 +19,9 @@ import org.balvane.auditlog.client.AuditLogClient;
 import org.balvane.auditlog.client.ProducerStream;
 import org.balvane.auditlog.client.seal.SealingDirectory;
 import org.balvane.auditlog.format.Bytes;
+import org.balvane.auditlog.format.Encoder;
 import org.balvane.auditlog.format.Entry;
+import org.balvane.auditlog.format.Hash;
 import org.balvane.auditlog.format.Limits;
 import org.balvane.auditlog.launcher.ClusterGenerator;
 import org.balvane.auditlog.launcher.LaunchHooks;
@@ -545,6 +548,39 @@ final class ClientCommandsIT {
         assertThat(readLog()).hasSize(3).endsWith("c").doesNotContain("a", "b");
     }
 
+    @Test
+    void journaledLinesThatTheLogLacksAreSealedForTheCurrentRecipient() throws Exception {
+        SealingDirectory keys = cluster.getDirectory().getMember(0).getSealingDirectory();
+        Process process = startAppend(receiptsFile, "-", 120);
+        writeLines(process, List.of("a", "b"));
+        waitForReceipts(2);
+        process.destroyForcibly().waitFor();
+        // The kill came after c was journaled, and before it was sent.
+        long digest = Hash.compute(new Encoder()
+                        .write(Bytes.fromUtf8("k"))
+                        .write(Hash.compute(Bytes.fromUtf8("c")))
+                        .toBytes())
+                .word0();
+        Files.write(
+                directory.resolve("receipts.jsonl.resume-input"),
+                ByteBuffer.allocate(Long.BYTES).putLong(digest | 1).array(),
+                StandardOpenOption.APPEND);
+        Files.writeString(receiptsFile, "");
+        replaceSealingKey(keys, "second");
+        // A later run resealed b, which a node then submitted as it was first sealed.
+        Path markerFile = directory.resolve("receipts.jsonl.resume");
+        String marker = Files.readString(markerFile);
+        String first = JSON.readTree(marker).get("sealing_session").asString();
+        String second = keys.createSealer(1).getCurrentSession().exportSecret().toBase64();
+        Files.writeString(markerFile, marker.replace(first, first + ",1:" + second + ";1;" + first));
+        Path input = writeInput("a\nb\nc\n");
+
+        assertThat(append(input).expectExitCode(3).errors()).contains("has just saved entries of an earlier run");
+        append(input).expectExitCode(0);
+
+        assertThat(readLog()).hasSize(3).endsWith("c").doesNotContain("a", "b");
+    }
+
     private static void replaceSealingKey(SealingDirectory keys, String name) throws IOException {
         for (String recipient : keys.listRecipients()) {
             Files.delete(keys.path().resolve(recipient));
@@ -586,6 +622,41 @@ final class ClientCommandsIT {
         appendThroughPipes("one", "two", "three");
 
         assertThat(readLog()).containsExactly("one", "two", "three");
+    }
+
+    @Test
+    void inputThatDiffersInAnUnterminatedLineIsNew() throws Exception {
+        Process interrupted = startAppend(Path.of("-"), "-", 120);
+        writeLines(interrupted, List.of("header", "a1"));
+        assertThat(interrupted.inputReader().lines().limit(2)).hasSize(2);
+        interrupted.destroyForcibly().waitFor();
+
+        Process process = startAppend(Path.of("-"), "-", 120);
+        process.getOutputStream().write("header\nb1".getBytes(StandardCharsets.UTF_8));
+        process.getOutputStream().close();
+
+        assertThat(process.waitFor()).isZero();
+        assertThat(readLog()).containsExactly("header", "a1", "header", "b1");
+    }
+
+    @Test
+    void summaryPrecedesTheDeletionOfTheMarker() throws Exception {
+        Path errorFile = directory.resolve("errors.txt");
+        Process process = Auditlog.createProcess(
+                        "append", "--client", clientFile, "--key", "k", "--receipts", receiptsFile, "-")
+                .redirectInput(ProcessBuilder.Redirect.PIPE)
+                .redirectError(errorFile.toFile())
+                .start();
+        processes.add(process);
+        writeLines(process, List.of("a"));
+        waitForReceipts(1);
+        process.getOutputStream().close();
+        while (process.isAlive() && Files.exists(directory.resolve("receipts.jsonl.resume"))) {
+            Thread.onSpinWait();
+        }
+        process.destroyForcibly().waitFor();
+
+        assertThat(errorFile).content().contains("saved 1 entries");
     }
 
     @Test

@@ -135,21 +135,24 @@ public final class AppendCommand implements Callable<Integer> {
                         stream,
                         shard,
                         continuation == null ? null : continuation.state(),
+                        input,
                         receipts,
                         clientOptions.getTimeout(ClientOptions.DEFAULT.timeout()));
-                job.run(input, new AppendProgress(errors, input.getPosition(), totalBytes));
+                job.run(new AppendProgress(errors, input.getPosition(), totalBytes));
             }
             // A kill after the marker is deleted looks like an interruption, so nothing slow may follow that.
             client.close();
             receipts.sync();
             Termination.deferSignals();
-            receipts.finish();
             errors.println("saved " + receipts.getReceiptCount() + " entries in shard " + shard
                     + (lines.getEmptyLineCount() == 0 ? "" : "; skipped " + lines.getEmptyLineCount() + " empty lines")
                     + (lines.getCarriageReturnLineCount() == 0
                             ? ""
                             : "; " + lines.getCarriageReturnLineCount()
                                     + " entries contain a carriage return, which does not end a line"));
+            // After any run that has not printed that line, the same command continues without duplicates.
+            errors.flush();
+            receipts.finish();
         }
     }
 }

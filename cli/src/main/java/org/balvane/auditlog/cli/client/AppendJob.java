@@ -56,6 +56,7 @@ final class AppendJob {
 
     private final ProducerStream stream;
     private final int shard;
+    private final EntrySource input;
     private final ReceiptFile receipts;
     private final Duration timeout;
     private final Semaphore pendingBytes = new Semaphore(MAX_PENDING_BYTES);
@@ -63,18 +64,28 @@ final class AppendJob {
     private volatile Producer producer;
 
     /** Continues at {@code start}, or at the end of the stream's sequence if it is null. */
-    AppendJob(ProducerStream stream, int shard, @Nullable ProducerState start, ReceiptFile receipts, Duration timeout)
+    AppendJob(
+            ProducerStream stream,
+            int shard,
+            @Nullable ProducerState start,
+            EntrySource input,
+            ReceiptFile receipts,
+            Duration timeout)
             throws IOException, InterruptedException, ExecutionException {
         this.stream = stream;
         this.shard = shard;
         this.receipts = receipts;
+        this.input = input;
         this.timeout = timeout;
+        if (start != null) {
+            resealUnsaved(start);
+        }
         this.producer = stream.openProducer(shard, start != null ? start : startNumbering());
     }
 
-    /** Appends the rest of {@code input}; {@code onProgress} gets the input offset up to which entries are saved. */
-    void run(EntrySource input, LongConsumer onProgress) throws IOException, InterruptedException, ExecutionException {
-        Thread.ofPlatform().name("append-submit").daemon().start(() -> submitAll(input));
+    /** Appends the rest of the input; {@code onProgress} gets the input offset up to which entries are saved. */
+    void run(LongConsumer onProgress) throws IOException, InterruptedException, ExecutionException {
+        Thread.ofPlatform().name("append-submit").daemon().start(this::submitAll);
         while (true) {
             switch (events.take()) {
                 case Submitted first -> {
@@ -90,6 +101,7 @@ final class AppendJob {
                         last = next;
                     }
                     receipts.write(saved);
+                    receipts.settleResealing(input);
                     pendingBytes.release(byteCount);
                     onProgress.accept(last.inputPosition);
                 }
@@ -114,17 +126,28 @@ final class AppendJob {
 
     private ProducerState startNumbering() throws IOException, InterruptedException, ExecutionException {
         ProducerState state = stream.fetchState(shard).get();
-        receipts.markNumbering(stream.getId(), state);
+        receipts.markNumbering(stream.getId(), state, input);
         stream.setRetained(true);
         return state;
     }
 
-    private void submitAll(EntrySource source) {
-        EntryPrefetcher input = new EntryPrefetcher(source);
+    /** Seals the records of an interrupted run that the log lacks for the current recipients. The first without a receipt follows {@code start}. */
+    private void resealUnsaved(ProducerState start) throws IOException, InterruptedException, ExecutionException {
+        receipts.settleResealing(input);
+        if (receipts.canReseal(input, 0)) {
+            long savedCount = stream.fetchState(shard, stream.getId()).get().nextSequence() - start.nextSequence();
+            if (savedCount >= 0 && receipts.canReseal(input, savedCount)) {
+                receipts.resealRecords(input, savedCount);
+            }
+        }
+    }
+
+    private void submitAll() {
+        EntryPrefetcher prefetcher = new EntryPrefetcher(input);
         try {
-            for (var items = input.takeAvailable(); !items.isEmpty(); items = input.takeAvailable()) {
-                receipts.updateSealingSession(source);
-                List<EntryPrefetcher.Prefetched> batch = input.sealBatch(items);
+            for (var items = prefetcher.takeAvailable(); !items.isEmpty(); items = prefetcher.takeAvailable()) {
+                receipts.updateSealingSession(input);
+                List<EntryPrefetcher.Prefetched> batch = prefetcher.sealBatch(items);
                 receipts.recordSubmission(batch);
                 for (EntryPrefetcher.Prefetched next : batch) {
                     pendingBytes.acquire(getPendingBytes(next.entry()));
@@ -134,7 +157,7 @@ final class AppendJob {
                     }
                 }
             }
-            events.add(new InputEnded(input.getFailure()));
+            events.add(new InputEnded(prefetcher.getFailure()));
         } catch (IOException | InterruptedException | RuntimeException e) {
             events.add(new InputEnded(e));
         }
@@ -160,6 +183,10 @@ final class AppendJob {
                 }
                 if (failure.getReason() != AppendException.Reason.CONFLICT) {
                     throw createFailure(ExitCode.BAD_INPUT, first, failure.getDetail());
+                }
+                if (receipts.revertResealing(input)) {
+                    throw createFailure(
+                            ExitCode.UNAVAILABLE, first, "the shard has just saved entries of an earlier run");
                 }
                 renumberFrom(first);
             }

@@ -7,13 +7,12 @@ import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.NavigableMap;
-import java.util.TreeMap;
-import java.util.stream.Collectors;
+import java.util.Objects;
 import org.balvane.auditlog.client.seal.Sealer;
 import org.balvane.auditlog.client.seal.SealingSession;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.Entry;
+import org.balvane.auditlog.format.VerificationException;
 import org.jspecify.annotations.Nullable;
 
 /** The entries of an {@code append}: one per record, all with one key. Sealing them is repeatable within a session. */
@@ -30,8 +29,7 @@ final class EntrySource {
     private final Bytes key;
     private final @Nullable Sealer sealer;
 
-    /** Each session seals the records from its ordinal up to that of the next. */
-    private volatile NavigableMap<Long, SealingSession> sessions = new TreeMap<>();
+    private volatile SealingPlan plan = SealingPlan.EMPTY;
 
     private @Nullable Item next;
     private long ordinal;
@@ -67,9 +65,7 @@ final class EntrySource {
     /** Returns the entry of {@code item}. Any thread may call it once the record has a sealing session. */
     Entry createEntry(Item item) {
         Entry entry = new Entry(key, item.data());
-        return sealer == null
-                ? entry
-                : sessions.floorEntry(item.ordinal()).getValue().seal(entry, item.ordinal());
+        return sealer == null ? entry : plan.getSession(item.ordinal()).seal(entry, item.ordinal());
     }
 
     /** Returns the digest of a record for an {@link InputJournal}. Any thread may call it. */
@@ -101,30 +97,51 @@ final class EntrySource {
         return sample;
     }
 
-    /**
-     * Returns the secrets with which a later process seals the same entries again; empty for plaintext. Each is in base64, and
-     * all but the first follow a comma, their first ordinal and a colon.
-     */
+    /** Returns the {@link SealingPlan} as text; empty for plaintext. */
     String formatSessions() {
-        return sessions.entrySet().stream()
-                .map(session -> (session.getKey() == 0 ? "" : session.getKey() + ":")
-                        + session.getValue().exportSecret().toBase64())
-                .collect(Collectors.joining(","));
+        return plan.format();
     }
 
     /** Seals from now on in the sessions of {@code text}, a result of {@link #formatSessions}. */
     void restoreSessions(String text) {
-        if (sealer == null) {
-            return;
+        if (sealer != null) {
+            plan = SealingPlan.parse(text, sealer);
         }
-        NavigableMap<Long, SealingSession> restored = new TreeMap<>();
-        for (String session : text.split(",", -1)) {
-            int colonIndex = session.indexOf(':');
-            restored.put(
-                    colonIndex < 0 ? 0 : Long.parseLong(session.substring(0, colonIndex)),
-                    sealer.resumeSession(Bytes.fromBase64(session.substring(colonIndex + 1))));
-        }
-        sessions = restored;
+    }
+
+    /** Returns the record that a run with the sessions of {@code text} submitted as {@code data}. */
+    Bytes openRecord(String text, long ordinal, Bytes data) throws VerificationException {
+        return sealer == null || text.isEmpty()
+                ? data
+                : SealingPlan.parse(text, sealer).getSession(ordinal).open(data).data();
+    }
+
+    /** Returns whether {@link #resealRecords} would change the recipients of a record from {@code firstOrdinal} on. */
+    boolean canReseal(long firstOrdinal) throws IOException {
+        return sealer != null
+                && plan.replaced() == null
+                && !plan.hasRecipients(firstOrdinal, sealer.getCurrentSession());
+    }
+
+    /** Like {@link #updateSession}, for records that a node may hold. The earlier sessions are kept until {@link #settleResealing}. */
+    void resealRecords(long firstOrdinal) throws IOException {
+        plan = plan.withSession(firstOrdinal, Objects.requireNonNull(sealer).getCurrentSession())
+                .withReplaced(new SealingPlan.Replaced(firstOrdinal, plan));
+    }
+
+    /** Returns the first ordinal of {@link #resealRecords}, or {@code Long.MAX_VALUE} if no resealing is in doubt. */
+    long getResealedOrdinal() {
+        SealingPlan.Replaced replaced = plan.replaced();
+        return replaced == null ? Long.MAX_VALUE : replaced.ordinal();
+    }
+
+    void settleResealing() {
+        plan = plan.withReplaced(null);
+    }
+
+    /** Returns the text of the sessions that {@link #resealRecords} replaced. */
+    String formatReplacedSessions() {
+        return Objects.requireNonNull(plan.replaced()).plan().format();
     }
 
     /**
@@ -137,13 +154,11 @@ final class EntrySource {
             return false;
         }
         SealingSession current = sealer.getCurrentSession();
-        SealingSession last = sessions.isEmpty() ? null : sessions.lastEntry().getValue();
+        SealingSession last = plan.sessions().isEmpty() ? null : plan.getSession(Long.MAX_VALUE);
         if (last != null && last.hasSameRecipients(current) && (mayBeSubmitted || last.hasSameAuthor(current))) {
             return false;
         }
-        NavigableMap<Long, SealingSession> updated = new TreeMap<>(sessions.headMap(firstOrdinal));
-        updated.put(firstOrdinal, current);
-        sessions = updated;
+        plan = plan.withSession(firstOrdinal, current);
         return true;
     }
 

@@ -12,9 +12,19 @@ record InputPreview(InputStream input, LineReader lines, boolean isWholeInput) i
     /** Returns null after the last known record. */
     @Nullable
     Bytes readRecord() throws IOException {
+        Bytes data = readRecordOrFragment();
+        return isFragment() ? null : data;
+    }
+
+    /** Returns whether the record that was read last may continue after the known bytes. */
+    boolean isFragment() {
+        return !isWholeInput && !lines.isTerminated();
+    }
+
+    @Nullable
+    Bytes readRecordOrFragment() throws IOException {
         try {
-            Bytes data = lines.readLine();
-            return isWholeInput || lines.isTerminated() ? data : null;
+            return lines.readLine();
         } catch (FormatException _) {
             // The known bytes may end inside a record. The append itself reports one that is malformed.
             return null;

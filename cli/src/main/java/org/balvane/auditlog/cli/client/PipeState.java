@@ -11,6 +11,10 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.util.Objects;
 import org.balvane.auditlog.format.Bytes;
+import org.balvane.auditlog.format.Encoder;
+import org.balvane.auditlog.format.FormatException;
+import org.balvane.auditlog.format.VerificationException;
+import org.balvane.auditlog.format.json.Json;
 import org.jspecify.annotations.Nullable;
 
 /** An empty, locked file in the client's state directory. It gives {@link ResumeFiles} to an append whose receipts go to a pipe or device. */
@@ -87,15 +91,42 @@ record PipeState(Path file, FileChannel lock) implements Closeable {
         try (InputJournal journal = InputJournal.open(new ResumeFiles(file).getJournal());
                 InputPreview preview = input.openBlockingPreview(IDLE_TIMEOUT)) {
             for (long ordinal = 0; ordinal < journal.getRecordCount(); ordinal++) {
-                Bytes data = preview.readRecord();
+                Bytes data = preview.readRecordOrFragment();
                 if (data == null) {
                     return !preview.isWholeInput();
+                }
+                if (preview.isFragment()) {
+                    Bytes submitted = findSubmitted(new ResumeFiles(file), input, ordinal, journal.readDigest(ordinal));
+                    // The fragment may end between the CR and the LF.
+                    return submitted == null
+                            || new Encoder()
+                                    .writeRaw(submitted)
+                                    .writeU8('\r')
+                                    .toBytes()
+                                    .startsWith(data);
                 }
                 if (input.computeDigest(data) != journal.readDigest(ordinal)) {
                     return false;
                 }
             }
             return true;
+        }
+    }
+
+    /** Returns the submitted record with {@code digest}, or null if the sample has no intact copy of it. */
+    private static @Nullable Bytes findSubmitted(ResumeFiles files, EntrySource input, long ordinal, long digest)
+            throws IOException {
+        try {
+            Bytes stored = files.getSample().findData(ordinal);
+            if (stored == null) {
+                return null;
+            }
+            String sessions =
+                    Json.read(files.getMarker(), ReceiptFile.Marker.class).sealingSession();
+            Bytes data = input.openRecord(sessions, ordinal, stored);
+            return input.computeDigest(data) == digest ? data : null;
+        } catch (FormatException | VerificationException _) {
+            return null;
         }
     }
 }

@@ -83,6 +83,10 @@ final class ReceiptFile implements Closeable {
     private long receiptCount;
     private @Nullable Marker marker;
     private String sealingSession = "";
+
+    /** Whether the marker holds other sessions than this run's input, which must then not replace them. */
+    private boolean isReverted;
+
     private Bytes storedKey = Bytes.EMPTY;
 
     /** Null until there is a marker, and for a marker that was found without a journal. */
@@ -155,7 +159,10 @@ final class ReceiptFile implements Closeable {
     }
 
     /** Records, before any is submitted, that the entries without a receipt follow {@code state}. */
-    synchronized void markNumbering(ProducerId producer, ProducerState state) throws IOException {
+    synchronized void markNumbering(ProducerId producer, ProducerState state, EntrySource input) throws IOException {
+        // Nothing that was signed under an earlier numbering can still be saved.
+        input.settleResealing();
+        sealingSession = input.formatSessions();
         sync();
         if (!Files.exists(resumeFiles.getMarker())) {
             journal = InputJournal.create(resumeFiles.getJournal(), storedKey);
@@ -173,10 +180,45 @@ final class ReceiptFile implements Closeable {
     /** Gives the records that are not journaled yet a session for the current recipients. The others may be in the log as they are. */
     synchronized void updateSealingSession(EntrySource input) throws IOException {
         // Without a journal, a resubmission in another session ends in a conflict, which checkRenumbering refuses.
-        if (input.updateSession(journal == null ? receiptCount : journal.getRecordCount(), journal == null)) {
-            sealingSession = input.formatSessions();
-            writeMarker(Objects.requireNonNull(marker).withSealingSession(sealingSession));
+        if (!isReverted
+                && input.updateSession(journal == null ? receiptCount : journal.getRecordCount(), journal == null)) {
+            writeSessions(input.formatSessions());
         }
+    }
+
+    /** Returns whether journaled records have other recipients than the current ones, beyond the first {@code savedCount} without a receipt. */
+    boolean canReseal(EntrySource input, long savedCount) throws IOException {
+        long ordinal = receiptCount + savedCount;
+        return journal != null && ordinal < journal.getRecordCount() && input.canReseal(ordinal);
+    }
+
+    /** Gives the records of {@link #canReseal} a session for the current recipients. */
+    synchronized void resealRecords(EntrySource input, long savedCount) throws IOException {
+        input.resealRecords(receiptCount + savedCount);
+        writeSessions(input.formatSessions());
+    }
+
+    /** Forgets the replaced sessions once the first resealed record has a receipt. */
+    synchronized void settleResealing(EntrySource input) throws IOException {
+        if (input.getResealedOrdinal() < receiptCount) {
+            input.settleResealing();
+            writeSessions(input.formatSessions());
+        }
+    }
+
+    /** Returns true if a conflict at the first record without a receipt may be with its earlier sealing, which the next run then submits. */
+    synchronized boolean revertResealing(EntrySource input) throws IOException {
+        if (input.getResealedOrdinal() != receiptCount) {
+            return false;
+        }
+        isReverted = true;
+        writeSessions(input.formatReplacedSessions());
+        return true;
+    }
+
+    private void writeSessions(String text) throws IOException {
+        sealingSession = text;
+        writeMarker(Objects.requireNonNull(marker).withSealingSession(text));
     }
 
     private void writeMarker(Marker updated) throws IOException {
@@ -207,6 +249,9 @@ final class ReceiptFile implements Closeable {
                 .skip(knownCount)
                 .mapToLong(EntryPrefetcher.Prefetched::digest)
                 .toArray());
+        if (pipeState != null) {
+            resumeFiles.getSample().appendEntries(batch.subList(knownCount, batch.size()));
+        }
     }
 
     /** Fails if the input has ended before a record that an earlier run may have saved. */

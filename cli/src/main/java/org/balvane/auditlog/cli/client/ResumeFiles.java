@@ -20,10 +20,15 @@ record ResumeFiles(Path receipts) {
         return addSuffix(".resume-abandoned");
     }
 
+    InputSample getSample() {
+        return new InputSample(addSuffix(".resume-sample"));
+    }
+
     void deleteAll() throws IOException {
         deleteMarker();
         Files.deleteIfExists(getJournal());
         Files.deleteIfExists(getAbandonedJournal());
+        Files.deleteIfExists(getSample().file());
     }
 
     void deleteMarker() throws IOException {

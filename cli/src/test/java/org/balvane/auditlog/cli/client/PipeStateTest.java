@@ -15,10 +15,15 @@ import java.util.ArrayList;
 import java.util.List;
 import org.balvane.auditlog.client.input.RecordFormat;
 import org.balvane.auditlog.format.Bytes;
-import org.balvane.auditlog.format.ExpectedFailure;
+import org.balvane.auditlog.format.Domain;
+import org.balvane.auditlog.format.Entry;
+import org.balvane.auditlog.format.ProducerId;
+import org.balvane.auditlog.format.json.Json;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(30)
 final class PipeStateTest {
@@ -53,13 +58,20 @@ final class PipeStateTest {
     }
 
     @Test
-    @ExpectedFailure(message = "state of another input")
     void inputThatDiffersInAnUnterminatedLineIsNew() throws IOException {
         Path interrupted = interruptAppend("header\na1\na2\n");
 
         assertThat(findState(openText("header\nb1")))
                 .as("state of another input")
                 .isNotEqualTo(interrupted);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"header\na", "header\na1", "header\r\na1\r"})
+    void inputThatEndsInsideASubmittedLineContinues(String text) throws IOException {
+        Path interrupted = interruptAppend("header\na1\na2\n");
+
+        assertThat(findState(openText(text))).isEqualTo(interrupted);
     }
 
     private Path interruptAppend(String text) throws IOException {
@@ -72,7 +84,16 @@ final class PipeStateTest {
             journal.appendDigests(text.lines()
                     .mapToLong(line -> InputJournal.computeDigest(KEY, Bytes.fromUtf8(line)))
                     .toArray());
-            Files.createFile(new ResumeFiles(state.file()).getMarker());
+            ResumeFiles files = new ResumeFiles(state.file());
+            List<EntryPrefetcher.Prefetched> entries = new ArrayList<>();
+            text.lines()
+                    .forEach(line -> entries.add(new EntryPrefetcher.Prefetched(
+                            new Entry(KEY, Bytes.fromUtf8(line)), entries.size(), 0, 0, 0)));
+            files.getSample().appendEntries(entries);
+            Files.writeString(
+                    files.getMarker(),
+                    Json.format(
+                            new ReceiptFile.Marker(Domain.FORMAT_VERSION, "", new ProducerId(0, 0, 0), 0, 0, "", "")));
             return state.file();
         }
     }

@@ -5,6 +5,7 @@ import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.Decoder;
 import org.balvane.auditlog.format.Encoder;
 import org.balvane.auditlog.format.Entry;
+import org.balvane.auditlog.format.VerificationException;
 
 /** A session key, encrypted for a fixed set of recipients. Thread-safe. */
 public final class SealingSession {
@@ -53,6 +54,12 @@ public final class SealingSession {
                         saltKey, new Encoder(Long.BYTES).writeI64(ordinal).toBytes(), plaintext)
                 .slice(0, SealedData.SALT_LENGTH);
         return new Entry(tagger.computeTag(entry.key()), SealedData.seal(sessionHeader, sessionKey, salt, plaintext));
+    }
+
+    /** Returns the entry whose sealed {@code data} is a result of this session's {@link #seal}. */
+    public Entry open(Bytes data) throws VerificationException {
+        SealedData sealed = SealedData.parse(data);
+        return sealed.open(SealedData.deriveEntryKey(sessionKey, sealed.salt()), null);
     }
 
     /** Returns the input of {@link Sealer#resumeSession}. It opens every entry of the session. */

@@ -1,0 +1,72 @@
+package org.balvane.auditlog.cli.client;
+
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import org.balvane.auditlog.client.seal.Sealer;
+import org.balvane.auditlog.client.seal.SealingSession;
+import org.balvane.auditlog.format.Bytes;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The sealing session of each record of an {@code append}. Immutable.
+ *
+ * @param sessions each seals the records from its ordinal up to that of the next
+ * @param replaced null unless a node may still hold records that another plan sealed
+ */
+record SealingPlan(
+        NavigableMap<Long, SealingSession> sessions,
+        @Nullable Replaced replaced) {
+    static final SealingPlan EMPTY = new SealingPlan(new TreeMap<>(), null);
+
+    /** The two plans first differ at {@code ordinal}. Leaves are chained, so the one that is saved there excludes the other. */
+    record Replaced(long ordinal, SealingPlan plan) {}
+
+    /** {@code text} is a result of {@link #format}. */
+    static SealingPlan parse(String text, Sealer sealer) {
+        String[] parts = text.split(";", 3);
+        NavigableMap<Long, SealingSession> sessions = new TreeMap<>();
+        for (String session : parts[0].split(",", -1)) {
+            int colonIndex = session.indexOf(':');
+            sessions.put(
+                    colonIndex < 0 ? 0 : Long.parseLong(session.substring(0, colonIndex)),
+                    sealer.resumeSession(Bytes.fromBase64(session.substring(colonIndex + 1))));
+        }
+        return new SealingPlan(
+                sessions, parts.length < 3 ? null : new Replaced(Long.parseLong(parts[1]), parse(parts[2], sealer)));
+    }
+
+    /**
+     * Returns the secrets with which a later process seals the same entries again. Each is in base64, and all but the first
+     * follow a comma, their first ordinal and a colon. The fields of {@link #replaced} follow a semicolon each.
+     */
+    String format() {
+        return sessions.entrySet().stream()
+                        .map(session -> (session.getKey() == 0 ? "" : session.getKey() + ":")
+                                + session.getValue().exportSecret().toBase64())
+                        .collect(Collectors.joining(","))
+                + (replaced == null
+                        ? ""
+                        : ";" + replaced.ordinal() + ";" + replaced.plan().format());
+    }
+
+    SealingSession getSession(long ordinal) {
+        return sessions.floorEntry(ordinal).getValue();
+    }
+
+    /** Returns whether every record from {@code firstOrdinal} on has the recipients of {@code session}. */
+    boolean hasRecipients(long firstOrdinal, SealingSession session) {
+        return getSession(firstOrdinal).hasSameRecipients(session)
+                && sessions.tailMap(firstOrdinal).values().stream().allMatch(session::hasSameRecipients);
+    }
+
+    SealingPlan withSession(long firstOrdinal, SealingSession session) {
+        NavigableMap<Long, SealingSession> updated = new TreeMap<>(sessions.headMap(firstOrdinal));
+        updated.put(firstOrdinal, session);
+        return new SealingPlan(updated, replaced);
+    }
+
+    SealingPlan withReplaced(@Nullable Replaced other) {
+        return new SealingPlan(sessions, other);
+    }
+}
