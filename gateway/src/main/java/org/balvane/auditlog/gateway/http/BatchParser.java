@@ -144,10 +144,30 @@ final class BatchParser {
             values = splitValues(body);
         } catch (FormatException e) {
             reportProblem(e);
-            readLines(isCurrent ? readDelimitedValues(body) : body, RecordFormat.LINES, true);
+            readLines(isCurrent && !wasStoredByLines(body) ? readDelimitedValues(body) : body, RecordFormat.LINES, true);
             return;
         }
         readValues(values);
+    }
+
+    /** Returns whether each record of the malformed {@code body} is stored as release 95175ef4 split it, by lines. */
+    private boolean wasStoredByLines(Bytes body) {
+        if (idPointer == null) {
+            return false;
+        }
+        BatchParser earlier = new BatchParser(call, ParserVersion.MULTIPLE_KEYS, limits, isStored);
+        try {
+            earlier.readLines(body, RecordFormat.LINES, true);
+        } catch (HttpError e) {
+            if (e.isTemporary()) {
+                throw e;
+            }
+            return false;
+        }
+        return earlier.records.stream().allMatch(record -> {
+            Idempotency identity = record.identifyEntry(record.entries().getFirst());
+            return identity != null && isStored.test(identity);
+        });
     }
 
     /** Reads the values that can be delimited in malformed {@code text}, and returns the rest of it. */

@@ -190,6 +190,32 @@ final class AppenderIT {
                 .isEqualTo(receiptCount);
     }
 
+    /** The earlier release split a malformed body by lines, and so kept the space. */
+    @Test
+    void recognizesAMalformedBodyThatAnEarlierReleaseStored() throws Exception {
+        Bytes first = Bytes.fromUtf8("{\"id\":7} ");
+        Bytes second = Bytes.fromUtf8("{\"id\":");
+        Idempotency identity = Idempotency.computeForRecord(CALLER.toUtf8(), first);
+        spool.offer(List.of(
+                        new Spool.Group(List.of(new Entry(CALLER, first)), identity.computeForKey(CALLER)),
+                        new Spool.Group(
+                                List.of(new Entry(CALLER, second)),
+                                identity.computeSuccessor(second).computeForKey(CALLER))))
+                .thenCompose(spool::awaitSaved)
+                .get();
+
+        appendBatch(
+                60,
+                new DefaultHttpHeaders().set("Content-Type", Reply.JSON),
+                "/?id_pointer=/id&on_invalid=save",
+                first.toUtf8() + "\n" + second.toUtf8());
+
+        assertThat(spool.hasRequest(Idempotency.computeForRecord(CALLER.toUtf8(), Bytes.fromUtf8("{\"id\":7}"))
+                        .computeForKey(CALLER)))
+                .as("second copy of the first record")
+                .isFalse();
+    }
+
     @Test
     void timesOutAndBoundsItsQueueWhileASyncIsBlocked() throws Exception {
         // Each sync takes this monitor.
