@@ -63,6 +63,7 @@ public final class AuditLogClient implements AutoCloseable {
         this.ownedRuntime = ownsRuntime ? runtime : null;
         this.verified =
                 new VerifiedState(config.getConfigurations(), runtime.getCheckpointCache(), this::adoptConfigurations);
+        ConfigurationReloader reloader = new ConfigurationReloader(config.getGenesisFile(), verified);
         Map<EventLoop, Endpoint> endpointsByLoop = new HashMap<>();
         for (int shard = 0; shard < config.getConfigurations().getNewest().shardCount(); shard++) {
             EventLoop loop = runtime.selectLoop();
@@ -72,7 +73,7 @@ public final class AuditLogClient implements AutoCloseable {
                 endpointsByLoop.put(loop, endpoint);
                 endpoints.add(endpoint);
             }
-            shards.add(new ShardContext(shard, config.getHomeMember(), options, verified, endpoint));
+            shards.add(new ShardContext(shard, config.getHomeMember(), options, verified, endpoint, reloader));
         }
     }
 

@@ -63,6 +63,7 @@ public final class ClientConfig {
 
     private final Path file;
     private final ConfigurationChain configurations;
+    private final Path genesisFile;
     private final Path tlsFile;
     private final List<Path> inputPaths;
     private final Credentials tlsCredentials;
@@ -73,7 +74,8 @@ public final class ClientConfig {
 
     private ClientConfig(Path file) throws IOException {
         Settings settings = Toml.read(file, Settings.class, DEFAULTS);
-        ConfigurationChain given = GenesisFile.read(file.resolveSibling(settings.genesis()));
+        this.genesisFile = file.resolveSibling(settings.genesis());
+        ConfigurationChain given = GenesisFile.read(genesisFile);
         this.file = file;
 
         // Locks and learned epochs belong to one cluster, even if the directory outlives it.
@@ -205,6 +207,10 @@ public final class ClientConfig {
     /** Returns this file, and the key, certificate and genesis paths that it names, and its state. Not all need exist. */
     public List<Path> getInputPaths() {
         return inputPaths;
+    }
+
+    Path getGenesisFile() {
+        return genesisFile;
     }
 
     Path getTlsFile() {

@@ -28,6 +28,7 @@ final class ShardContext {
     private final ClientOptions options;
     private final VerifiedState verified;
     private final Endpoint endpoint;
+    private final ConfigurationReloader reloader;
     private final NodeSelector selector;
     private final HeaderChain headerChain = new HeaderChain(this);
     private final LongAdder hedgeCount = new LongAdder();
@@ -38,7 +39,14 @@ final class ShardContext {
     /** Supplies the member and shard counts, which never change. */
     private final Configuration genesis;
 
-    ShardContext(int shard, int homeMember, ClientOptions options, VerifiedState verified, Endpoint endpoint) {
+    ShardContext(
+            int shard,
+            int homeMember,
+            ClientOptions options,
+            VerifiedState verified,
+            Endpoint endpoint,
+            ConfigurationReloader reloader) {
+        this.reloader = reloader;
         this.shard = shard;
         this.options = options;
         this.verified = verified;
@@ -109,7 +117,13 @@ final class ShardContext {
             return CompletableFuture.failedFuture(new IOException("the client is closed"));
         }
         NodeConnection connection = new NodeConnection(this, member);
-        return endpoint.connect(member, shard, connection).thenApplyAsync(connection::open, this::runNowOrOnLoop);
+        return endpoint.connect(member, shard, connection)
+                .whenComplete((_, error) -> {
+                    if (error != null && !endpoint.isClosed()) {
+                        reloader.reloadConfigurations();
+                    }
+                })
+                .thenApplyAsync(connection::open, this::runNowOrOnLoop);
     }
 
     /** Sends one request on a connection of its own. */

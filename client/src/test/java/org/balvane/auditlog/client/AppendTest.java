@@ -25,6 +25,7 @@ import org.balvane.auditlog.format.Leaf;
 import org.balvane.auditlog.format.Limits;
 import org.balvane.auditlog.format.ProducerState;
 import org.balvane.auditlog.format.SignedConfiguration;
+import org.balvane.auditlog.format.json.GenesisFile;
 import org.balvane.auditlog.format.receipt.Receipt;
 import org.balvane.auditlog.transport.TestNetwork;
 import org.balvane.auditlog.transport.api.IncludedRun;
@@ -390,6 +391,18 @@ final class AppendTest extends ClientTestBase {
         assertThat(same.get().getIndex()).isZero();
         assertThat(failure.getReason()).isEqualTo(Reason.CONFLICT);
         assertThat(failure.mayBeSaved()).isFalse();
+    }
+
+    @Test
+    void clientThatReachesNoNodeReadsTheConfigurationsAgain() throws Exception {
+        client.prepareAppends().get();
+        for (int member = 1; member < MockShard.MEMBER_COUNT; member++) {
+            shard.freezeMember(member);
+        }
+        shard.moveMember(0);
+        GenesisFile.write(shard.getConfigFile().resolveSibling("genesis.json"), shard.chain);
+
+        assertThat(append("a").getIndex()).isZero();
     }
 
     @Test

@@ -144,7 +144,8 @@ final class BatchParser {
             values = splitValues(body);
         } catch (FormatException e) {
             reportProblem(e);
-            readLines(isCurrent && !wasStoredByLines(body) ? readDelimitedValues(body) : body, RecordFormat.LINES, true);
+            readLines(
+                    isCurrent && !wasStoredByLines(body) ? readDelimitedValues(body) : body, RecordFormat.LINES, true);
             return;
         }
         readValues(values);
