@@ -294,6 +294,32 @@ class GatewaySourcesIT {
     }
 
     @Test
+    void describesOnlyAWholeOversizeMessageAlsoIfItCannotKeepACopy() throws Exception {
+        String oversize = "<13>" + "y".repeat(600_000);
+        try (GatewayProcess gateway = new GatewayProcess(cluster, 3, "files = []").start()) {
+            Path credentials = issueSender(gateway, 12);
+            try (SSLSocket socket = connectSyslog(gateway, credentials)) {
+                socket.getOutputStream().write(frame(oversize), 0, 550_000);
+            }
+            GatewayProcess.waitUntil(
+                    "the error", () -> gateway.readMetric("source_problems_total{source=\"syslog\"}") > 0);
+            Path rejected = gateway.getFile("gateway-data/rejected");
+            Files.move(rejected, gateway.getFile("moved"));
+            Files.createFile(rejected);
+            try (SSLSocket socket = openRelp(gateway, credentials)) {
+                sendRelp(socket, "syslog", oversize);
+            } finally {
+                Files.delete(rejected);
+            }
+
+            assertThat(gateway.readOwnEntries("CN=client-12,O=gateway"))
+                    .singleElement()
+                    .asString()
+                    .contains("\"length\" : 600004", "\"kept\" : false", Hash.compute(Bytes.fromUtf8(oversize)).toString());
+        }
+    }
+
+    @Test
     void acknowledgesARelpMessageOnlyAfterItsReceipt() throws Exception {
         List<NodeId> half = cluster.selectNodes(node -> node.member() < 2);
         try (GatewayProcess gateway = new GatewayProcess(cluster, 3, "files = []").start();

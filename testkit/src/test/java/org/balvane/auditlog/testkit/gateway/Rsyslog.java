@@ -6,6 +6,7 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.balvane.auditlog.format.ExternalPrograms;
@@ -138,7 +139,8 @@ final class Rsyslog implements AutoCloseable {
         process.destroyForcibly().waitFor();
         for (ProcessHandle child : children) {
             child.destroyForcibly();
-            var _ = child.onExit().join();
+            // An orphan stays a zombie if PID 1 does not reap it.
+            var _ = child.onExit().completeOnTimeout(child, 10, TimeUnit.SECONDS).join();
         }
     }
 }
