@@ -12,7 +12,8 @@
 |---|---|
 | 95175ef4, unsynced | 1,793 |
 | Synced disk queue, partly under `strace` | 102 |
-| Now, two runs | 2,565 and 3,997 |
+| A spool in SQLite, two runs | 2,565 and 3,997 |
+| Now, two later runs at a load average of about 70 | 1,860 and 2,898 |
 
 **Test.** `GatewaySourcesIT.savesEachMessageOfRsyslogOnceThroughRestartsAndKills` has its queue on the disk again.
 

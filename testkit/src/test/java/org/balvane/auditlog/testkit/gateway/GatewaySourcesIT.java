@@ -315,7 +315,10 @@ class GatewaySourcesIT {
             assertThat(gateway.readOwnEntries("CN=client-12,O=gateway"))
                     .singleElement()
                     .asString()
-                    .contains("\"length\" : 600004", "\"kept\" : false", Hash.compute(Bytes.fromUtf8(oversize)).toString());
+                    .contains(
+                            "\"length\" : 600004",
+                            "\"kept\" : false",
+                            Hash.compute(Bytes.fromUtf8(oversize)).toString());
         }
     }
 

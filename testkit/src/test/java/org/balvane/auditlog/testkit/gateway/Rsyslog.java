@@ -140,7 +140,9 @@ final class Rsyslog implements AutoCloseable {
         for (ProcessHandle child : children) {
             child.destroyForcibly();
             // An orphan stays a zombie if PID 1 does not reap it.
-            var _ = child.onExit().completeOnTimeout(child, 10, TimeUnit.SECONDS).join();
+            var _ = child.onExit()
+                    .completeOnTimeout(child, 10, TimeUnit.SECONDS)
+                    .join();
         }
     }
 }
