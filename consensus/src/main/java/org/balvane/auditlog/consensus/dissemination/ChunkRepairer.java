@@ -62,7 +62,7 @@ public final class ChunkRepairer {
     boolean isRepairable(PendingBlock block) {
         ChunkState state = chunkStates.get(block);
         return state.chunks != null
-                && state.failedRoundCount <= MAX_FAILED_ROUND_COUNT
+                && state.failedRoundCount <= getMaxFailedRoundCount(block)
                 && !(block.isEndorsed() && state.chunks.isEmpty());
     }
 
@@ -101,7 +101,7 @@ public final class ChunkRepairer {
                     : Math.max(state.failedRoundCount == 0 ? activeMillis : state.activeMillis, state.requestMillis)
                             + timeouts.getRetransmissionMillis()
                             + transferMillis * (state.failedRoundCount + 1) / 4;
-            if (isDue(dueMillis) && ++state.failedRoundCount <= MAX_FAILED_ROUND_COUNT) {
+            if (isDue(dueMillis) && ++state.failedRoundCount <= getMaxFailedRoundCount(block)) {
                 state.requestMillis = context.getTimeMillis();
                 requestChunks(block, state, isWidelyHeld);
             }
@@ -166,6 +166,11 @@ public final class ChunkRepairer {
                     state.sentChunks.get(
                             state.sentChunks.size() == 1 ? 0 : ChunkSet.getChunkIndex(sender, context.self)));
         }
+    }
+
+    /** An election may wait for a committed block, which its holders may have pruned. Only a fetch falls back to a snapshot. */
+    private int getMaxFailedRoundCount(PendingBlock block) {
+        return block.isCommitted() && votes.getElection() == null ? 0 : MAX_FAILED_ROUND_COUNT;
     }
 
     private void requestChunks(PendingBlock block, ChunkState state, boolean isWidelyHeld) {

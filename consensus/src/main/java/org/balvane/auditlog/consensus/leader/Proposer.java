@@ -123,6 +123,16 @@ public final class Proposer {
                 timeouts.getIdleIntervalMillis());
     }
 
+    /** The schedule rests on block times from before this term, which followers do not grant a new leader. */
+    private long getUrgentIntervalMillis(LedgerState parent) {
+        long intervalMillis = schedule.getIntervalMillis(parent.getHeader(), pool.getQueuedBytes());
+        long termAgeMillis = cutMillis - termStartMillis;
+        return termAgeMillis < LedgerState.WINDOW_MILLIS
+                ? Math.min(
+                        intervalMillis, Math.max(Context.TICK_MILLIS, Timeouts.getMaxBlockIntervalMillis(termAgeMillis)))
+                : intervalMillis;
+    }
+
     private boolean isResigning() {
         return requestedHandover != Handover.NONE && requestedHandover != Handover.ROLLBACK;
     }
@@ -149,10 +159,7 @@ public final class Proposer {
         boolean isRequired =
                 requestedHandover != Handover.NONE || parent.getHeader().isTermStart();
         boolean isUrgent = pool.hasWork() || isRequired;
-        long dueMillis = cutMillis
-                + (isUrgent
-                        ? schedule.getIntervalMillis(parent.getHeader(), pool.getQueuedBytes())
-                        : getIdleIntervalMillis());
+        long dueMillis = cutMillis + (isUrgent ? getUrgentIntervalMillis(parent) : getIdleIntervalMillis());
         if (!isRequired) {
             dueMillis = Math.max(
                     dueMillis,

@@ -33,6 +33,7 @@ class CampaignTest {
                 .isZero();
     }
 
+    /** A candidate lacks blocks that its peers have pruned; a new leader inherits long block times. */
     @Test
     void healthyLeadersOfKnownSeedsStay() {
         for (String seed : List.of("910066314", "910094334")) {

@@ -87,6 +87,24 @@ final class SaturationSweepTest {
         }
     }
 
+    @Test
+    @ExpectedFailure(message = "light-p99")
+    void lightMemberBehindADeepQueueOfATcpFlowKeepsItsP99() {
+        assertNoFailure(new SweepCase(Variant.TCP, 5, 150, 1, 1, 1000, 0.5, 2, 31));
+    }
+
+    @Test
+    @ExpectedFailure(message = "light-p99")
+    void narrowFollowersThatNoQuorumNeedsKeepTheirP99() {
+        assertNoFailure(new SweepCase(Variant.FOLLOWERS, 7, 50, 70, 0.1, 50, 1.2, 1, 17));
+    }
+
+    @Test
+    @ExpectedFailure(message = "throughput")
+    void longLinksThatNarrowKeepTheirThroughput() {
+        assertNoFailure(new SweepCase(Variant.NARROWED, 7, 35, 300, 2, 100, 0.9, 2, 12));
+    }
+
     @ParameterizedTest
     @CsvSource({"50, 50", "100, 250"})
     void leaderWhoseLinkAloneNarrowsHandsOverBeforeAnyTimeout(int linkMegabits, int queueMillis) {
@@ -136,6 +154,11 @@ final class SaturationSweepTest {
         assertThat(result.findFailures())
                 .as("%s%n%s", result, result.timeline())
                 .isSubsetOf("light-p99");
+    }
+
+    private static void assertNoFailure(SweepCase parameters) {
+        assertThat(SweepRun.runCase(parameters, createShortRun(12)).findFailures())
+                .isEmpty();
     }
 
     private static RunOptions createShortRun(int measuredSeconds) {
