@@ -28,12 +28,20 @@ A window that competes like TCP's was not tried: the shards on one link would ke
 
 Even an equal share of that link is 15 of 60 Mbit/s, and a leader must be replaced if a quorum could send four times as fast.
 With the fixes, one of three forced runs on real processes still ended a term. That leader had a backlog at 8 to 10 Mbit/s, three peers had met no limit, and two had limits of 34 and 43 Mbit/s.
-So `expect-no-election` forbade what the policy requires. `followers` now means the members that lead no shard, as the schedule intended; its limits, timing and load are unchanged.
-In the simulator no term ends in 16 seeds with the flow at such a member. The leader's case is now a simulator test.
+So `expect-no-election` forbade a handover that the policy requires. `followers` now means the members that lead no shard; the schedule's limits, timing and load are unchanged.
+In the simulator no term ends in 16 seeds with the flow at such a member.
 
-**Open:** such a leader can be deposed, with a strike, before its 5 s of evidence for a handover are complete.
+**An independent check (a model) found that replacement less strict.** For a leader, only the ban on a handover was wrong. The limits on the flow, the throughput and the promises were right, and so was the ban on a deposal,
+which two of five forced runs still broke. `shared-leader-link` therefore has the flow on a leader's link, the same limits, and allows only a handover of that member.
+
+## Deposed before the handover
+
+Followers stop excusing a backlog once the leader sends about a third of their rate. Its members then escalate, and the followers suspect it 1.4 s later. The leader needed a quarter, for 5 s.
+It now applies the followers' measure to itself: if only its own link has been loaded for 2 s, with a backlog, the first escalation makes it hand over.
+Of 16 seeds of `sweep --variant leader --flow-source leader --members 7 --link 20,40 --wide-link 60 --queue 100 --loss 0 --rate 1500 --seconds 10 --no-recovery`, one had an election before and none after.
 
 ## Tests and cost
 
-`CongestionControllerTest.delayWithoutLossLeavesHalfOfTheRate`, `UplinkTest.downlinkOfANarrowLinkIsTheBottleneckOnlyIfItsQueueLasts`, `SaturationSweepTest.leaderKeepsItsTermBesideATcpFlow`.
-The flow gets 20 to 24 Mbit/s instead of 30 to 32 on a leader's link, in three and two real runs.
+`CongestionControllerTest.delayWithoutLossLeavesHalfOfTheRate`, `UplinkTest.downlinkOfANarrowLinkIsTheBottleneckOnlyIfItsQueueLasts`, and in `SaturationSweepTest`,
+`leaderBesideATcpFlowIsNeverDeposedAndRarelyHandsOver` and `leaderThatATcpFlowSlowlyDisplacesHandsOverBeforeAnyTimeout`.
+On a leader's link the flow got 16 to 33 Mbit/s in five real runs, and 30 and 32 in two before.

@@ -287,7 +287,8 @@ public final class Replica {
                 validator,
                 inclusion,
                 status);
-        handoverPolicy = new HandoverPolicy(context, uplink, committer, progress, tree, votes, estimator, proposer);
+        handoverPolicy =
+                new HandoverPolicy(context, uplink, committer, progress, tree, votes, estimator, proposer, escalator);
         retransmitter = new Retransmitter(
                 context,
                 window,

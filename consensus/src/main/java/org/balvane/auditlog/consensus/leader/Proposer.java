@@ -129,7 +129,8 @@ public final class Proposer {
         long termAgeMillis = cutMillis - termStartMillis;
         return termAgeMillis < LedgerState.WINDOW_MILLIS
                 ? Math.min(
-                        intervalMillis, Math.max(Context.TICK_MILLIS, Timeouts.getMaxBlockIntervalMillis(termAgeMillis)))
+                        intervalMillis,
+                        Math.max(Context.TICK_MILLIS, Timeouts.getMaxBlockIntervalMillis(termAgeMillis)))
                 : intervalMillis;
     }
 

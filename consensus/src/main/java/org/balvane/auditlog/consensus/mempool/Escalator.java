@@ -106,6 +106,16 @@ public final class Escalator {
         return wasLinkSaturated() || service.isSaturated() || health.wasQuorumSlow();
     }
 
+    /** Returns whether this node's link is loaded at a throughput that is too low to excuse a leader's backlog. */
+    public boolean isOnlyOwnLinkLoaded() {
+        return !service.isSaturated() && !service.hasSpareCapacity() && !health.isQuorumSettling();
+    }
+
+    /** Returns whether any node has escalated within a turnaround. */
+    public boolean hasRecentEscalation() {
+        return detector.countSendersSince(context.getTimeMillis() - timeouts.getTurnaroundMillis(0)) > 0;
+    }
+
     public void tick() {
         long now = health.getMillis();
         List<Forwarder.Backlog> backlogs = forwarder.getBacklogs();

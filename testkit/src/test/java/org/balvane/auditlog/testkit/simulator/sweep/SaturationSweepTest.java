@@ -2,11 +2,12 @@ package org.balvane.auditlog.testkit.simulator.sweep;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
+import java.util.stream.LongStream;
 import org.balvane.auditlog.format.ExpectedFailure;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** A saturated shard keeps its leader, its throughput and its light members' latency, and recovers. The cases cover each variant and the ends of most ranges. */
 final class SaturationSweepTest {
@@ -101,8 +102,8 @@ final class SaturationSweepTest {
 
     @Test
     @ExpectedFailure(message = "throughput")
-    void longLinksThatNarrowKeepTheirThroughput() {
-        assertNoFailure(new SweepCase(Variant.NARROWED, 7, 35, 300, 2, 100, 0.9, 2, 12));
+    void shardsOnLongLinksWithAShallowQueueKeepTheirThroughput() {
+        assertNoFailure(new SweepCase(Variant.SHARED, 16, 25, 300, 0, 20, 2, 1, 41));
     }
 
     @ParameterizedTest
@@ -139,21 +140,38 @@ final class SaturationSweepTest {
         assertThat(result.findFailures()).as("%s", result).doesNotContain("term-changes");
     }
 
-    /** The conditions of the schedule shared-links, with the flow on a leader's link. */
-    @ParameterizedTest
-    @ValueSource(longs = {2, 5})
-    void leaderKeepsItsTermBesideATcpFlow(long seed) {
+    /** The conditions of the schedule shared-leader-link. A leader that keeps under a quarter of its link may hand over. */
+    @Test
+    void leaderBesideATcpFlowIsNeverDeposedAndRarelyHandsOver() {
         RunOptions options = createShortRun(27);
         options.entriesPerSecond = 4500;
         options.wideLinkMegabits = 1000;
         options.sharedShardCount = 3;
         options.flowSource = FlowSource.LEADER;
 
-        SweepResult result = SweepRun.runCase(new SweepCase(Variant.NARROWED, 7, 60, 70, 0, 100, 1, 1, seed), options);
+        List<SweepResult> results = LongStream.rangeClosed(1, 8)
+                .parallel()
+                .mapToObj(seed ->
+                        SweepRun.runCase(new SweepCase(Variant.NARROWED, 7, 60, 70, 0, 100, 1, 1, seed), options))
+                .toList();
 
-        assertThat(result.findFailures())
-                .as("%s%n%s", result, result.timeline())
-                .isSubsetOf("light-p99");
+        assertThat(results).allSatisfy(result -> {
+            assertThat(result.electionCount()).as("%s", result).isZero();
+            assertThat(result.findFailures()).as("%s", result).isSubsetOf("light-p99", "term-changes");
+        });
+        assertThat(results.stream().mapToInt(SweepResult::handoverCount).sum()).isLessThanOrEqualTo(4);
+    }
+
+    @Test
+    void leaderThatATcpFlowSlowlyDisplacesHandsOverBeforeAnyTimeout() {
+        RunOptions options = createShortRun(10);
+        options.entriesPerSecond = 1500;
+        options.wideLinkMegabits = 60;
+        options.flowSource = FlowSource.LEADER;
+
+        SweepResult result = SweepRun.runCase(new SweepCase(Variant.LEADER, 7, 40, 70, 0, 100, 1, 1, 3), options);
+
+        assertThat(result.electionCount()).as("%s", result).isZero();
     }
 
     private static void assertNoFailure(SweepCase parameters) {
