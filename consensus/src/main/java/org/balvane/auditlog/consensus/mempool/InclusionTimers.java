@@ -103,7 +103,7 @@ public final class InclusionTimers {
     private boolean expired;
     private boolean isDraining;
     private long saturatedMillis = Context.NEVER;
-    private long ledTerm;
+    private long offeredTerm;
     private long overdueMillis;
 
     /** How long escalations have exceeded the sustained turnaround in this term, less half of the other time. */
@@ -158,10 +158,11 @@ public final class InclusionTimers {
         });
     }
 
-    /** A new leader queues the open items at once, so that its second block can carry them. */
+    /** A new leader queues the open items at once, so that its second block can carry them. Under strict timeouts a follower offers at once too. */
     public void advance() {
-        if (votes.getLeader() == context.self && ledTerm != votes.getTerm()) {
-            ledTerm = votes.getTerm();
+        if (offeredTerm != votes.getTerm()
+                && (votes.getLeader() == context.self || (votes.getLeader() >= 0 && timeouts.areTimeoutsStrict()))) {
+            offeredTerm = votes.getTerm();
             tick();
         }
     }
@@ -232,6 +233,7 @@ public final class InclusionTimers {
                                 ? turnaroundMillis
                                 : timeouts.getMillis(Deadline.INCLUSION, precedingBytes));
             }
+            expired |= hasMissedStrictDeadline(timer, precedingBytes);
             if (!isRecord && timer.waitedMillis >= timeouts.getSustainedTurnaroundMillis(precedingBytes)) {
                 // Half of the limit is for offers that were lost.
                 lateMillis = previousLateMillis + (isDelivered ? 2 : 1) * elapsedMillis;
@@ -275,6 +277,16 @@ public final class InclusionTimers {
         isDraining = health.isQuorumSettling()
                 || (now - saturatedMillis < Timeouts.STABLE_MILLIS
                         && blockAgeMillis > timeouts.getSustainedTurnaroundMillis(0));
+    }
+
+    /** The election and an inherited item share one slack. The leader always keeps the message delays that follow the offer. */
+    private boolean hasMissedStrictDeadline(Timer timer, long precedingBytes) {
+        return timeouts.areTimeoutsStrict()
+                && timer.startedMillis <= spreadStartMillis
+                && !timer.claim.isWindowLimited()
+                && timer.waitedMillis >= timeouts.getDelayMillis(Deadline.INCLUSION, precedingBytes)
+                && health.getMillis() - getClockStartMillis(timer)
+                        >= timeouts.getMillis(Deadline.INHERITED_INCLUSION, precedingBytes);
     }
 
     /** A leader must work off an inherited backlog twice as fast as it was escalated, which lets its windows open. */

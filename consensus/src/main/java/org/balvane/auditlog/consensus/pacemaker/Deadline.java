@@ -9,7 +9,9 @@ public enum Deadline {
     /** From one block's cut to its commit: its chunks, their relay, two rounds of votes and one repeated vote. */
     CHECKPOINT(5),
     /** A bundle or record on its way to the leader, the block's chunks, their relay and the votes. */
-    INCLUSION(4);
+    INCLUSION(4),
+    /** From entering a term: the term votes and the election, then {@link #INCLUSION} of an item that was already open. */
+    INHERITED_INCLUSION(6);
 
     private final int hopCount;
 

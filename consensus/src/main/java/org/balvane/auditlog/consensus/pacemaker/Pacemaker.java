@@ -185,7 +185,10 @@ public final class Pacemaker {
         }
         if (state == State.STARTING) {
             BlockHeader held = tree.getPreparedState(votes.getTerm()).getHeader();
-            if (head.isTermEstablished() || (votes.isCurrent(held.epoch(), held.term()) && !held.isTermStart())) {
+            // Under strict timeouts, a checkpoint of the term-start block alone earns no second timeout.
+            boolean isEstablished =
+                    head.isTermEstablished() && !(timeouts.areTimeoutsStrict() && head.getHeader().isTermStart());
+            if (isEstablished || (votes.isCurrent(held.epoch(), held.term()) && !held.isTermStart())) {
                 state = State.RUNNING;
                 startedMillis = health.getMillis();
                 progressMillis = health.getMillis();
@@ -262,8 +265,15 @@ public final class Pacemaker {
                     case STARTING -> timeouts.getMillis(Deadline.TERM_START, payloadBytes);
                     case RUNNING ->
                         Timeouts.getMaxBlockIntervalMillis(progressMillis - startedMillis)
-                                + timeouts.getMillis(Deadline.CHECKPOINT, payloadBytes);
+                                + (isVotingOpen()
+                                        ? timeouts.getUnshortenedMillis(Deadline.CHECKPOINT, payloadBytes)
+                                        : timeouts.getMillis(Deadline.CHECKPOINT, payloadBytes));
                 });
+    }
+
+    /** Returns whether 2f + 1 nodes hold a block that lacks its checkpoint. The remaining rounds do not depend on the leader. */
+    private boolean isVotingOpen() {
+        return tree.getPreparedState(votes.getTerm()).getHeader().height() > head.getHeight();
     }
 
     private boolean hasExpired(long timeoutMillis) {

@@ -60,6 +60,16 @@ public final class Timeouts {
         return computeMillis(deadline, payloadBytes, run);
     }
 
+    /** Like {@link #getMillis}, with the slack that failed terms have used up. */
+    long getUnshortenedMillis(Deadline deadline, long payloadBytes) {
+        return Math.max(getMillis(deadline, payloadBytes), computeMillis(deadline, payloadBytes, FailedRun.NONE));
+    }
+
+    /** Like {@link #getMillis}, without any slack. */
+    public long getDelayMillis(Deadline deadline, long payloadBytes) {
+        return deadline.getHopCount() * estimator.getPeerHopMillis() + getTransferMillis(payloadBytes);
+    }
+
     /** Returns how long an item behind {@code payloadBytes} may wait for the log in all, under any number of leaders. */
     public long getTurnaroundMillis(long payloadBytes) {
         return getIdleIntervalMillis()
@@ -110,6 +120,14 @@ public final class Timeouts {
         return run.stalledMillis() >= 3 * TimeoutFunction.FULL_SLACK_MILLIS;
     }
 
+    /**
+     * Returns whether several leaders in a row have failed, and all of them may be faulty. Up to f can, so each gets
+     * only the time that an honest one needs.
+     */
+    public boolean areTimeoutsStrict() {
+        return isStrict(run);
+    }
+
     FailedRun getRun() {
         return run;
     }
@@ -134,10 +152,17 @@ public final class Timeouts {
         return Math.min(termAgeMillis / YOUNG_TERM_DIVISOR, 2 * IDLE_INTERVAL_MILLIS);
     }
 
+    private boolean isStrict(FailedRun failedRun) {
+        return failedRun.termCount() > 1
+                && failedRun.termCount() <= context.getCommittee().getFaultLimit()
+                && hasRepeatedFailures();
+    }
+
     private long computeMillis(Deadline deadline, long payloadBytes, FailedRun failedRun) {
         return TimeoutFunction.computeTimeoutMillis(
                 deadline,
-                estimator.getHopMillis(),
+                // The slowest honest timer ends a faulty leader's term. A node that the quorum needs is in its peers' hops.
+                isStrict(failedRun) ? estimator.getPeerHopMillis() : estimator.getHopMillis(),
                 getTransferMillis(payloadBytes),
                 failedRun,
                 context.getCommittee().getFaultLimit());

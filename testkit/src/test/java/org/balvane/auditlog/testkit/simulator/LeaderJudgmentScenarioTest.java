@@ -105,7 +105,6 @@ class LeaderJudgmentScenarioTest {
         settings.maxEntryBytes = 2048;
         settings.retainedBlockCount = 64;
         settings.liars = Scenario.findCandidates(settings, 1, 1);
-        settings.properties.remove(Property.BOUNDED_MEMORY);
         Scenario scenario = new Scenario(settings);
         int liar = scenario.shard.getLeader();
         scenario.assertStableFor(2000);

@@ -100,10 +100,54 @@ class LyingLeaderScenarioTest {
     }
 
     @Test
-    @ExpectedFailure(message = "milliseconds until an honest leader")
     void fourteenStallingLeadersAreDeposedWithin10SecondsWithOneSlowDisk() {
         Scenario scenario = Scenario.startWithLiars(45, 2);
         scenario.shard.getNode(scenario.getFollower()).setExtraSyncMillis(30);
+
+        assertStallEndsWithin10Seconds(scenario);
+    }
+
+    @Test
+    void fourteenStallingLeadersAreDeposedWithin10SecondsWithSyncsOfUpTo30Millis() {
+        assertStallEndsWithin10Seconds(startWithSlowDisks(30));
+    }
+
+    /** The hop is then about 100 ms, as with 45 processes on 32 cores. */
+    @Test
+    @ExpectedFailure(message = "P8_QUORUM_RESUMES|milliseconds until an honest leader")
+    void fourteenStallingLeadersAreDeposedWithin10SecondsWithSyncsOfUpTo100Millis() {
+        assertStallEndsWithin10Seconds(startWithSlowDisks(100));
+    }
+
+    /** The successor's quorum needs every honest vote, so lost ones delay its checkpoints. */
+    @ParameterizedTest
+    @ValueSource(longs = {6, 7})
+    void successorOfStallingLeadersKeepsItsTermWhileTheyWithholdVotes(long seed) {
+        Settings settings = new Settings(seed, 45);
+        settings.network = NetworkProfile.WAN;
+        settings.bundleIntervalMillis = 400;
+        settings.producerCount = 45;
+        settings.maxSyncMillis = 30;
+        settings.liars = Scenario.findCandidates(settings, 1, 4).union(Scenario.findCandidates(settings, 30, 10));
+        Scenario scenario = new Scenario(settings);
+        scenario.runFor(4500);
+
+        scenario.shard.setLies(
+                Set.of(Lie.STALL_AFTER_TERM_START, Lie.FALSE_SUSPICIONS, Lie.WITHHOLD_VOTES, Lie.WITHHOLD_RELAYS));
+
+        scenario.waitUntil(() -> scenario.getTerm() >= 5);
+        scenario.assertStableFor(4000);
+        assertThat(scenario.getTerm()).isEqualTo(5);
+    }
+
+    private static Scenario startWithSlowDisks(int maxSyncMillis) {
+        Settings settings = Scenario.createSettings(45);
+        settings.maxSyncMillis = maxSyncMillis;
+        settings.liars = Scenario.findCandidates(settings, 2, settings.getFaultLimit());
+        return new Scenario(settings);
+    }
+
+    private static void assertStallEndsWithin10Seconds(Scenario scenario) {
         scenario.runFor(2000);
         scenario.shard.setLies(Set.of(Lie.STALL_AFTER_SECOND_BLOCK));
         scenario.handOver();
@@ -111,6 +155,7 @@ class LyingLeaderScenarioTest {
         long outageMillis = scenario.waitUntil(
                 () -> scenario.getTerm() > 1 && !scenario.settings.liars.contains(scenario.shard.getLeader()));
 
+        Scenario.printMeasurement("14 stalling leaders and slow disks, ms", outageMillis);
         assertThat(outageMillis).as("milliseconds until an honest leader").isLessThan(10_000);
     }
 

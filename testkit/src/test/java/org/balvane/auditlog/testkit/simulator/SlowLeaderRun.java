@@ -71,7 +71,6 @@ final class SlowLeaderRun {
         this.strategy = strategy;
         settings.liars = Scenario.findCandidates(settings, 1, settings.getFaultLimit());
         settings.retainedBlockCount = 64;
-        settings.properties.remove(Property.BOUNDED_MEMORY);
         settings.producerCount = 1;
         scenario = new Scenario(settings);
         liars = settings.liars;

@@ -20,6 +20,7 @@ class SlowLeaderScenarioTest {
             # victims, forward delay, escalation delay, block delay, block period, resignation
             31, -1, 2000, 330,   0,  -1
              1, -1,   -1,   0, 450,  -1
+             1, -1,  300,   0, 450,  -1
              1, -1,   -1,   0,   0, 700
              1, -1, 1000,   0,   0, 700
             """)

@@ -1,0 +1,47 @@
+# Fourteen stalling leaders miss P8 (open with a hop of 100 ms)
+
+- **Found by:** Earlier simulator runs, and an independent tester (a model) on 45 processes.
+- **Symptom:** 14 stalling leaders in a row took over 10 s in the simulator if one disk was 30 ms slower, or all syncs took up to 30 ms. On 45 processes they took 14 to 19 s.
+- **Cause:** A faulty leader got one slack for its election and another for the first inclusion. A checkpoint of its term-start block restarted the progress timer. And the slowest of 31 honest timers decides, so one slow disk lengthened every term.
+- **Fix:** Strict timeouts, from the third failed term to the `f + 1`th ([protocol.md](../docs/protocol.md#timers)). The first successor of a failed leader has the same timeouts as before, and shards of under 7 members never get strict ones.
+- **Tests:** `LyingLeaderScenarioTest.fourteenStallingLeadersAreDeposedWithin10Seconds…`. The case with syncs of up to 100 ms is an expected failure.
+
+## Simulator
+
+45 members and producers, seed 1. Seconds from the first lie until every honest member has a new receipt under an honest leader, before and after.
+
+| Liars stall | Syncs up to 3 ms | Up to 30 ms |
+|---|---|---|
+| After the election | 6.4, 5.9 | 7.9, 7.7 |
+| After the term-start block | 6.5, 6.0 | 8.1, 8.0 |
+| After the second block | 8.3, 6.8 | 9.9, 8.2 |
+| After saving escalated bundles; no entry waits over 2.4 s | 9.4, 9.0 | 11.2, 11.1 |
+
+## Why real processes differ
+
+Each node logged its timers at every change of state. The runs had strict timeouts and 32 virtual cores to themselves, except for a few idle JVMs.
+
+| Schedule | Longest wait, s | Until the honest leader's term, s | A faulty term after the second, s |
+|---|---|---|---|
+| `stalling-after-term-start` | 21.7 | 16.3 | 0.7 to 1.3 |
+| `stalling-after-second-block` | 23.6 | About 19 | 0.9 to 1.6 |
+| `stalling-after-escalated-bundles` | 26.2 | About 22 | 1.0 to 1.9 |
+
+These are worse than the 15 to 19 s of 95175ef4, which were measured on another day; the two builds did not run side by side.
+
+- **The processors are saturated.** The run queue held 100 to 160 threads, with 5 to 8% of steal time. Appends from 2.7 s before the first lie were still unsaved at the lie.
+- **So the median hop is 80 to 150 ms**, against 35 in the simulator and 40 in the same cluster once the load stops. About 45 ms of it are a computation and a sync.
+- **The timeouts are not too long for that machine.** The honest successor needed 350 to 700 ms until `2f + 1` nodes held its second block, and its timeout was about 600 ms.
+- **The last honest suspicion comes 100 to 500 ms after the median**, mostly from a node whose own work took over 100 ms.
+- **The backlog takes 4 to 5 s more**, at about 2,500 entries a second.
+
+A faulty leader must get the time that an honest one needs, about 6 hops with the suspicions. After the first term and the backlog, 13 such terms fit into 10 s only with a hop of under about 70 ms.
+
+## Rejected on paper
+
+| Option | Why not |
+|---|---|
+| Divide P8's 10 s among the first `f + 1` terms, whatever the hop | Honest leaders would then fail too. Three liars could burn `f + 1` terms, and the other eleven would get the doubled slack |
+| Join a majority's suspicions under strict timeouts | By the traces it saves 100 to 150 ms a term, which does not reach 10 s, and nine honest timers could depose a healthy leader instead of 17 |
+| Count a sync in only two of the hops | The timeout would be below what the honest successor needed |
+| Draw each candidate with a verifiable random function | It is the only option that removes the factor of 14, and needs a new signature scheme and a new election |
