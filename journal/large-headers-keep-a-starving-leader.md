@@ -6,4 +6,4 @@
 - **Fix:** The timers and the forwarder count at most the node's own block window (`Uplink.getInFlightBytes`). The entry waits 3.9 s on real processes.
 - **Test:** `LyingLeaderScenarioTest.headersThatClaimLargePayloadsDoNotKeepAStarvingLeader`, which took 26.9 simulated seconds without the fix.
 - **Cost:** An honest leader whose window is larger than a follower's gets less time from that follower.
-- **Not changed:** The tester also read that such headers never age out of `ThrottleDetector` and `InclusionTimers`. That was not examined.
+- **Related:** [Such headers also excused a throttling leader](orphan-header-excuses-a-throttling-leader.md).

@@ -37,16 +37,16 @@ import org.balvane.auditlog.ledger.TestChain;
 import org.balvane.auditlog.ledger.TestReports;
 import org.jspecify.annotations.Nullable;
 
-/** One real replica among six scripted peers, so f is 2. It has just entered term 1, which has no leader yet. */
+/** One real replica among scripted peers, by default six, so f is 2. It has just entered term 1, which has no leader yet. */
 public final class ScriptedShard {
     public static final int MEMBER_COUNT = 7;
-    private static final int QUORUM = 5;
     private static final long BOOT_ID = 1;
 
     public final ManualHost host = new ManualHost(this::answerMessage);
-    private final TestCluster cluster = new TestCluster(MEMBER_COUNT, 1);
-    public final TestChain chain = new TestChain(cluster, 0);
-    public final TestReports reports = new TestReports(cluster, chain);
+    private final TestCluster cluster;
+    private final int memberCount;
+    public final TestChain chain;
+    public final TestReports reports;
     public final int self;
     public final MemberSet peers;
     public final Replica replica;
@@ -69,8 +69,16 @@ public final class ScriptedShard {
 
     /** The replica is the member that the ring names for {@code ownTerm}. */
     public ScriptedShard(int ownTerm, Tuning tuning) {
+        this(MEMBER_COUNT, ownTerm, tuning);
+    }
+
+    public ScriptedShard(int memberCount, int ownTerm, Tuning tuning) {
+        this.memberCount = memberCount;
+        cluster = new TestCluster(memberCount, 1);
+        chain = new TestChain(cluster, 0);
+        reports = new TestReports(cluster, chain);
         self = findCandidate(ownTerm);
-        peers = MemberSet.ofAll(MEMBER_COUNT).without(self);
+        peers = MemberSet.ofAll(memberCount).without(self);
         replica = new Replica(
                 new ReplicaConfig(cluster.chain, 0, self, List.of(cluster.signingKeys.get(self)), BOOT_ID, tuning),
                 host,
@@ -118,7 +126,7 @@ public final class ScriptedShard {
     public void endTerm() {
         Complaint complaint = new Complaint(0, getTerm(), reports.getOpenWindow());
         sendFromPeers(_ -> new TermAnnouncement(
-                new TermProof.Deposed(complaint, cluster.sign(complaint.getSignedMessage(chain.getOrigin()), QUORUM))));
+                new TermProof.Deposed(complaint, cluster.sign(complaint.getSignedMessage(chain.getOrigin()), getQuorum()))));
     }
 
     public void sendSuspicion(int peer) {
@@ -135,7 +143,7 @@ public final class ScriptedShard {
     public Election electCandidate() {
         Candidacy candidacy = new Candidacy(0, getTerm(), getCandidate(), BOOT_ID);
         PrepareCertificate lock = chain.createElection(0, getCandidate()).highestLock();
-        List<TermVote> votes = IntStream.range(0, QUORUM)
+        List<TermVote> votes = IntStream.range(0, getQuorum())
                 .mapToObj(voter -> TermVote.sign(
                         chain.getOrigin(),
                         candidacy,
@@ -178,7 +186,7 @@ public final class ScriptedShard {
     }
 
     public int findCandidate(long term) {
-        return new LeaderRing(chain.getOrigin(), MEMBER_COUNT)
+        return new LeaderRing(chain.getOrigin(), memberCount)
                 .getCandidate(chain.getState().getHeader(), term);
     }
 
@@ -235,5 +243,9 @@ public final class ScriptedShard {
                 replica.onMessage(peer, message);
             }
         });
+    }
+
+    private int getQuorum() {
+        return 2 * memberCount / 3 + 1;
     }
 }

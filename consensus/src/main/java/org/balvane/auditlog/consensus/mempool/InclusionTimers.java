@@ -269,11 +269,7 @@ public final class InclusionTimers {
             saturatedMillis = now;
         }
         long blockAgeMillis = now
-                - tree.getBlocks().stream()
-                        .filter(PendingBlock::isProposed)
-                        .mapToLong(PendingBlock::getFirstSeenMillis)
-                        .min()
-                        .orElse(now);
+                - tree.getOldestProposalMillis(votes.getTerm(), now);
         isDraining = health.isQuorumSettling()
                 || (now - saturatedMillis < Timeouts.STABLE_MILLIS
                         && blockAgeMillis > timeouts.getSustainedTurnaroundMillis(0));

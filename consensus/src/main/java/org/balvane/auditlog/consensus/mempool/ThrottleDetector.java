@@ -48,11 +48,7 @@ final class ThrottleDetector {
         long now = context.getTimeMillis();
         long nearPeakRate = -negatedPeakRate.addValue(now, -service.getMeanRate()) * 4 / 5;
         long lateBeforeMillis = now - timeouts.getSustainedTurnaroundMillis(0);
-        long oldestBlockMillis = tree.getBlocks().stream()
-                .filter(PendingBlock::isProposed)
-                .mapToLong(PendingBlock::getFirstSeenMillis)
-                .min()
-                .orElse(now);
+        long oldestBlockMillis = tree.getOldestProposalMillis(head.getHeader().term(), now);
         if (oldestBlockMillis < lateBeforeMillis) {
             // The queues of links that have narrowed take this long to show.
             unexplainedMillis = Context.NEVER;

@@ -8,6 +8,9 @@ final class TimeoutFunction {
     /** Covers one retransmission. */
     static final long MIN_SLACK_MILLIS = 120;
 
+    /** The slack of f faulty leaders in a row. P8 has room for it whatever f is, so smaller shards keep more per term. */
+    private static final long RUN_SLACK_MILLIS = 14 * MIN_SLACK_MILLIS;
+
     private TimeoutFunction() {}
 
     /**
@@ -19,8 +22,10 @@ final class TimeoutFunction {
             Deadline deadline, long hopMillis, long transferMillis, FailedRun run, int faultLimit) {
         // The slack falls with the wasted time, but not for the first timeout: one failure says nothing about the next
         // leader.
+        long minSlackMillis =
+                Math.clamp(RUN_SLACK_MILLIS / Math.max(1, faultLimit), MIN_SLACK_MILLIS, FULL_SLACK_MILLIS);
         long slackMillis =
-                Math.clamp((3 * FULL_SLACK_MILLIS - run.stalledMillis()) / 2, MIN_SLACK_MILLIS, FULL_SLACK_MILLIS);
+                Math.clamp((3 * FULL_SLACK_MILLIS - run.stalledMillis()) / 2, minSlackMillis, FULL_SLACK_MILLIS);
         // Among f + 1 failed terms one had an honest leader. The slack then doubles with each further one, from a low
         // start, because the next leader may still be faulty.
         if (run.termCount() > faultLimit) {

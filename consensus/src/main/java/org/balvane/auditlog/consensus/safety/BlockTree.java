@@ -102,6 +102,22 @@ public final class BlockTree {
         return getNewestState(term, block -> block.committed || block.holders.size() > 2 * faultLimit);
     }
 
+    /**
+     * Returns when the oldest proposed block was first seen, or {@code defaultMillis} if there is none. Blocks more than one
+     * above the newest checkpoint and the tip of {@code term} do not count: a leader can send headers whose parents do not exist.
+     */
+    public long getOldestProposalMillis(long term, long defaultMillis) {
+        long height = getBlocks().stream()
+                .filter(block -> block.findCheckpointSignatures() != null)
+                .mapToLong(PendingBlock::getHeight)
+                .reduce(getTipState(term).getHeader().height(), Math::max);
+        return getBlocks().stream()
+                .filter(block -> block.isProposed() && block.getHeight() <= height + 1)
+                .mapToLong(PendingBlock::getFirstSeenMillis)
+                .min()
+                .orElse(defaultMillis);
+    }
+
     /** Returns the heap that the blocks which came from a leader occupy. */
     public long sumProposedBytes() {
         return getBlocks().stream()

@@ -22,7 +22,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** When a follower suspects a term, and why. A hop is 10 ms, and timers have a resolution of 50 ms. */
 class PacemakerTest {
-    private final ScriptedShard shard = new ScriptedShard(ScriptedShard.MEMBER_COUNT, Tuning.DEFAULT);
+    private ScriptedShard shard = new ScriptedShard(ScriptedShard.MEMBER_COUNT, Tuning.DEFAULT);
 
     @Test
     void electionTimesOutAfterTheSlackAndThreeHops() {
@@ -62,20 +62,22 @@ class PacemakerTest {
 
     @Test
     void failedTermsShortenTheTimeoutUntilMoreThanFHaveFailed() {
+        useSixteenMembers();
         startRunningTerm(0);
         waitForSuspicion(TermEndCause.NO_PROGRESS);
 
-        List<Long> timeoutsMillis = Stream.generate(this::failNextTerm).limit(5).toList();
+        List<Long> timeoutsMillis = Stream.generate(this::failNextTerm).limit(8).toList();
 
         assertThat(timeoutsMillis.get(0)).isLessThan(700);
         assertThat(timeoutsMillis.get(1)).isLessThan(timeoutsMillis.get(0));
-        assertThat(timeoutsMillis.get(3)).isBetween(700L, 850L);
-        assertThat(timeoutsMillis.get(4)).isBetween(1400L, 1600L);
+        assertThat(timeoutsMillis.get(6)).isBetween(700L, 850L);
+        assertThat(timeoutsMillis.get(7)).isBetween(1400L, 1600L);
     }
 
     @ParameterizedTest
     @CsvSource({"2000, false", "6000, true"})
     void onlyATermThatLastsRestoresTheTimeout(long termMillis, boolean isRestored) {
+        useSixteenMembers();
         shard.host.runFor(2000);
         shard.endTerm();
         shard.startTerm();
@@ -241,6 +243,11 @@ class PacemakerTest {
         shard.host.runFor(700);
 
         assertTermContinues();
+    }
+
+    /** With f = 5, failed terms shorten the slack. */
+    private void useSixteenMembers() {
+        shard = new ScriptedShard(16, 16, Tuning.DEFAULT);
     }
 
     private void startRunningTerm(int blockEntryCount) {

@@ -20,6 +20,9 @@ class TimeoutFunctionTest {
         "ELECTION, 30, 0, 2, 1500, 14, 420",
         "ELECTION, 30, 0, 13, 9000, 14, 210",
         "CHECKPOINT, 400, 2000, 13, 9000, 14, 4120",
+        // Fewer faulty members leave each term more.
+        "ELECTION, 30, 0, 5, 9000, 5, 426",
+        "ELECTION, 30, 0, 1, 9000, 1, 810",
         // Candidates that are skipped at once waste nothing.
         "ELECTION, 30, 0, 13, 300, 14, 810",
         // After f + 1 failures the slack doubles with each further one, up to a limit.

@@ -67,6 +67,9 @@ class TimeoutsTest {
 
     @Test
     void failedTermsShortenALeadersTimeoutButNotTheTurnaround() {
+        MeasuredNode node = new MeasuredNode(45);
+        node.measurePeers(node.context.others, Figures.ofRoundTrip(60));
+        Timeouts timeouts = new Timeouts(node.context, node.estimator, node.uplink);
         long turnaroundMillis = timeouts.getTurnaroundMillis(0);
 
         timeouts.setRun(new FailedRun(2, 5000));

@@ -27,7 +27,7 @@ public final class CrossShardRelay {
     /** The leader anchors a shard at most once in this many rounds. */
     static final int ANCHOR_ROUND_COUNT = 5;
 
-    /** Each follower waits this many rounds longer than the one before it, in case the leader's sibling is down. */
+    /** In case the leader's sibling is down, one follower anchors this many rounds later, then two more, four more and so on. */
     static final int FOLLOWER_ROUND_COUNT = 3;
 
     /** The node around the relay. */
@@ -172,7 +172,9 @@ public final class CrossShardRelay {
         }
         int rank = Math.floorMod(
                 member - leader, host.getConfigurations().getNewest().getMemberCount());
-        if (++sibling.unanchoredRoundCount >= ANCHOR_ROUND_COUNT + rank * FOLLOWER_ROUND_COUNT) {
+        // Only a follower that has offered an anchor suspects a leader that omits it, and a deposal needs a quorum.
+        int groupIndex = Integer.SIZE - Integer.numberOfLeadingZeros(rank);
+        if (++sibling.unanchoredRoundCount >= ANCHOR_ROUND_COUNT + groupIndex * FOLLOWER_ROUND_COUNT) {
             sibling.unanchoredRoundCount = 0;
             host.submitRecord(new Anchor(received.toCertifiedCheckpoint()));
         }

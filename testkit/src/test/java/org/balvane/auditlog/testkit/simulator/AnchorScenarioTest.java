@@ -60,9 +60,9 @@ final class AnchorScenarioTest {
         scenario.simulation.getShards().get(1).crash(liar);
         scenario.network.setFilter(
                 (_, recipient, message) -> !(recipient == liar && message instanceof RecordOffer(Anchor _)));
-        Scenario.printMeasurement(
-                "ms until a leader that omits anchors is replaced",
-                scenario.waitUntil(() -> scenario.shard.getLeader() != liar));
+        long elapsedMillis = scenario.waitUntil(() -> scenario.shard.getLeader() != liar);
+        Scenario.printMeasurement("ms until a leader that omits anchors is replaced", elapsedMillis);
+        assertThat(elapsedMillis).isLessThan(20_000);
         scenario.assertStableFor(20_000);
         assertThat(measureAnchorLagMillis("the next leader")).isLessThan(12_000);
     }

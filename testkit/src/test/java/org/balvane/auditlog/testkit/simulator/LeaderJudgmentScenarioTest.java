@@ -2,6 +2,8 @@ package org.balvane.auditlog.testkit.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.balvane.auditlog.consensus.Tuning;
+import org.balvane.auditlog.format.PayloadDescriptor;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
@@ -134,7 +136,28 @@ class LeaderJudgmentScenarioTest {
     /** The links carry the load, but not its streams as well. */
     @Test
     void leaderWhoseThrottlingSaturatesTheLinksWithStreamsIsReplaced() {
+        assertThat(measureThrottledTerm(startLoadedShard(Tuning.DEFAULT))).isLessThan(5000);
+    }
+
+    /** At this block interval, the chain reaches the header's height after 12 s, which proves an equivocation. */
+    @Test
+    void headerWithAnUnknownParentDoesNotExcuseAThrottlingLeader() {
+        Tuning tuning = Tuning.DEFAULT;
+        Scenario scenario = startLoadedShard(new Tuning(
+                100,
+                tuning.dataChunkPercent(),
+                tuning.sendWholeBlocks(),
+                tuning.maxUncodedFanOutBytes(),
+                tuning.snapshotLagBlocks()));
+        HeaderReply orphan = new HeaderReply(List.of(scenario.signOrphanHeader(120, new PayloadDescriptor(Hash.ZERO, 100, 0, Hash.ZERO))));
+        scenario.shard.getHonestNodes().forEach(node -> node.deliver(scenario.shard.getLeader(), orphan));
+
+        assertThat(measureThrottledTerm(scenario)).isLessThan(11_500);
+    }
+
+    private static Scenario startLoadedShard(Tuning tuning) {
         Settings settings = new Settings(1, 16);
+        settings.tuning = tuning;
         settings.resources = new ResourceProfile(300, 70, 70, 0.02, 1);
         settings.properties = EnumSet.of(Property.P3_AGREEMENT);
         settings.producerCount = 8;
@@ -144,11 +167,15 @@ class LeaderJudgmentScenarioTest {
         settings.liars = Scenario.findCandidates(settings, 1, 1);
         Scenario scenario = new Scenario(settings);
         scenario.assertStableFor(7000);
+        return scenario;
+    }
+
+    private static long measureThrottledTerm(Scenario scenario) {
         long term = scenario.getTerm();
-
         scenario.shard.setLies(Set.of(Lie.THROTTLE));
-
-        assertThat(scenario.waitUntil(() -> scenario.getTerm() > term)).isLessThan(5000);
+        long elapsedMillis = scenario.waitUntil(() -> scenario.getTerm() > term);
+        Scenario.printMeasurement("throttled term, ms", elapsedMillis);
+        return elapsedMillis;
     }
 
     /** The blocks in flight then wait in the buffers for seconds, and the pacing rates show that only later. */

@@ -40,8 +40,7 @@ class LyingLeaderScenarioTest {
         int follower = scenario.getFollower();
         Bytes data = Bytes.wrap(new byte[16]);
         MemoryTree tree = new MemoryTree(Collections.nCopies(3, MerkleHashes.hashLeaf(data)));
-        SignedHeader valid = signHeader(
-                scenario, 8, new PayloadDescriptor(Hash.ZERO, 3 * data.length(), 3, MerkleProofs.computeRoot(tree, 3)));
+        SignedHeader valid = scenario.signOrphanHeader(8, new PayloadDescriptor(Hash.ZERO, 3 * data.length(), 3, MerkleProofs.computeRoot(tree, 3)));
         List<SignedHeader> relayedHeaders = new ArrayList<>();
         scenario.network.setFilter((sender, _, message) -> {
             if (sender == follower && message instanceof Chunk chunk) {
@@ -65,12 +64,12 @@ class LyingLeaderScenarioTest {
         int leader = scenario.shard.getLeader();
         PayloadDescriptor payload = scenario.shard.getNewestHeader().payload();
         SignedHeader invalid =
-                new SignedHeader(signHeader(scenario, 20, payload).header(), INVALID_SIGNATURE);
+                new SignedHeader(scenario.signOrphanHeader(20, payload).header(), INVALID_SIGNATURE);
 
         for (int count = 0; count < invalidHeaderCount; count++) {
             sendFromLeader(scenario, new HeaderReply(List.of(invalid)));
         }
-        sendFromLeader(scenario, new HeaderReply(List.of(signHeader(scenario, 0, payload))));
+        sendFromLeader(scenario, new HeaderReply(List.of(scenario.signOrphanHeader(0, payload))));
         scenario.runFor(10_000);
 
         assertThat(scenario.getStanding(leader).banned())
@@ -84,7 +83,7 @@ class LyingLeaderScenarioTest {
         PayloadDescriptor payload = new PayloadDescriptor(Hash.ZERO, 8_300_000, 0, Hash.ZERO);
         // The heights differ by 2, so no two headers prove an equivocation.
         for (int heightOffset = 110; heightOffset < 122; heightOffset += 2) {
-            sendFromLeader(scenario, new HeaderReply(List.of(signHeader(scenario, heightOffset, payload))));
+            sendFromLeader(scenario, new HeaderReply(List.of(scenario.signOrphanHeader(heightOffset, payload))));
         }
 
         assertThat(measureStarvation(scenario)).as("milliseconds until deposal").isLessThan(10_000);
@@ -183,25 +182,6 @@ class LyingLeaderScenarioTest {
         });
         long deadlineMillis = scenario.getTimeMillis() + 10_000;
         return scenario.waitUntil(() -> scenario.getTerm() > 1 || scenario.getTimeMillis() >= deadlineMillis);
-    }
-
-    /** Signs a header with an unknown parent, {@code heightOffset} blocks above the newest one. */
-    private static SignedHeader signHeader(Scenario scenario, int heightOffset, PayloadDescriptor payload) {
-        BlockHeader newest = scenario.shard.getNewestHeader();
-        long height = newest.height() + heightOffset;
-        return SignedHeader.sign(
-                new BlockHeader(
-                        newest.origin(),
-                        newest.leadership(),
-                        height,
-                        new Hash(height, 0, 0, 0),
-                        payload,
-                        newest.summary(),
-                        Handover.NONE),
-                scenario.simulation
-                        .getConsortium()
-                        .getSigningKeys(newest.leader())
-                        .getFirst());
     }
 
     private static void sendFromLeader(Scenario scenario, Message message) {

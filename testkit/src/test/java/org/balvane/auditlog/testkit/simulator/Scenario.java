@@ -2,6 +2,10 @@ package org.balvane.auditlog.testkit.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.balvane.auditlog.format.Hash;
+import org.balvane.auditlog.format.PayloadDescriptor;
+import org.balvane.auditlog.format.SignedHeader;
+import org.balvane.auditlog.format.BlockHeader;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -137,6 +141,25 @@ final class Scenario {
     void handOver() {
         assertThat(shard.getNode(shard.getLeader()).getReplica().requestHandover(Handover.OPERATOR))
                 .isTrue();
+    }
+
+    /** Signs a header with an unknown parent, {@code heightOffset} blocks above the newest one. */
+    SignedHeader signOrphanHeader(int heightOffset, PayloadDescriptor payload) {
+        BlockHeader newest = shard.getNewestHeader();
+        long height = newest.height() + heightOffset;
+        return SignedHeader.sign(
+                new BlockHeader(
+                        newest.origin(),
+                        newest.leadership(),
+                        height,
+                        new Hash(height, 0, 0, 0),
+                        payload,
+                        newest.summary(),
+                        Handover.NONE),
+                simulation
+                        .getConsortium()
+                        .getSigningKeys(newest.leader())
+                        .getFirst());
     }
 
     void restartAll() {
