@@ -96,7 +96,7 @@ public final class DatagramSession {
     public boolean trySend(DatagramMessage message) {
         int length = message.getEncodedLength();
         if (length > MAX_CONTENT_LENGTH
-                || !path.hasCapacity((long) pendingLength + length, limits.getWindowBytes(message.protection()))
+                || !path.hasCapacity((long) pendingLength + length, path.getWindowBytes(limits, message.protection()))
                 || !transport.isWritable()) {
             counters.add(Counter.FALLBACK_MESSAGES, 1);
             return false;

@@ -7,6 +7,7 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.balvane.auditlog.transport.Counters;
 import org.balvane.auditlog.transport.Endpoint;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The sender's view of a path: what is unacknowledged, how lossy the path is, and whether it may be used. This is a
@@ -42,6 +43,14 @@ public final class PathMonitor {
     private int lastSentCount;
     private int lastReceivedCount;
 
+    /** The one batch whose round trip is being measured, and the ticks since it was sent. */
+    private @Nullable SentBatch timedBatch;
+
+    private int timedTickCount;
+
+    /** The whole ticks that the last measured round trip took at least, and at least 1. */
+    private int roundTripTicks = 1;
+
     private boolean isOpen;
     private int ticksWithoutProgress;
     private int ticksInState;
@@ -63,6 +72,14 @@ public final class PathMonitor {
                 && unacknowledged.size() < MAX_UNACKNOWLEDGED_COUNT;
     }
 
+    /**
+     * Returns the window for messages with {@code protection}. On a path whose round trip takes several ticks it grows,
+     * because TCP would need seconds for the excess. Reliable messages stay in memory, so theirs does not.
+     */
+    public long getWindowBytes(PeerLimits limits, Protection protection) {
+        return protection == Protection.RELIABLE ? limits.reliableWindowBytes() : roundTripTicks * limits.windowBytes();
+    }
+
     public double getLossRate() {
         return lossEstimator.getLossRate();
     }
@@ -70,6 +87,10 @@ public final class PathMonitor {
     public void recordBatch(SentBatch batch) {
         unacknowledged.add(batch);
         unacknowledgedBytes += batch.length();
+        if (timedBatch == null && isOpen) {
+            timedBatch = batch;
+            timedTickCount = 0;
+        }
     }
 
     public void readFeedback(Feedback feedback) {
@@ -82,6 +103,10 @@ public final class PathMonitor {
         while (!unacknowledged.isEmpty() && unacknowledged.element().number() <= feedback.newestBatch()) {
             newest = unacknowledged.remove();
             unacknowledgedBytes -= newest.length();
+            if (timedBatch != null && newest.number() >= timedBatch.number()) {
+                timedBatch = null;
+                roundTripTicks = Math.clamp(timedTickCount - 1L, 1, SILENT_TICKS);
+            }
             boolean isLost = !feedback.contains(newest.number());
             lossEstimator.recordBatch(isLost);
             onOutcome.accept(newest, isLost);
@@ -119,6 +144,7 @@ public final class PathMonitor {
     /** Advances by one tick, and returns whether to send a probe now. */
     public boolean advanceTick() {
         ticksInState++;
+        timedTickCount++;
         if (!isOpen()) {
             if (ticksInState < nextProbeTick) {
                 return false;
@@ -144,6 +170,7 @@ public final class PathMonitor {
     /** Closes the path and retransmits its unacknowledged reliable messages. */
     void closePath() {
         isOpen = false;
+        timedBatch = null;
         unacknowledgedBytes = 0;
         ticksWithoutProgress = 0;
         for (SentBatch batch = unacknowledged.poll(); batch != null; batch = unacknowledged.poll()) {

@@ -19,8 +19,4 @@ public record PeerLimits(long windowBytes, long reliableWindowBytes, int tickMes
                 messagesPerSecond * Endpoint.TICK_MILLIS / 1000,
                 (384L << 20) / peerCount);
     }
-
-    public long getWindowBytes(Protection protection) {
-        return protection == Protection.RELIABLE ? reliableWindowBytes : windowBytes;
-    }
 }

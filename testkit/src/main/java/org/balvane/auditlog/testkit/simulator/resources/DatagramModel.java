@@ -56,7 +56,7 @@ public final class DatagramModel {
         DatagramMessage datagram = new DatagramMessage(0, message.body(), protection);
         int length = datagram.getEncodedLength();
         if (length > DatagramSession.MAX_CONTENT_LENGTH
-                || !path.hasCapacity((long) pendingLength + length, limits.getWindowBytes(protection))) {
+                || !path.hasCapacity((long) pendingLength + length, path.getWindowBytes(limits, protection))) {
             route.model.getCounters().add(Counter.FALLBACK_MESSAGES, 1);
             return false;
         }

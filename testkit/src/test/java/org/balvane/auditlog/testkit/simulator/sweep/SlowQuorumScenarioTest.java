@@ -17,9 +17,10 @@ class SlowQuorumScenarioTest {
     private static final int ENTRIES_PER_SECOND = 1000;
 
     @ParameterizedTest
-    @ValueSource(ints = {0, 1, 2, 3, 4, 5})
-    void quorumThatNeedsADelayedLinkCarriesTheLoad(int slowIndex) {
-        Settings settings = new Settings(slowIndex, 7);
+    @ValueSource(ints = {0, 1, 2, 3, 4, 5, 8, 9})
+    void quorumThatNeedsADelayedLinkCarriesTheLoad(int seed) {
+        int slowIndex = seed % 6;
+        Settings settings = new Settings(seed, 7);
         settings.resources = new ResourceProfile(1000, 100, 70, 0.02, 1);
         settings.producerCount = 0;
         settings.properties = EnumSet.of(Property.P3_AGREEMENT, Property.NO_HONEST_BAN);
