@@ -19,6 +19,9 @@ public final class EarlyBlocks {
     /** Limits the number of one sender's messages too. */
     private static final int MIN_MESSAGE_BYTES = 32 * 1024;
 
+    /** Shared equally. A node that has lost the election's announcement receives a round trip's worth of blocks before it. */
+    private static final long TOTAL_BYTES = 45 * DeliveryWindow.MIN_BYTES;
+
     private final VoteJournal votes;
     private final BlockReceiver receiver;
     private final List<Runnable> deliveries = new ArrayList<>();
@@ -56,7 +59,7 @@ public final class EarlyBlocks {
         boolean isEarly =
                 header.term() > votes.getTerm() || (header.term() == votes.getTerm() && votes.getElection() == null);
         int cost = Math.max(length, MIN_MESSAGE_BYTES);
-        if (isEarly && bytesBySender[sender] + cost <= DeliveryWindow.MIN_BYTES) {
+        if (isEarly && bytesBySender[sender] + cost <= Math.max(DeliveryWindow.MIN_BYTES, TOTAL_BYTES / bytesBySender.length)) {
             bytesBySender[sender] += cost;
             deliveries.add(delivery);
         }

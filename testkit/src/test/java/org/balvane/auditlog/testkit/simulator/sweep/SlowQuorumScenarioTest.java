@@ -17,7 +17,7 @@ class SlowQuorumScenarioTest {
     private static final int ENTRIES_PER_SECOND = 1000;
 
     @ParameterizedTest
-    @ValueSource(ints = {0, 1, 2, 3, 4, 5, 8, 9})
+    @ValueSource(ints = {0, 1, 2, 3, 4, 5, 8, 9, 16})
     void quorumThatNeedsADelayedLinkCarriesTheLoad(int seed) {
         int slowIndex = seed % 6;
         Settings settings = new Settings(seed, 7);
