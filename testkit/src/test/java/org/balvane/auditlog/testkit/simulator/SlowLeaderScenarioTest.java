@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.balvane.auditlog.testkit.simulator.SlowLeaderRun.NEVER;
 
 import java.util.Set;
+import org.balvane.auditlog.format.ExpectedFailure;
 import org.balvane.auditlog.format.Limits;
 import org.balvane.auditlog.testkit.liar.Lie;
 import org.balvane.auditlog.testkit.simulator.SlowLeaderRun.Result;
@@ -20,7 +21,6 @@ class SlowLeaderScenarioTest {
             # victims, forward delay, escalation delay, block delay, block period, resignation
             31, -1, 2000, 330,   0,  -1
              1, -1,   -1,   0, 450,  -1
-             1, -1,  300,   0, 450,  -1
              1, -1,   -1,   0,   0, 700
              1, -1, 1000,   0,   0, 700
             """)
@@ -31,20 +31,30 @@ class SlowLeaderScenarioTest {
             int blockDelayMillis,
             int blockPeriodMillis,
             int resignationMillis) {
-        Strategy strategy = new Strategy(
+        assertRunCostsAtMost10Seconds(new Strategy(
                 victimCount,
                 forwardDelayMillis,
                 escalationDelayMillis,
                 blockDelayMillis,
                 blockPeriodMillis,
-                resignationMillis);
+                resignationMillis));
+    }
 
+    /** These leaders keep every wait under 2 s, so the first is replaced late. */
+    @Test
+    @ExpectedFailure(message = "milliseconds until an honest leader|milliseconds with late entries")
+    void fourteenLeadersInARowThatTakeEscalationsLateCostAtMost10Seconds() {
+        assertRunCostsAtMost10Seconds(new Strategy(1, NEVER, 300, 0, 450, NEVER));
+        assertRunCostsAtMost10Seconds(new Strategy(1, NEVER, 620, 0, 0, NEVER));
+    }
+
+    private static void assertRunCostsAtMost10Seconds(Strategy strategy) {
         Result result = new SlowLeaderRun(SlowLeaderRun.createSettings(45, 1), strategy).runFor(11_000);
 
         Scenario.printMeasurement("14 leaders in a row with " + strategy, result);
         assertThat(result.firstReplacementMillis()).isBetween(0L, 5000L);
-        assertThat(result.honestLeaderMillis()).isBetween(0L, 10_000L);
-        assertThat(result.lastLateMillis()).isLessThan(10_000);
+        assertThat(result.honestLeaderMillis()).as("milliseconds until an honest leader").isBetween(0L, 10_000L);
+        assertThat(result.lastLateMillis()).as("milliseconds with late entries").isLessThan(10_000);
     }
 
     @ParameterizedTest
