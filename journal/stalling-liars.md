@@ -1,6 +1,6 @@
 # Fourteen stalling liars in a row
 
-The timeouts below have been replaced; see [pacemaker.md](pacemaker.md).
+The timeouts below have been replaced; see [pacemaker.md](pacemaker.md) and [fourteen-stalling-leaders-miss-p8.md](fourteen-stalling-leaders-miss-p8.md).
 
 ## Problem
 
