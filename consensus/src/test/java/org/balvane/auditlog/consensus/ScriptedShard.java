@@ -125,8 +125,8 @@ public final class ScriptedShard {
     /** Delivers a quorum's suspicions of the current term. */
     public void endTerm() {
         Complaint complaint = new Complaint(0, getTerm(), reports.getOpenWindow());
-        sendFromPeers(_ -> new TermAnnouncement(
-                new TermProof.Deposed(complaint, cluster.sign(complaint.getSignedMessage(chain.getOrigin()), getQuorum()))));
+        sendFromPeers(_ -> new TermAnnouncement(new TermProof.Deposed(
+                complaint, cluster.sign(complaint.getSignedMessage(chain.getOrigin()), getQuorum()))));
     }
 
     public void sendSuspicion(int peer) {

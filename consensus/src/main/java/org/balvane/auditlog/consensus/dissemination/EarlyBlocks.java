@@ -59,7 +59,9 @@ public final class EarlyBlocks {
         boolean isEarly =
                 header.term() > votes.getTerm() || (header.term() == votes.getTerm() && votes.getElection() == null);
         int cost = Math.max(length, MIN_MESSAGE_BYTES);
-        if (isEarly && bytesBySender[sender] + cost <= Math.max(DeliveryWindow.MIN_BYTES, TOTAL_BYTES / bytesBySender.length)) {
+        if (isEarly
+                && bytesBySender[sender] + cost
+                        <= Math.max(DeliveryWindow.MIN_BYTES, TOTAL_BYTES / bytesBySender.length)) {
             bytesBySender[sender] += cost;
             deliveries.add(delivery);
         }

@@ -158,7 +158,11 @@ public final class BundlePool {
                 .computeIfAbsent(sender, _ -> createQueue(account));
         // A member can certify two keys for one client, and an honest node may then forward bundles of both.
         if (certificate != null && !certificate.equals(queue.certificate)) {
-            queue.clear();
+            // Without a certificate the queued bundles are under the registered key, as every appendable certificate
+            // then is.
+            if (queue.certificate != null) {
+                queue.clear();
+            }
             queue.certificate = certificate;
         }
         // Hashing now keeps it off the path from the cut to the proposal.

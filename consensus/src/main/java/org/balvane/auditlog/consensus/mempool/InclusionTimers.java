@@ -12,7 +12,6 @@ import org.balvane.auditlog.consensus.progress.HealthClock;
 import org.balvane.auditlog.consensus.progress.NetworkEstimator;
 import org.balvane.auditlog.consensus.runtime.Context;
 import org.balvane.auditlog.consensus.safety.BlockTree;
-import org.balvane.auditlog.consensus.safety.PendingBlock;
 import org.balvane.auditlog.consensus.safety.VoteJournal;
 import org.balvane.auditlog.ledger.LedgerState;
 
@@ -268,8 +267,7 @@ public final class InclusionTimers {
                 > context.getCommittee().getFaultLimit()) {
             saturatedMillis = now;
         }
-        long blockAgeMillis = now
-                - tree.getOldestProposalMillis(votes.getTerm(), now);
+        long blockAgeMillis = now - tree.getOldestProposalMillis(votes.getTerm(), now);
         isDraining = health.isQuorumSettling()
                 || (now - saturatedMillis < Timeouts.STABLE_MILLIS
                         && blockAgeMillis > timeouts.getSustainedTurnaroundMillis(0));

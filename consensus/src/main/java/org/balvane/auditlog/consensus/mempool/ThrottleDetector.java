@@ -4,7 +4,6 @@ import org.balvane.auditlog.consensus.pacemaker.Timeouts;
 import org.balvane.auditlog.consensus.runtime.Context;
 import org.balvane.auditlog.consensus.safety.BlockTree;
 import org.balvane.auditlog.consensus.safety.CertifiedHead;
-import org.balvane.auditlog.consensus.safety.PendingBlock;
 import org.balvane.auditlog.ledger.LedgerState;
 
 /**

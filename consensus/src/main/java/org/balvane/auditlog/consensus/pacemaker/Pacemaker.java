@@ -186,8 +186,8 @@ public final class Pacemaker {
         if (state == State.STARTING) {
             BlockHeader held = tree.getPreparedState(votes.getTerm()).getHeader();
             // Under strict timeouts, a checkpoint of the term-start block alone earns no second timeout.
-            boolean isEstablished =
-                    head.isTermEstablished() && !(timeouts.areTimeoutsStrict() && head.getHeader().isTermStart());
+            boolean isEstablished = head.isTermEstablished()
+                    && !(timeouts.areTimeoutsStrict() && head.getHeader().isTermStart());
             if (isEstablished || (votes.isCurrent(held.epoch(), held.term()) && !held.isTermStart())) {
                 state = State.RUNNING;
                 startedMillis = health.getMillis();

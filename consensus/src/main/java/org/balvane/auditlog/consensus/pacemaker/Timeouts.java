@@ -161,7 +161,8 @@ public final class Timeouts {
     private long computeMillis(Deadline deadline, long payloadBytes, FailedRun failedRun) {
         return TimeoutFunction.computeTimeoutMillis(
                 deadline,
-                // The slowest honest timer ends a faulty leader's term. A node that the quorum needs is in its peers' hops.
+                // The slowest honest timer ends a faulty leader's term. A node that the quorum needs is in its peers'
+                // hops.
                 isStrict(failedRun) ? estimator.getPeerHopMillis() : estimator.getHopMillis(),
                 getTransferMillis(payloadBytes),
                 failedRun,

@@ -2,13 +2,12 @@ package org.balvane.auditlog.testkit.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.balvane.auditlog.consensus.Tuning;
-import org.balvane.auditlog.format.PayloadDescriptor;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.balvane.auditlog.consensus.Tuning;
 import org.balvane.auditlog.consensus.message.Chunk;
 import org.balvane.auditlog.consensus.message.ChunkReply;
 import org.balvane.auditlog.consensus.message.Escalation;
@@ -28,6 +27,7 @@ import org.balvane.auditlog.format.Entry;
 import org.balvane.auditlog.format.Hash;
 import org.balvane.auditlog.format.Limits;
 import org.balvane.auditlog.format.MemberSet;
+import org.balvane.auditlog.format.PayloadDescriptor;
 import org.balvane.auditlog.format.ProducerId;
 import org.balvane.auditlog.format.ProducerState;
 import org.balvane.auditlog.format.Signature;
@@ -149,7 +149,8 @@ class LeaderJudgmentScenarioTest {
                 tuning.sendWholeBlocks(),
                 tuning.maxUncodedFanOutBytes(),
                 tuning.snapshotLagBlocks()));
-        HeaderReply orphan = new HeaderReply(List.of(scenario.signOrphanHeader(120, new PayloadDescriptor(Hash.ZERO, 100, 0, Hash.ZERO))));
+        HeaderReply orphan = new HeaderReply(
+                List.of(scenario.signOrphanHeader(120, new PayloadDescriptor(Hash.ZERO, 100, 0, Hash.ZERO))));
         scenario.shard.getHonestNodes().forEach(node -> node.deliver(scenario.shard.getLeader(), orphan));
 
         assertThat(measureThrottledTerm(scenario)).isLessThan(11_500);

@@ -14,10 +14,8 @@ import org.balvane.auditlog.consensus.message.HeaderReply;
 import org.balvane.auditlog.consensus.message.Message;
 import org.balvane.auditlog.consensus.message.RecordOffer;
 import org.balvane.auditlog.consensus.message.Suspicion;
-import org.balvane.auditlog.format.BlockHeader;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.ExpectedFailure;
-import org.balvane.auditlog.format.Handover;
 import org.balvane.auditlog.format.Hash;
 import org.balvane.auditlog.format.PayloadDescriptor;
 import org.balvane.auditlog.format.Signature;
@@ -40,7 +38,8 @@ class LyingLeaderScenarioTest {
         int follower = scenario.getFollower();
         Bytes data = Bytes.wrap(new byte[16]);
         MemoryTree tree = new MemoryTree(Collections.nCopies(3, MerkleHashes.hashLeaf(data)));
-        SignedHeader valid = scenario.signOrphanHeader(8, new PayloadDescriptor(Hash.ZERO, 3 * data.length(), 3, MerkleProofs.computeRoot(tree, 3)));
+        SignedHeader valid = scenario.signOrphanHeader(
+                8, new PayloadDescriptor(Hash.ZERO, 3 * data.length(), 3, MerkleProofs.computeRoot(tree, 3)));
         List<SignedHeader> relayedHeaders = new ArrayList<>();
         scenario.network.setFilter((sender, _, message) -> {
             if (sender == follower && message instanceof Chunk chunk) {

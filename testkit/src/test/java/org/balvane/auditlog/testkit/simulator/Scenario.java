@@ -2,10 +2,6 @@ package org.balvane.auditlog.testkit.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.balvane.auditlog.format.Hash;
-import org.balvane.auditlog.format.PayloadDescriptor;
-import org.balvane.auditlog.format.SignedHeader;
-import org.balvane.auditlog.format.BlockHeader;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -15,9 +11,13 @@ import org.balvane.auditlog.consensus.ReplicaStatus;
 import org.balvane.auditlog.consensus.Tuning;
 import org.balvane.auditlog.consensus.message.Commit;
 import org.balvane.auditlog.consensus.message.Message;
+import org.balvane.auditlog.format.BlockHeader;
 import org.balvane.auditlog.format.BlockId;
 import org.balvane.auditlog.format.Handover;
+import org.balvane.auditlog.format.Hash;
 import org.balvane.auditlog.format.MemberSet;
+import org.balvane.auditlog.format.PayloadDescriptor;
+import org.balvane.auditlog.format.SignedHeader;
 import org.balvane.auditlog.ledger.Standing;
 
 /** A scripted run. The checkers watch it throughout, so a test states only what is particular to it. */
@@ -156,10 +156,7 @@ final class Scenario {
                         payload,
                         newest.summary(),
                         Handover.NONE),
-                simulation
-                        .getConsortium()
-                        .getSigningKeys(newest.leader())
-                        .getFirst());
+                simulation.getConsortium().getSigningKeys(newest.leader()).getFirst());
     }
 
     void restartAll() {

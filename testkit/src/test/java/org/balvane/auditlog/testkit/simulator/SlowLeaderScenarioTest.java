@@ -53,7 +53,9 @@ class SlowLeaderScenarioTest {
 
         Scenario.printMeasurement("14 leaders in a row with " + strategy, result);
         assertThat(result.firstReplacementMillis()).isBetween(0L, 5000L);
-        assertThat(result.honestLeaderMillis()).as("milliseconds until an honest leader").isBetween(0L, 10_000L);
+        assertThat(result.honestLeaderMillis())
+                .as("milliseconds until an honest leader")
+                .isBetween(0L, 10_000L);
         assertThat(result.lastLateMillis()).as("milliseconds with late entries").isLessThan(10_000);
     }
 
