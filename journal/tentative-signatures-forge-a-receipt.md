@@ -17,7 +17,7 @@ The first draft (7ed6795b) gave the progress timer a sixth hop and failed 20 cas
 | Fourteen stalling leaders took 10,040 ms | Each got the round twice: a later checkpoint, then a longer timer | The timer keeps five hops and runs from the commit, where the leader's part ends. A handover's commit does not restart it |
 | Liars that outrun narrow nodes and stop voting ended 4 to 9 terms | Their last prepare votes made a quorum of holders, so the clock did not stop. It had stopped before only because these liars leaked the checkpoints that they had assembled among themselves | After a long stall, it stops while any block in flight waits for a straggler |
 | A leader that delays everything by 750 ms stayed for over 60 s (42 s before) | Blocks that only waited for signatures counted as late votes, which excuse the leader | Waits that end with a checkpoint get one more hop, and a committed block is not overdue. That leader now stays 17 s |
-| A liar's honest successor was deposed, in 1 of 24 seeds before and after | It spaced its blocks by the queueing time that the liar had caused | That time counts only up to the term's age or four hops. 0 of 24 |
+| A liar's honest successor was deposed, in 1 of 24 seeds before and after | It spaced its blocks by the queueing time that the liar had caused | That time counts only up to the term's age or four hops. 0 of 24; 2 of 141 further seeds still failed, and pass with the later changes to the timers |
 | A successor with 60 ms of extra delay was deposed | It took the delay for a queue of the bytes that it had sent before the outage | A short delay in a long, nearly idle round is no first congestion |
 | A lost election was repaired too late | A node ignored a status that showed the election it lacked | It asks that peer |
 | A bare quorum with a slow node drained its backlog late | A period that included the change of leader replaced the block window's rate | The rate is kept for one more period. Entries over 3 s old: 2 of 24 seeds, against 4 of 18 without this and 3 of 18 before the round |

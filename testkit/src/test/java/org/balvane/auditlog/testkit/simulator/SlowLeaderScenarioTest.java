@@ -106,7 +106,7 @@ class SlowLeaderScenarioTest {
 
     /** The settings and lies of seed 702085696, whose faults differ in later versions. */
     @ParameterizedTest
-    @ValueSource(longs = {702085696, 1, 2, 3, 19})
+    @ValueSource(longs = {702085696, 1, 2, 3, 19, 110, 127})
     void leaderThatWithholdsBlocksOfLargeEntriesDelaysNoNewEntryFor10Seconds(long seed) {
         Settings settings = new Settings(seed, 4);
         settings.network = NetworkProfile.WAN.withBandwidth(0);
