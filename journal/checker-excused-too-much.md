@@ -9,6 +9,8 @@
 | Excused an equivocator that told other lies in the last 5 s | Nodes once [dropped a muted peer's headers](muted-equivocator-is-not-banned.md) | Removed. The recorder leaves out headers with an invalid signature instead |
 | Excused one whose term ended within 400 ms | Nodes once [dropped the headers of ended terms](late-evidence.md) | Removed |
 
+The first version counted a pause from the last send before its fault, and so called 9.6 s a violation. A pause now counts from the first fault, if that follows within a second.
+
 **What remains excused.** Headers that no two stable honest nodes were sent, since they may have been lost. A quorum that needs a member with a slow or one-way link or a slow or full disk,
 since the record does not say how slow; those schedules have deadlines of their own. Scores, anchors, syslog and sealing have other tests, and no lie alters the answers to clients.
 

@@ -157,7 +157,8 @@ public final class ClusterCheck {
                     period.startMillis(),
                     period.endMillis(),
                     period.endMillis(),
-                    !isExternal);
+                    !isExternal,
+                    timeline::findPauseCauseMillis);
             if (pause > MAX_PAUSE_MILLIS) {
                 shardFindings.addViolation(Promise.P8, "no new receipt for " + pause + " ms in " + period);
             }

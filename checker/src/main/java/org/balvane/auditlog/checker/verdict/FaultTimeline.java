@@ -9,6 +9,7 @@ import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
@@ -25,6 +26,10 @@ import org.balvane.auditlog.history.FaultKind;
  */
 final class FaultTimeline {
     private static final long NEVER_MILLIS = Long.MAX_VALUE / 2;
+
+    /** An append that was sent this long before a fault may be in flight when it begins, or be the last one before it. */
+    private static final long IN_FLIGHT_MILLIS = 1000;
+
     private static final Set<FaultKind> STOPPED_KINDS = EnumSet.of(FaultKind.DOWN, FaultKind.PAUSED);
     private static final Set<FaultKind> UNHEALTHY_KINDS =
             EnumSet.complementOf(EnumSet.of(FaultKind.BLOCKED, FaultKind.CLIENT_DOWN));
@@ -39,6 +44,7 @@ final class FaultTimeline {
     private final int quorum;
     private final long clockErrorMillis;
     private final List<Span> spans = new ArrayList<>();
+    private final NavigableSet<Long> faultStartsMillis = new TreeSet<>();
 
     FaultTimeline(int memberCount, List<Event.Fault> faults, long clockErrorMillis) {
         this.memberCount = memberCount;
@@ -55,6 +61,13 @@ final class FaultTimeline {
             }
         }
         activeFaults.values().forEach(fault -> spans.add(new Span(fault, NEVER_MILLIS, NEVER_MILLIS)));
+        spans.forEach(span -> faultStartsMillis.add(span.begin().startMillis()));
+    }
+
+    /** Returns the start of the fault that caused a pause from {@code sentMillis}, or that time if no fault did. */
+    long findPauseCauseMillis(long sentMillis) {
+        Long nextMillis = faultStartsMillis.ceiling(sentMillis);
+        return nextMillis != null && nextMillis - sentMillis <= IN_FLIGHT_MILLIS ? nextMillis : sentMillis;
     }
 
     Set<Integer> findMembersWith(FaultKind kind) {

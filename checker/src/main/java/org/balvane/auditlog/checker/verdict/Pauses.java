@@ -2,6 +2,7 @@ package org.balvane.auditlog.checker.verdict;
 
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongUnaryOperator;
 import java.util.stream.Collectors;
 
 /** Measures how long clients waited until a newly sent append was saved. All lists are in order of start time. */
@@ -17,9 +18,15 @@ final class Pauses {
      * endMillis} until that append or a later one was saved.
      *
      * @param isLoadSteady whether a pause begins at any instant instead, so that a client that stops sending is noticed
+     * @param getCountedStart maps the time at which a pause began to the time from which it counts
      */
     static long measureLongest(
-            List<Operation> appends, long startMillis, long endMillis, long cutoffMillis, boolean isLoadSteady) {
+            List<Operation> appends,
+            long startMillis,
+            long endMillis,
+            long cutoffMillis,
+            boolean isLoadSteady,
+            LongUnaryOperator getCountedStart) {
         long nextReceiptMillis = cutoffMillis;
         long longestPause = 0;
         for (Operation append : appends.reversed()) {
@@ -33,7 +40,8 @@ final class Pauses {
             if (append.getStartMillis() < endMillis) {
                 longestPause = Math.max(
                         longestPause,
-                        (isLoadSteady ? laterReceiptMillis : nextReceiptMillis) - append.getStartMillis());
+                        (isLoadSteady ? laterReceiptMillis : nextReceiptMillis)
+                                - getCountedStart.applyAsLong(append.getStartMillis()));
             }
         }
         return isLoadSteady ? Math.max(longestPause, nextReceiptMillis - startMillis) : longestPause;

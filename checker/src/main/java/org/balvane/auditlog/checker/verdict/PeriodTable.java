@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.LongUnaryOperator;
 import java.util.function.ToLongFunction;
 import org.balvane.auditlog.history.Event;
 
@@ -64,8 +65,8 @@ final class PeriodTable {
                             .mapToLong(Row::startMillis)
                             .min()
                             .orElse(endMillis);
-            ToLongFunction<List<Operation>> measurePause =
-                    sent -> Pauses.measureLongest(sent, pausesFromMillis, row.endMillis(), cutoffMillis, false);
+            ToLongFunction<List<Operation>> measurePause = sent -> Pauses.measureLongest(
+                    sent, pausesFromMillis, row.endMillis(), cutoffMillis, false, LongUnaryOperator.identity());
             List<Operation> begun = operations.stream()
                     .filter(operation -> operation.getStartMillis() >= row.startMillis()
                             && operation.getStartMillis() < row.endMillis())
