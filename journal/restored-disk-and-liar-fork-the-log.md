@@ -3,7 +3,7 @@
 **Found by.** The protocol's own analysis. It is open, because no fix keeps P8.
 
 **Symptom.** With four members, honest A, honest R and liar L commit a block while honest B is down. R is restored from an image taken
-before that block, and A is cut off. R, B and L then commit another block at the same height.
+before that block, and A is cut off. R, B and L then commit another block at the same height. Before that, they confirm reads that lack the first block.
 
 **Why no fix exists.** Take a second run, in which R crashes at the moment of the image, A crashes for good, the block is never proposed,
 and L is honest. P8 requires R, B and L to resume. In the first run, R and B have the same disks, and L can send them the same messages.
