@@ -211,10 +211,13 @@ public final class BundlePool {
                 }
                 QueuedBundle first = queue.getAfter(0).iterator().next();
                 long waitedMillis = now - first.queuedMillis;
+                // A long gap takes several answers, so requests back off only while it does not shrink.
+                queue.recordProposed(nextSequence, now);
+                long backoffMillis = Math.min(waitedMillis, now - queue.proposedMillis) / 2;
                 if (first.bundle.getFirstSequence() > nextSequence
                         && waitedMillis >= GAP_MILLIS
                         && now - queue.gapRequestedMillis
-                                >= Math.max(estimator.getRoundTripMillis(sender) + GAP_MILLIS, waitedMillis / 2)) {
+                                >= Math.max(estimator.getRoundTripMillis(sender) + GAP_MILLIS, backoffMillis)) {
                     queue.gapRequestedMillis = now;
                     context.send(sender, new ForwardRequest(id, nextSequence, first.bundle.getFirstSequence()));
                 }

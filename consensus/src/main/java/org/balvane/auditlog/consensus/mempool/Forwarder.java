@@ -171,10 +171,7 @@ public final class Forwarder {
 
         queues.forEach((producer, queue) -> {
             long nextSequence = tip.getProducerState(producer).nextSequence();
-            if (nextSequence > queue.proposedSequence) {
-                queue.proposedMillis = now;
-            }
-            queue.proposedSequence = nextSequence;
+            queue.recordProposed(nextSequence, now);
             // In a long backlog that the log is taking, an expired bundle would be a gap before all the others.
             if (now - queue.proposedMillis >= Timeouts.RESUME_LIMIT_MILLIS) {
                 queue.removeOlderThan(now - EXPIRY_MILLIS);

@@ -22,8 +22,8 @@ final class ProducerQueue {
     @Nullable
     ClientCertificate certificate;
 
-    /** At a home node: the producer's next sequence number in the newest block, and when it last rose. */
-    long proposedSequence = Long.MAX_VALUE;
+    /** The producer's next sequence number in the newest block, and when it last rose. */
+    private long proposedSequence = Long.MAX_VALUE;
 
     long proposedMillis = Context.NEVER;
 
@@ -54,6 +54,13 @@ final class ProducerQueue {
 
     boolean isEmpty() {
         return bundlesByEnd.isEmpty();
+    }
+
+    void recordProposed(long nextSequence, long nowMillis) {
+        if (nextSequence > proposedSequence) {
+            proposedMillis = nowMillis;
+        }
+        proposedSequence = nextSequence;
     }
 
     boolean contains(Bundle bundle) {

@@ -8,6 +8,7 @@ import org.balvane.auditlog.format.ExpectedFailure;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A saturated shard keeps its leader, its throughput and its light members' latency, and recovers. The cases cover each variant and the ends of most ranges. */
 final class SaturationSweepTest {
@@ -104,6 +105,16 @@ final class SaturationSweepTest {
     @ExpectedFailure(message = "throughput")
     void shardsOnLongLinksWithAShallowQueueKeepTheirThroughput() {
         assertNoFailure(new SweepCase(Variant.SHARED, 16, 25, 300, 0, 20, 2, 1, 41));
+    }
+
+    /** The narrowing loses a second of the busiest member's forwards, which the leader must request in several parts. */
+    @ParameterizedTest
+    @ValueSource(longs = {12, 13, 15})
+    void longGapInForwardedBundlesDoesNotLeaveTheLinksIdle(long seed) {
+        SweepResult result =
+                SweepRun.runCase(new SweepCase(Variant.NARROWED, 7, 35, 300, 2, 100, 0.9, 2, seed), createShortRun(12));
+
+        assertThat(result.getThroughput()).as("%s", result).isGreaterThan(0.7 * result.plan().capacity());
     }
 
     @ParameterizedTest

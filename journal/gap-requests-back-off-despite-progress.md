@@ -1,0 +1,21 @@
+# A member's bundles wait for seconds beside idle links
+
+- **Found by:** The saturation sweep: `sweep --variant narrowed --members 7 --link 35 --rtt 300 --loss 2 --queue 100 --load 0.9 --skew 2 --seed 12,13,14,15`.
+- **Symptom:** After all links narrowed, three of the four seeds carried 51 to 63% of the capacity, and the busiest member waited 8 s.
+- **Cause:** The narrowing lost about 900 of that member's entries. A home node answers a request with about 100 KB, so the gap needed nine requests.
+  The leader spaced them by half of the gap's age, up to 2.3 s, although each answer had shortened the gap.
+- **Fix:** The spacing starts again whenever the producer's sequence number rises. Those seeds now carry 80 to 85%, and the p99 is 5 s.
+- **Test:** `SaturationSweepTest.longGapInForwardedBundlesDoesNotLeaveTheLinksIdle`.
+
+## Misses that stay
+
+Each is an expected failure of `SaturationSweepTest`.
+
+| Case | Trace |
+|---|---|
+| A TCP flow fills a queue of 1 s on a light member's link | That node's requests take 1 s, so it falls behind and gives no receipts until the flow ends. Keeping half of its rate changed nothing. The sweep's client does not move to another node, as the library does |
+| Narrow followers that no quorum needs | They lag by design, since the quorum sets the pace. The same client limit applies |
+| Three shards of 16 members on 25 Mbit/s with a queue of 20 ms, at 300 ms | 56% of the capacity. Not traced |
+| Four members on long, lossy links | Not traced again |
+
+With 4 members, all links narrowed to 35 Mbit/s and seed 33, the leader hands over: its downlink is full for 1 s before any follower has met a limit, as if it alone were narrow.
