@@ -19,3 +19,14 @@ Each is an expected failure of `SaturationSweepTest`.
 | Four members on long, lossy links | Not traced again |
 
 With 4 members, all links narrowed to 35 Mbit/s and seed 33, the leader hands over: its downlink is full for 1 s before any follower has met a limit, as if it alone were narrow.
+
+## Four members whose chunks go over TCP
+
+The fix flipped seed 3 of `sweep --members 4 --link 25 --rtt 1 --loss 0 --queue 20 --load 4 --skew 0` to 79% of the capacity. Three of six seeds had missed 80% without it too.
+Bytes that wait in a socket delay no heartbeat, so the leader's rate rose to 37 Mbit/s, and the late blocks then caused repairs.
+
+| Option | Ratio over six seeds | Kept |
+|---|---|---|
+| None | 0.66 to 0.98, measured without the reserved rate; the first four seeds are the same with it | |
+| While most bytes go over TCP, a burst proves only the delivered rate | 0.80 to 1.01 | Yes |
+| Added: followers also take late blocks for a queue | 0.84 to 1.01 | No: a lying leader could lower their rates, which excuse it |

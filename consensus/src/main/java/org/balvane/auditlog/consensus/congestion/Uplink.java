@@ -143,7 +143,8 @@ public final class Uplink {
             boolean hasRateFallen = controller.finishRound(
                     now - roundStartMillis,
                     roundBytes,
-                    peakRate,
+                    // A burst that waits in TCP sockets delays no heartbeat, so it proves only what was delivered.
+                    isMostlyStreamed() ? Math.min(peakRate, sample.deliveryRate()) : peakRate,
                     addSocketDelay(sample),
                     arePeersSaturated || isLeaderSaturated());
             decreasedMillis = hasRateFallen ? now : decreasedMillis;
@@ -288,7 +289,7 @@ public final class Uplink {
 
     /** Heartbeats overtake the chunks that wait in the leader's TCP sockets, so that queue shows only in late blocks. */
     private PathSample addSocketDelay(PathSample sample) {
-        if (2 * roundStreamBytes <= roundBytes || tree.getRoot().getHeader().leader() != context.self) {
+        if (!isMostlyStreamed() || tree.getRoot().getHeader().leader() != context.self) {
             return sample;
         }
         // A repair delays a block as well, so this is grounds only for the smallest decrease.
@@ -299,6 +300,10 @@ public final class Uplink {
                 sample.packetCount(),
                 sample.deliveryRate(),
                 sample.roundTripMillis());
+    }
+
+    private boolean isMostlyStreamed() {
+        return 2 * roundStreamBytes > roundBytes;
     }
 
     private boolean isLeaderSaturated() {
