@@ -16,7 +16,7 @@ Each is an expected failure of `SaturationSweepTest`.
 | A TCP flow fills a queue of 1 s on a light member's link | That node's requests take 1 s, so it falls behind and gives no receipts until the flow ends. Keeping half of its rate changed nothing. The sweep's client does not move to another node, as the library does |
 | Narrow followers that no quorum needs | They lag by design, since the quorum sets the pace. The same client limit applies |
 | Three shards of 16 members on 25 Mbit/s with a queue of 20 ms, at 300 ms | 56% of the capacity. Not traced |
-| Four members on long, lossy links | Not traced again |
+| Four members on long, lossy links | Not traced. Which seeds miss changes with any change of timing, so the expected failure tries four. Seeds 4 and 6 were added with the third round of votes |
 
 With 4 members, all links narrowed to 35 Mbit/s and seed 33, the leader hands over: its downlink is full for 1 s before any follower has met a limit, as if it alone were narrow.
 

@@ -227,6 +227,13 @@ class CongestionControllerTest {
         assertThat(controller.getRate()).isLessThan(2000);
     }
 
+    @Test
+    void idleRoundAfterADecreaseDoesNotLowerTheCapacity() {
+        congest();
+        finishRound(100, createSample(60, 100));
+        assertThat(controller.getRate()).isGreaterThan(8000);
+    }
+
     private void congest() {
         finishRound(CAPACITY, createSample(30, CAPACITY));
     }
