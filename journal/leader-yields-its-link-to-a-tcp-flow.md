@@ -40,6 +40,10 @@ Followers stop excusing a backlog once the leader sends about a third of their r
 It now applies the followers' measure to itself: if only its own link has been loaded for 2 s, with a backlog, the first escalation makes it hand over.
 Of 16 seeds of `sweep --variant leader --flow-source leader --members 7 --link 20,40 --wide-link 60 --queue 100 --loss 0 --rate 1500 --seconds 10 --no-recovery`, one had an election before and none after.
 
+**Open:** With the third round of votes, 5 of 10 seeds at 40 Mbit/s have an election without that rule, and 4 with it. In the two that were traced, the flow overflows the buffer and a block stalls for a second.
+The followers suspect the leader 2 to 3 s later, before it can tell its own link from a narrowing of all links, for which it must not hand over. It gets a strike.
+`leaderWhoseBlocksAStartingTcpFlowStallsHandsOverBeforeAnyTimeout` is an expected failure, and `FaultScheduleIT` does not run `shared-leader-link`.
+
 ## Tests and cost
 
 `CongestionControllerTest.delayWithoutLossLeavesHalfOfTheRate`, `UplinkTest.downlinkOfANarrowLinkIsTheBottleneckOnlyIfItsQueueLasts`, and in `SaturationSweepTest`,

@@ -175,14 +175,24 @@ final class SaturationSweepTest {
 
     @Test
     void leaderThatATcpFlowSlowlyDisplacesHandsOverBeforeAnyTimeout() {
+        assertNoElectionBesideATcpFlow(2);
+    }
+
+    @Test
+    @ExpectedFailure(message = "elections of")
+    void leaderWhoseBlocksAStartingTcpFlowStallsHandsOverBeforeAnyTimeout() {
+        LongStream.of(4, 5, 8, 10).forEach(SaturationSweepTest::assertNoElectionBesideATcpFlow);
+    }
+
+    private static void assertNoElectionBesideATcpFlow(long seed) {
         RunOptions options = createShortRun(10);
         options.entriesPerSecond = 1500;
         options.wideLinkMegabits = 60;
         options.flowSource = FlowSource.LEADER;
 
-        SweepResult result = SweepRun.runCase(new SweepCase(Variant.LEADER, 7, 40, 70, 0, 100, 1, 1, 3), options);
+        SweepResult result = SweepRun.runCase(new SweepCase(Variant.LEADER, 7, 40, 70, 0, 100, 1, 1, seed), options);
 
-        assertThat(result.electionCount()).as("%s", result).isZero();
+        assertThat(result.electionCount()).as("elections of %s", result).isZero();
     }
 
     private static void assertNoFailure(SweepCase parameters) {
