@@ -135,12 +135,12 @@ public final class CongestionController {
                 && sampledSendRate > MIN_WINDOW_PACKET_COUNT * packetRate) {
             // After a decrease the sample covers only this round, and an idle one shows nothing of the capacity.
             if (!isCongested || sendRate > MIN_WINDOW_PACKET_COUNT * packetRate) {
-            lowerCapacity(
-                    sample,
-                    sampledPeakRate,
-                    isCapacityKnown()
-                            ? computeMinCapacity(sample, sampledPeakRate, roundMillis, queueGrowthMillis)
-                            : computeMinFirstCapacity(sample, sampledPeakRate));
+                lowerCapacity(
+                        sample,
+                        sampledPeakRate,
+                        isCapacityKnown()
+                                ? computeMinCapacity(sample, sampledPeakRate, roundMillis, queueGrowthMillis)
+                                : computeMinFirstCapacity(sample, sampledPeakRate));
             }
             if (getSignificantLossRate(sample) > lossSignal.getThreshold() || 2 * queueGrowthMillis > roundMillis) {
                 reservedRate = Math.min(reservedRate, capacity);

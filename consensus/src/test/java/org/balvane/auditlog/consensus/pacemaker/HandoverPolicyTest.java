@@ -12,6 +12,7 @@ import org.balvane.auditlog.consensus.message.RecordOffer;
 import org.balvane.auditlog.consensus.progress.ProgressTracker;
 import org.balvane.auditlog.format.BlockHeader;
 import org.balvane.auditlog.format.CertifiedRange;
+import org.balvane.auditlog.format.ExpectedFailure;
 import org.balvane.auditlog.format.Handover;
 import org.balvane.auditlog.format.MemberSet;
 import org.balvane.auditlog.format.Observation;
@@ -101,6 +102,17 @@ class HandoverPolicyTest {
         assertNoHandoverFor(10_000);
 
         assertThat(waitForHandover(Handover.DEGRADED)).isLessThan(1500);
+    }
+
+    /** The delay could come from the load of leading, so the spacing between handovers applies. */
+    @Test
+    @ExpectedFailure(message = "milliseconds without the condition")
+    void slowLeaderOnSaturatedProcessorsHandsOverDespiteARecentHandover() {
+        leadAfterDegradedHandover();
+        shard.peerLoopDelayMicros = 20_000;
+        shard.roundTripMillis = 400;
+
+        waitForHandover(Handover.DEGRADED);
     }
 
     @Test

@@ -114,7 +114,9 @@ final class SaturationSweepTest {
         SweepResult result =
                 SweepRun.runCase(new SweepCase(Variant.NARROWED, 7, 35, 300, 2, 100, 0.9, 2, seed), createShortRun(12));
 
-        assertThat(result.getThroughput()).as("%s", result).isGreaterThan(0.7 * result.plan().capacity());
+        assertThat(result.getThroughput())
+                .as("%s", result)
+                .isGreaterThan(0.7 * result.plan().capacity());
     }
 
     @ParameterizedTest
