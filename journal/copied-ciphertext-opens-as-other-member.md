@@ -4,5 +4,6 @@
 - **Symptom:** An auditor's disclosure of member 3's entry showed member 0's text and patient.
 - **Cause:** Nothing in a sealed entry named its member.
 - **Fix:** Seal version 2 ends the content with the cluster and member number, which readers and `verify content` compare with the leaf. Two cases stay open. Stored version 1 entries name no author and must still open. And a successor has its predecessor's number: binding the name too would make a spool unreadable once its organization rejoins under a new name.
+- **Tried later:** Refusing version 1 entries stops the copy, but no entry of an earlier release then opens; two other cases of `LookupTest` failed. Such an entry holds nothing by which a reader could tell its sealer from a copier.
 - **Test:** `LookupTest.copyOfAnotherMembersSealedEntryDoesNotOpen`; `copyOfAnEntryOfSealVersion1DoesNotOpen` is expected to fail.
 - **Cost:** 10 bytes per entry. Earlier releases show version 2 entries as `invalid`, so readers are upgraded first.

@@ -22,7 +22,19 @@ than that, and come in bursts over 2 s apart. A resent bundle that was saved alr
 | 1.2 s after an outage of 20 s; time until a new entry is saved | 18.1 s | 5.1 s |
 | 2.5 s gradually, while blocks stay frequent | 24 s, recurring | 15.5 s, once |
 
-In the tester's case on real processes, the oldest line had waited at most 6.1 s at the ends of six 10 s intervals.
+In the tester's case on real processes, two corrections before the final code, the oldest line had waited at most 6.1 s at the ends of six 10 s intervals.
+
+The fault schedules ran on 32 cores, two at a time, in three alternating runs of one build with each window. All 24 runs passed. Each cell has the longest waits, and any throughput in entries a second.
+
+| Schedule | Earlier window | This one |
+|---|---|---|
+| `slow-bare-quorum`, 7 members | 2.0, 6.2, 6.0 s | 1.1, 1.5, 0.7 s; the second run ended two terms, not one |
+| `narrow-links` | 4.6, 6.8, 4.5 s; 3,518 to 3,594 | 7.3, 4.7, 6.3 s; 3,454 to 3,565 |
+| `narrow-follower-links` | 4.8, 7.9, 4.9 s; 3,927 to 4,002 | 4.7, 4.1, 7.8 s; 3,738 to 3,972 |
+| `shared-links` | 4.7, 5.4, 3.5 s; 3,842 to 4,099 | 3.3, 3.9, 5.4 s; 3,757 to 4,065 |
+
+An earlier build ran all four at once, at a load average of 70 to 99, before the last correction of `CheckpointIntervals`. Then 5 of 12 runs passed with the earlier window and 4 of 12
+with this one, with waits of up to 13.4 and 17.9 s, and one election with this one. So it does not help a machine whose processors are saturated. The restart of 45 members was not run.
 
 **What failed.**
 
