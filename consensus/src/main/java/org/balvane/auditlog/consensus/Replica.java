@@ -229,7 +229,7 @@ public final class Replica {
                 new ChunkRepairer(context, peers, tree, votes, estimator, timeouts, codeRate, chunkStates),
                 new EarlyBlocks(context, votes, receiver));
         committer = new Committer(context, tree, head, this::recordCommit, this::onCheckpoint);
-        stragglers = new StragglerDetector(context, peers, progress, estimator, tree, head, committer, timeouts);
+        stragglers = new StragglerDetector(context, peers, progress, estimator, tree, votes, head, committer, timeouts);
         stateSync = new StateSync(context, peers, estimator, tree, votes, head, committer, dissemination::isReceiving);
 
         prepareTally = new PrepareTally(context, peers, tree, votes, head, headers, status::probe);

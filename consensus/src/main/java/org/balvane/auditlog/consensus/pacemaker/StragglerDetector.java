@@ -9,6 +9,7 @@ import org.balvane.auditlog.consensus.safety.BlockTree;
 import org.balvane.auditlog.consensus.safety.CertifiedHead;
 import org.balvane.auditlog.consensus.safety.Committer;
 import org.balvane.auditlog.consensus.safety.PendingBlock;
+import org.balvane.auditlog.consensus.safety.VoteJournal;
 import org.balvane.auditlog.format.BlockHeader;
 import org.balvane.auditlog.format.MemberSet;
 
@@ -23,6 +24,7 @@ public final class StragglerDetector {
     private final ProgressTracker progress;
     private final NetworkEstimator estimator;
     private final BlockTree tree;
+    private final VoteJournal votes;
     private final CertifiedHead head;
     private final Committer committer;
     private final Timeouts timeouts;
@@ -45,6 +47,7 @@ public final class StragglerDetector {
             ProgressTracker progress,
             NetworkEstimator estimator,
             BlockTree tree,
+            VoteJournal votes,
             CertifiedHead head,
             Committer committer,
             Timeouts timeouts) {
@@ -53,6 +56,7 @@ public final class StragglerDetector {
         this.progress = progress;
         this.estimator = estimator;
         this.tree = tree;
+        this.votes = votes;
         this.head = head;
         this.committer = committer;
         this.timeouts = timeouts;
@@ -102,7 +106,9 @@ public final class StragglerDetector {
         }
         boolean isBehind = progress.classify(tree.getRootHeight()) != PeerState.CURRENT;
         long stalledMillis = context.getTimeMillis() - (isBehind ? certifiedMillis : committer.getCommittedMillis());
-        if (!head.isTermEstablished()
+        // A new leader waits for the same nodes. Faulty leaders in a row could fake that wait in each term.
+        boolean isStarting = !head.isTermEstablished();
+        if ((isStarting && (votes.getLeader() < 0 || timeouts.areTimeoutsStrict()))
                 || stalledMillis < timeouts.getRetransmissionMillis()
                 || stalledMillis > Timeouts.STABLE_MILLIS) {
             stragglers = MemberSet.EMPTY;
@@ -113,7 +119,8 @@ public final class StragglerDetector {
         MemberSet lagging = progress.getPeers(PeerState.LAGGING).union(progress.getPeers(PeerState.CATCHING_UP));
         MemberSet saturated = MemberSet.select(context.getCommittee().getMemberCount(), estimator::isSaturated);
         stragglers = stragglers.union(lagging).union(saturated).intersect(progress.getReachable());
-        if (certified.leader() != context.self && !progress.isReachable(certified.leader())) {
+        int leader = isStarting ? votes.getLeader() : certified.leader();
+        if (leader != context.self && !progress.isReachable(leader)) {
             return false;
         }
         // Faulty holders can withhold their later votes. A straggler must then fetch every block in flight before it
@@ -122,9 +129,9 @@ public final class StragglerDetector {
         // A straggler cannot see the next block, and its suspicion would stay valid after it has caught up.
         return isBehind
                 || tree.getBlocks().stream()
-                        .filter(block -> (isLongStall || block.getHeight() == certified.height() + 1)
+                        .filter(block -> (isStarting || isLongStall || block.getHeight() == certified.height() + 1)
                                 && block.isDurable()
-                                && block.isInTerm(certified.epoch(), certified.term())
+                                && block.isInTerm(context.getEpoch(), votes.getTerm())
                                 && context.getTimeMillis() - block.getFirstSeenMillis()
                                         >= timeouts.getRetransmissionMillis())
                         .map(block -> peers.selectHolders(block.getId()).with(context.self))

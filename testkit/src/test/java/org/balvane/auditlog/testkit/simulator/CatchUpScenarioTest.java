@@ -14,6 +14,7 @@ import org.balvane.auditlog.consensus.message.Chunk;
 import org.balvane.auditlog.consensus.message.PayloadReply;
 import org.balvane.auditlog.consensus.message.PayloadRequest;
 import org.balvane.auditlog.consensus.message.RangeRequest;
+import org.balvane.auditlog.format.ExpectedFailure;
 import org.balvane.auditlog.format.Limits;
 import org.balvane.auditlog.format.MemberSet;
 import org.balvane.auditlog.testkit.simulator.resources.ResourceProfile;
@@ -137,7 +138,19 @@ class CatchUpScenarioTest {
     @ParameterizedTest
     @CsvSource({"1000, 750", "350, 1050"})
     void pausedNodeFetchesItsGapInOneRound(int linkMegabits, int limitMillis) {
-        Settings settings = createPeakLoadSettings(16);
+        assertCatchUpAfterPauses(1, linkMegabits, limitMillis);
+    }
+
+    @Test
+    @ExpectedFailure(message = "catch-up milliseconds")
+    void pausedNodeFetchesItsGapInOneRoundOnEverySeed() {
+        for (long seed = 2; seed <= 16; seed++) {
+            assertCatchUpAfterPauses(seed, 350, 1050);
+        }
+    }
+
+    private static void assertCatchUpAfterPauses(long seed, int linkMegabits, int limitMillis) {
+        Settings settings = createPeakLoadSettings(16, seed);
         settings.resources = new ResourceProfile(linkMegabits, 100, 70, 0.02, 1);
         Scenario scenario = new Scenario(settings);
         scenario.runFor(3000);
@@ -152,7 +165,7 @@ class CatchUpScenarioTest {
         }
         Scenario.printMeasurement(
                 "catch-up after a pause of 0.8 s at %d Mbit/s, ms".formatted(linkMegabits), elapsedMillis);
-        assertThat(elapsedMillis).allMatch(millis -> millis < limitMillis);
+        assertThat(elapsedMillis).as("catch-up milliseconds").allMatch(millis -> millis < limitMillis);
     }
 
     @ParameterizedTest
@@ -278,7 +291,11 @@ class CatchUpScenarioTest {
     }
 
     private static Settings createPeakLoadSettings(int memberCount) {
-        Settings settings = Scenario.createSettings(memberCount);
+        return createPeakLoadSettings(memberCount, 1);
+    }
+
+    private static Settings createPeakLoadSettings(int memberCount, long seed) {
+        Settings settings = Scenario.createSettings(memberCount, seed);
         settings.bundleIntervalMillis = 20;
         settings.maxBundleEntryCount = 1;
         settings.maxEntryBytes = Limits.MAX_ENTRY_BYTES;

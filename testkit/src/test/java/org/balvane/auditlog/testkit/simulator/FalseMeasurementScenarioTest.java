@@ -7,6 +7,8 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
 import org.balvane.auditlog.consensus.message.Suspicion;
+import org.balvane.auditlog.format.ExpectedFailure;
+import org.balvane.auditlog.format.Handover;
 import org.balvane.auditlog.format.MemberSet;
 import org.balvane.auditlog.testkit.liar.Lie;
 import org.balvane.auditlog.testkit.simulator.resources.ResourceProfile;
@@ -55,17 +57,30 @@ class FalseMeasurementScenarioTest {
     @ParameterizedTest
     @EnumSource(names = {"FLOOD_PAYLOAD_REQUESTS", "FLOOD_HEADER_REQUESTS"})
     void nodeCatchesUpDuringARequestFlood(Lie lie) {
-        Scenario scenario = startScenario(25, 250);
+        assertCatchUpDuringFlood(lie, 250);
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"FLOOD_CHUNK_REQUESTS", "FLOOD_CONTROL_REQUESTS"})
+    void nodeCatchesUpDuringARequestFloodAtHalfOfTheCapacity(Lie lie) {
+        assertCatchUpDuringFlood(lie, 500);
+    }
+
+    private static void assertCatchUpDuringFlood(Lie lie, int entriesPerSecond) {
+        Scenario scenario = startScenario(25, entriesPerSecond);
         int member = scenario.getFollower();
         scenario.shard.crash(member);
         scenario.runFor(6000);
         scenario.shard.setLies(Set.of(lie));
         scenario.shard.start(member);
 
-        assertThat(scenario.waitUntil(() -> scenario.shard
-                        .getNode(member)
-                        .getCheckpointedHeader()
-                        .equals(scenario.shard.getNewestHeader())))
+        long deadlineMillis = scenario.getTimeMillis() + 15_000;
+        assertThat(scenario.waitUntil(() -> scenario.getTimeMillis() >= deadlineMillis
+                        || scenario.shard
+                                .getNode(member)
+                                .getCheckpointedHeader()
+                                .equals(scenario.shard.getNewestHeader())))
+                .as("milliseconds until the node has caught up")
                 .isLessThan(15_000);
     }
 
@@ -118,6 +133,24 @@ class FalseMeasurementScenarioTest {
         scenario.assertStableFor(20_000);
     }
 
+    /** The successor's first block needs the narrow nodes too. */
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3})
+    void successorKeepsItsTermWhileTheQuorumWaitsForNarrowNodes(long seed) {
+        Scenario scenario = startScenario(200, 2500, seed, 5);
+        MemberSet narrow = scenario.shard.getNextCandidates(9).subtract(scenario.shard.getNextCandidates(6));
+        scenario.simulation.getResources().setLinkMegabits(narrow, 20);
+        scenario.runFor(5000);
+        long term = scenario.getTerm();
+        scenario.handOver();
+        scenario.waitUntil(() -> scenario.shard.getNewestHeader().handover() != Handover.NONE);
+
+        scenario.shard.setLies(Set.of(Lie.PRETEND_FAST, Lie.WITHHOLD_VOTES));
+        scenario.waitUntil(() -> scenario.getTerm() > term);
+
+        assertThat(scenario.getTerm() - term).as("terms until a checkpoint").isEqualTo(1);
+    }
+
     @Test
     void votesForUnknownBlocksDoNotKeepAMemberEligible() {
         Scenario scenario = Scenario.startWithLiars(7, 2);
@@ -128,12 +161,29 @@ class FalseMeasurementScenarioTest {
                 .noneMatch(liar -> scenario.getStanding(liar).eligible());
     }
 
+    @Test
+    @ExpectedFailure(message = "eligible liars")
+    void repeatedVotesDoNotKeepAMemberWithoutADiskEligible() {
+        Scenario scenario = Scenario.startWithLiars(7, 2);
+        scenario.settings.liars.forEach(liar -> scenario.shard.getNode(liar).setExtraSyncMillis(60_000));
+        scenario.shard.setLies(Set.of(Lie.VOTE_FOR_ALL));
+        scenario.assertStableFor(30_000);
+
+        assertThat(scenario.settings.liars)
+                .as("eligible liars")
+                .noneMatch(liar -> scenario.getStanding(liar).eligible());
+    }
+
     /** Entries have a mean of 1 KiB. */
     private static Scenario startScenario(int linkMegabits, int entriesPerSecond) {
         return startScenario(linkMegabits, entriesPerSecond, 1);
     }
 
     private static Scenario startScenario(int linkMegabits, int entriesPerSecond, long seed) {
+        return startScenario(linkMegabits, entriesPerSecond, seed, 2);
+    }
+
+    private static Scenario startScenario(int linkMegabits, int entriesPerSecond, long seed, int firstLiarTerm) {
         Settings settings = new Settings(seed, MEMBER_COUNT);
         settings.resources = new ResourceProfile(linkMegabits, 70, 70, 0.02, 1);
         settings.properties = EnumSet.of(Property.P3_AGREEMENT, Property.NO_HONEST_BAN);
@@ -141,7 +191,7 @@ class FalseMeasurementScenarioTest {
         settings.maxEntryBytes = 2048;
         settings.maxBundleEntryCount = 2 * MEAN_BUNDLE_ENTRY_COUNT - 1;
         settings.bundleIntervalMillis = 1000 * MEMBER_COUNT * MEAN_BUNDLE_ENTRY_COUNT / entriesPerSecond;
-        settings.liars = Scenario.findCandidates(settings, 2, settings.getFaultLimit());
+        settings.liars = Scenario.findCandidates(settings, firstLiarTerm, settings.getFaultLimit());
         Scenario scenario = new Scenario(settings);
         scenario.runFor(3000);
         return scenario;

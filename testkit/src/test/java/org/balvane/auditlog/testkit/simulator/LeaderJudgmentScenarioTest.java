@@ -24,6 +24,7 @@ import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.ClientCertificate;
 import org.balvane.auditlog.format.ClientId;
 import org.balvane.auditlog.format.Entry;
+import org.balvane.auditlog.format.ExpectedFailure;
 import org.balvane.auditlog.format.Hash;
 import org.balvane.auditlog.format.Limits;
 import org.balvane.auditlog.format.MemberSet;
@@ -136,27 +137,41 @@ class LeaderJudgmentScenarioTest {
     /** The links carry the load, but not its streams as well. */
     @Test
     void leaderWhoseThrottlingSaturatesTheLinksWithStreamsIsReplaced() {
-        assertThat(measureThrottledTerm(startLoadedShard(Tuning.DEFAULT))).isLessThan(5000);
+        assertThat(measureThrottledTerm(startLoadedShard(Tuning.DEFAULT, 1))).isLessThan(5000);
     }
 
-    /** At this block interval, the chain reaches the header's height after 12 s, which proves an equivocation. */
+    @Test
+    @ExpectedFailure(message = "term after the second leader")
+    void secondThrottlingLeaderInARowIsReplaced() {
+        Scenario scenario = startLoadedShard(Tuning.DEFAULT, 2);
+        measureThrottledTerm(scenario);
+        long term = scenario.getTerm();
+
+        scenario.runFor(7000);
+
+        assertThat(scenario.getTerm()).as("term after the second leader").isGreaterThan(term);
+    }
+
+    /** At this block interval, the chain reaches the header's height after 6 s, which proves an equivocation. */
     @Test
     void headerWithAnUnknownParentDoesNotExcuseAThrottlingLeader() {
         Tuning tuning = Tuning.DEFAULT;
-        Scenario scenario = startLoadedShard(new Tuning(
-                100,
-                tuning.dataChunkPercent(),
-                tuning.sendWholeBlocks(),
-                tuning.maxUncodedFanOutBytes(),
-                tuning.snapshotLagBlocks()));
+        Scenario scenario = startLoadedShard(
+                new Tuning(
+                        50,
+                        tuning.dataChunkPercent(),
+                        tuning.sendWholeBlocks(),
+                        tuning.maxUncodedFanOutBytes(),
+                        tuning.snapshotLagBlocks()),
+                1);
         HeaderReply orphan = new HeaderReply(
                 List.of(scenario.signOrphanHeader(120, new PayloadDescriptor(Hash.ZERO, 100, 0, Hash.ZERO))));
         scenario.shard.getHonestNodes().forEach(node -> node.deliver(scenario.shard.getLeader(), orphan));
 
-        assertThat(measureThrottledTerm(scenario)).isLessThan(11_500);
+        assertThat(measureThrottledTerm(scenario)).isLessThan(5000);
     }
 
-    private static Scenario startLoadedShard(Tuning tuning) {
+    private static Scenario startLoadedShard(Tuning tuning, int liarCount) {
         Settings settings = new Settings(1, 16);
         settings.tuning = tuning;
         settings.resources = new ResourceProfile(300, 70, 70, 0.02, 1);
@@ -165,7 +180,7 @@ class LeaderJudgmentScenarioTest {
         settings.bundleIntervalMillis = 20;
         settings.maxBundleEntryCount = 31;
         settings.maxEntryBytes = 2048;
-        settings.liars = Scenario.findCandidates(settings, 1, 1);
+        settings.liars = Scenario.findCandidates(settings, 1, liarCount);
         Scenario scenario = new Scenario(settings);
         scenario.assertStableFor(7000);
         return scenario;

@@ -47,7 +47,11 @@ final class Scenario {
     }
 
     static Settings createSettings(int memberCount) {
-        Settings settings = new Settings(1, memberCount);
+        return createSettings(memberCount, 1);
+    }
+
+    static Settings createSettings(int memberCount, long seed) {
+        Settings settings = new Settings(seed, memberCount);
         settings.network = NetworkProfile.WAN;
         settings.bundleIntervalMillis = 400;
         settings.trace = Boolean.getBoolean("simulator.trace") ? System.out::println : null;
