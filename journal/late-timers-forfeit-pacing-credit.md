@@ -7,5 +7,15 @@
   The controller raises only a rate that a burst has used, so that loss also stopped its growth.
 - **Fix:** The credit may reach three loop delays, up to 50 ms. A full block takes 12 loop delays of the quorum's rate, up to 100 ms. An idle host has neither.
 - **Test:** `UplinkTest.lateTimersDoNotLowerTheSendRate`.
+- **Runs:** On 32 cores that other jobs held at a load average of 80 to 125, before the third round of votes. No term ended in any.
+
+  | Schedule | Before | After |
+  |---|---|---|
+  | `narrow-links` | Passed, at 2,690 entries/s | Passed twice, at 3,301 and 3,387 |
+  | `narrow-follower-links` | 2,975 entries/s; a wait of 22.7 s after the heal (P8) | 3,716 to 4,019. Passed twice; once a wait of 14.7 s in the cold start (P8) |
+  | `shared-links` | Not run with the flow at a follower | Passed twice, at 3,916 and 3,936 |
+
 - **Cost:** Longer bursts on busy hosts.
 - **Open:** A host whose processors cannot carry the offered load still misses P8, as do cold JVMs under a full load: 12 to 19 s at a load average of 110 to 130 on 32 cores.
+
+With these fixes, and before the third round of votes, the full-size `StabilityScenarioTest` passed all 8 cases.
