@@ -16,6 +16,6 @@
   | `shared-links` | Not run with the flow at a follower | Passed twice, at 3,916 and 3,936 |
 
 - **Cost:** Longer bursts on busy hosts.
-- **Open:** A host whose processors cannot carry the offered load still misses P8, as do cold JVMs under a full load: 12 to 19 s at a load average of 110 to 130 on 32 cores.
+- **Open:** A host whose processors cannot carry the offered load still misses P8, as do cold JVMs under a full load: 12 to 19 s at a load average of 110 to 130 on 32 cores. At 130 to 240, two of the three schedules failed in a CI run, with waits of up to 44 s before any link was narrowed.
 
 With these fixes, and before the third round of votes, the full-size `StabilityScenarioTest` passed all 8 cases.
