@@ -154,7 +154,7 @@ public final class Pacemaker {
      */
     private boolean isBlockingDeposal() {
         return terms.countSuspicions(createComplaint()) > context.getCommittee().getFaultLimit()
-                && (context.getWorkMillis() >= ProgressTracker.MAX_CURRENT_LAG_MILLIS || inclusion.isBehind());
+                && (timeouts.isOwnWorkSlow() || inclusion.isBehind());
     }
 
     /** A backlog that has just been worked off must not expire the wait that it caused, so within one wait this never falls. */

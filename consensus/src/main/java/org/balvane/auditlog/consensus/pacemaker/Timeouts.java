@@ -128,6 +128,14 @@ public final class Timeouts {
         return isStrict(run);
     }
 
+    /** Returns whether this node's work stops its timers, and takes over twice as long as that of some honest peer. */
+    boolean isOwnWorkSlow() {
+        long workMillis = context.getWorkMillis();
+        return workMillis >= ProgressTracker.MAX_CURRENT_LAG_MILLIS
+                && estimator.countPeers(heartbeat -> 2L * heartbeat.workMillis() < workMillis)
+                        > context.getCommittee().getFaultLimit();
+    }
+
     FailedRun getRun() {
         return run;
     }

@@ -17,6 +17,7 @@ import org.balvane.auditlog.consensus.message.Suspicion;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.ExpectedFailure;
 import org.balvane.auditlog.format.Hash;
+import org.balvane.auditlog.format.MemberSet;
 import org.balvane.auditlog.format.PayloadDescriptor;
 import org.balvane.auditlog.format.Signature;
 import org.balvane.auditlog.format.SignedHeader;
@@ -95,6 +96,22 @@ class LyingLeaderScenarioTest {
         scenario.shard.getWorkload().addProducer(scenario.shard.getLeader(), 25);
 
         assertThat(measureStarvation(scenario)).as("milliseconds until deposal").isLessThan(10_000);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {260, 400})
+    void liarAndOneCutLinkDoNotDeposeALeaderIfAllDisksAreSlow(int extraSyncMillis) {
+        Scenario scenario = Scenario.startWithLiars(4, 3);
+        scenario.shard.getNodes().forEach(node -> node.setExtraSyncMillis(extraSyncMillis));
+        scenario.assertStableFor(5000);
+        MemberSet leader = MemberSet.of(scenario.shard.getLeader());
+        MemberSet follower = scenario.getFollowers(1);
+
+        scenario.network.cut(leader, follower);
+        scenario.network.cut(follower, leader);
+        scenario.shard.setLies(Set.of(Lie.FALSE_SUSPICIONS));
+
+        scenario.assertStableFor(30_000);
     }
 
     @Test
