@@ -13,4 +13,4 @@
 Brotli and raw DEFLATE have no signature. `TextBodies` therefore defines text for HTTP: a line is UTF-8, or has no control characters. A body that is mostly other lines is refused
 (`BatchParserTest.refusesCompressedDataWithoutASignature`). Refusing each such line would block a shipper on one damaged line.
 
-**Cost.** Legacy text with control characters in most lines, such as Latin-1 FIX messages, needs a `charset`. Compressed data of a few bytes can be valid text.
+**Cost.** The first version refused Latin-1 HL7 in MLLP frames, so two delimiters are now allowed. Legacy text with more needs a `charset`. Compressed data of a few bytes can be valid text.

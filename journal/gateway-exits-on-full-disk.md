@@ -8,7 +8,7 @@
 and idempotency keys still never expire, since the documents promise that.
 
 At first every write waited. An independent tester (a model) showed that a backlog which had filled the disk then never drained. Receipts may now use most of the reserve, and an
-emptied spool is compacted.
+emptied spool is compacted. So may cursors and gap entries, without which a restarted gateway would not listen.
 
 **Test.** `GatewayStoreIT.waitsForFreeSpaceOnAFullDisk`, which also drains such a backlog.
 

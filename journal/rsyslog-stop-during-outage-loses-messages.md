@@ -13,7 +13,7 @@ Three details failed at first. `omprog` keeps the quotes of an argument, so they
 loses what rsyslog writes to its pipe. `omprog` starts the program only for a message, so `processInternalMessages` supplies one at each start.
 
 An independent tester (a model) broke the first version twice. Its spool was SQLite, whose `DELETE` needs free space, so a backlog that filled the disk never drained; deleting a file needs none.
-And Debian's logrotate hook sends SIGHUP to the whole unit, which ended the program; it now ignores that.
+And Debian's logrotate hook sends SIGHUP to the whole unit, which ended the program; it now ignores that. Messages also passed through a variable, which drops zero bytes; they are now JSON-escaped instead.
 
 **Test.** `ShipperRecipesIT.rsyslogKeepsItsUnacknowledgedMessagesThroughAStop`, which also sends SIGHUP, and `rsyslogDrainsItsSpoolOnAFullDisk`.
 

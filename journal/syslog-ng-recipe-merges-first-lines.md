@@ -8,7 +8,7 @@
 line is shipped after 60 s without a write. Detecting a truncation by the last 4 KiB alone failed on long lines with equal ends, so the check covers the whole last line too.
 An independent tester (a model) found that a file which was created during a long pass lost its seed, since the listing from before that pass lacked it. Seeds now end only after two later listings.
 
-**Test.** `ShipperRecipesIT.syslogNgSavesALineWithoutATimeThatStartsTwoFiles` and `syslogNgSavesTheUnterminatedLastLineOfARotatedFile`.
+**Test.** `ShipperRecipesIT.syslogNgSavesALineWithoutATimeThatStartsTwoFiles`, `syslogNgSavesTheUnterminatedLastLineOfARotatedFile` and `syslogNgsProgramKeepsTheIdsOfAFileThatAppearsDuringAPass`.
 
 **Cost.** Any other copy is shipped again. The shipper syncs the log and its state for each block. A file that is truncated and refilled with the same bytes between two polls is
 in the same state as one that was left alone, so no poller can ship it twice.

@@ -3,12 +3,16 @@ package org.balvane.auditlog.gateway.http;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import java.nio.charset.StandardCharsets;
+import java.util.BitSet;
 import org.balvane.auditlog.format.Bytes;
 
 /** A line is text if it is UTF-8, or has no control characters and so may be in a legacy encoding. */
 final class TextBodies {
     /** Besides white space: NUL, which a writer's crash leaves in text, and ESC, which starts a color or a shift. */
     private static final String TEXT_CONTROL_CHARACTERS = "\0\t\n\f\r\033";
+
+    /** Text formats use one or two as delimiters, as FIX and HL7's MLLP do. */
+    private static final int MAX_DISTINCT_CONTROL_COUNT = 2;
 
     private TextBodies() {}
 
@@ -20,10 +24,14 @@ final class TextBodies {
     static boolean isBinary(Bytes body) {
         long binaryLength = 0;
         int lineStart = 0;
+        BitSet controlValues = new BitSet();
         boolean hasControlCharacter = false;
         for (int i = 0; i < body.length(); i++) {
             int value = Byte.toUnsignedInt(body.array()[body.offset() + i]);
-            hasControlCharacter |= value < ' ' && TEXT_CONTROL_CHARACTERS.indexOf(value) < 0;
+            if (value < ' ' && TEXT_CONTROL_CHARACTERS.indexOf(value) < 0) {
+                hasControlCharacter = true;
+                controlValues.set(value);
+            }
             if (value == '\n' || i == body.length() - 1) {
                 if (hasControlCharacter && !isUtf8(body.slice(lineStart, i + 1 - lineStart))) {
                     binaryLength += i + 1 - lineStart;
@@ -32,6 +40,6 @@ final class TextBodies {
                 hasControlCharacter = false;
             }
         }
-        return 2 * binaryLength > body.length();
+        return controlValues.cardinality() > MAX_DISTINCT_CONTROL_COUNT && 2 * binaryLength > body.length();
     }
 }

@@ -306,9 +306,11 @@ public final class Database implements AutoCloseable {
             if (!isReported) {
                 LOG.error("Writes to {} wait: {}", directory, shortage.get());
             }
-            // Only a compaction frees the space of delivered entries. That of an empty table writes nothing.
-            if (minBytes == reservedBytes && hasDeletedEntries.get() && isSpoolEmpty()) {
-                hasDeletedEntries.set(false);
+            // Only a compaction frees the space of delivered entries. That of an empty table needs space only for a flush.
+            if (findSpaceShortage(reservedBytes / DRAINING_RESERVE_DIVISOR).isEmpty()
+                    && hasDeletedEntries.get()
+                    && isSpoolEmpty()
+                    && hasDeletedEntries.getAndSet(false)) {
                 rocks.compactRange(getHandle(Table.SPOOL));
             }
             LockSupport.parkNanos(FREE_SPACE_POLL_INTERVAL.toNanos());

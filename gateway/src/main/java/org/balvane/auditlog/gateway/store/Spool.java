@@ -200,6 +200,7 @@ public final class Spool {
      * them; an empty one is deleted.
      */
     public void put(List<Entry> entries, Map<Bytes, Bytes> cursors) throws InterruptedException {
+        database.waitForReserve();
         putWithin(maxUnreservedBytes, entries, cursors);
     }
 
@@ -231,6 +232,7 @@ public final class Spool {
             throws InterruptedException {
         CompletableFuture<Position> result = new CompletableFuture<>();
         int length = computeLength(entries);
+        database.waitForReserve();
         submitWhenRoom(length, maxUnreservedBytes, batch -> {
             if (idempotency != null && findRequest(idempotency) != null) {
                 releaseBytes(length);
@@ -333,7 +335,9 @@ public final class Spool {
     }
 
     private void writeSubmissions(List<Submission> pending) {
-        database.waitForReserve();
+        if (offeredBytes.get() > 0) {
+            database.waitForReserve();
+        }
         List<Runnable> completions = new ArrayList<>();
         database.write(batch -> pending.forEach(submission -> completions.add(submission.write(batch))));
         batchRequests.clear();

@@ -197,12 +197,13 @@ final class BatchParserTest {
 
     @Test
     void keepsLegacyTextAndSingleDamagedLines() {
+        assertThat(parseBatch("", "text/plain", "\013MSH|Müller\r\034\r\n").records()).hasSize(1);
         assertThat(parseBatch("", "text/plain", "Müller\tread\n\033[1mÄÖÜ\0").records())
                 .hasSize(2);
-        assertThat(parseBatch("", "text/plain", "a line of text\n\1ÿ\2\n8=FIX\1")
+        assertThat(parseBatch("", "text/plain", "a line of text\n\1ÿ\2\3\n8=FIX\1")
                         .records())
                 .hasSize(3);
-        assertThat(parseBatch("", "text/plain; charset=ISO-8859-1", "8=FIX\1Müller\1")
+        assertThat(parseBatch("", "text/plain; charset=ISO-8859-1", "\1Müller\2\3")
                         .records())
                 .hasSize(1);
     }

@@ -370,12 +370,16 @@ class FileRecordsIT {
         assertThat(gateway.readOversizeRecord(entries.getFirst())).isEqualTo(record);
     }
 
-    /** Release 0.2.0 stored nothing for an empty file. */
+    /** Release 0.2.0 stored nothing for a file that was always empty, and offset 0 for a truncated one. */
     @Test
     void readsTheRotatedCopyOfAFileThatWasEmptyBeforeAnUpgrade() throws Exception {
         FollowedSource source = SourcePool.createSource(root, "upgraded", "lines");
         Files.setLastModifiedTime(source.appendText("a.log.2", "saved earlier\n"), FileTime.fromMillis(1000));
-        new GatewayProcess(cluster, 3, "files = []").start().close();
+        try (GatewayProcess earlier = new GatewayProcess(cluster, 3, "files = []").start()) {
+            earlier.kill();
+            PreviousStore.writeCursors(
+                    earlier.getFile("gateway-data/database"), source.name(), Map.of(source.appendText("a.log", ""), ""));
+        }
         FileTime rotationTime = Files.getLastModifiedTime(source.appendText("a.log.1", "one\n"));
         Files.setLastModifiedTime(
                 source.appendText("a.log", "two\n"), FileTime.fromMillis(rotationTime.toMillis() + 1));

@@ -247,19 +247,20 @@ class GatewaySourcesIT {
                         "process=A id=3 <13>third",
                         "process=A id=1 <13>same");
                 sendRelp(abandoned, "syslog", "process=A id=3 <13>third");
-                sendRelp(abandoned, "close", "");
                 sendRelp(socket, "syslog", "<13>no id");
                 sendRelp(socket, "close", "");
             }
-            try (SSLSocket socket = openRelp(gateway, credentials)) {
-                sendRelp(socket, "syslog", "<13>no id");
+            // The same sender without a process id would count as the replacement of the abandoned session.
+            try (SSLSocket socket = openRelp(gateway, issueSender(gateway, 13))) {
+                sendRelp(socket, "syslog", "<13>no id", "<13>no id");
                 socket.getOutputStream().write("9 syslog 3 too long\n".getBytes(StandardCharsets.UTF_8));
                 assertThat(socket.getInputStream().read()).isNegative();
             }
 
             gateway.expectEntries(
                     "CN=client-5,O=gateway",
-                    List.of("<13>same", "<13>same", "<13>reused id", "<13>third", "<13>no id", "<13>no id"));
+                    List.of("<13>same", "<13>same", "<13>reused id", "<13>third", "<13>no id"));
+            gateway.expectEntries("CN=client-13,O=gateway", List.of("<13>no id", "<13>no id"));
             GatewayProcess.waitUntil(
                     "the gap entry", () -> gateway.readGapCauses("syslog").contains("connection_broken"));
             assertThat(gateway.readGapCauses("syslog")).containsOnlyOnce("connection_broken");

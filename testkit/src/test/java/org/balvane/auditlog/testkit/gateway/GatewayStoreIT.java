@@ -78,6 +78,8 @@ final class GatewayStoreIT {
                 Path placeholder = Files.write(disk.mountPoint().resolve("placeholder"), new byte[60 << 20]);
                 disk.fill();
                 Files.delete(placeholder);
+                gateway.kill();
+                gateway.start();
             } finally {
                 cluster.resume(half);
                 cluster.waitUntilReady(cluster.getNodes(), Duration.ofMinutes(2));

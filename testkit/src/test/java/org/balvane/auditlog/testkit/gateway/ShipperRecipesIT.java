@@ -2,11 +2,14 @@ package org.balvane.auditlog.testkit.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.BufferedReader;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.FileTime;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.balvane.auditlog.format.ExternalPrograms;
@@ -40,11 +43,12 @@ class ShipperRecipesIT {
 
     @Test
     void idleRsyslogResendsAndItsKillHasAGapEntry() throws Exception {
+        String text = "first \0 \t \" \\n é message";
         try (GatewayProcess gateway = new GatewayProcess(cluster, 0).start()) {
             long connectedMillis;
             try (Rsyslog rsyslog = Rsyslog.startRelp(directory, gateway, gateway.getFile("sender.pem"))) {
-                rsyslog.sendMessages(List.of("first message"));
-                waitUntilSaved(gateway, "first message");
+                rsyslog.sendMessages(List.of(text));
+                waitUntilSaved(gateway, text);
                 connectedMillis = System.currentTimeMillis();
                 gateway.sendSignal("STOP");
                 rsyslog.sendMessages(List.of("last message"));
@@ -240,6 +244,39 @@ class ShipperRecipesIT {
             } finally {
                 shipper.destroyForcibly().waitFor();
             }
+        }
+    }
+
+    /** The first pass blocks on the pipe, which holds only a part of the old file. */
+    @Test
+    void syslogNgsProgramKeepsTheIdsOfAFileThatAppearsDuringAPass() throws Exception {
+        ExternalPrograms.requireProgram("python3", "python3");
+        String recipe = Documentation.readCodeBlock("gateway.md", "use-uniqid");
+        Files.write(directory.resolve("audit.jsonl.2"), Collections.nCopies(20_000, "old"));
+        Path input = Files.write(directory.resolve("audit.jsonl"), List.of("rotated"));
+        Process program = new ProcessBuilder(
+                        "python3",
+                        "-c",
+                        recipe.substring(recipe.indexOf("import "), recipe.indexOf("END'"))
+                                .replace("/var/log/ehr", directory.toString())
+                                .replace("/var/lib/syslog-ng", directory.toString()))
+                .redirectErrorStream(true)
+                .start();
+        try (BufferedReader output = program.inputReader()) {
+            assertThat(output.readLine()).endsWith("old");
+            Files.move(input, directory.resolve("audit.jsonl.1"));
+            Files.write(input, List.of("new"));
+            List<String> lines = new ArrayList<>();
+            while (!lines.contains("last")) {
+                lines.add(output.readLine().substring(64));
+                if (lines.getLast().equals("rotated")) {
+                    Files.write(input, List.of("last"), StandardOpenOption.APPEND);
+                }
+            }
+
+            assertThat(lines).filteredOn(line -> !line.equals("old")).containsExactly("new", "rotated", "last");
+        } finally {
+            program.destroyForcibly().waitFor();
         }
     }
 
