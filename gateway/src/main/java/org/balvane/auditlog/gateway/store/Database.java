@@ -306,7 +306,8 @@ public final class Database implements AutoCloseable {
             if (!isReported) {
                 LOG.error("Writes to {} wait: {}", directory, shortage.get());
             }
-            // Only a compaction frees the space of delivered entries. That of an empty table needs space only for a flush.
+            // Only a compaction frees the space of delivered entries. That of an empty table needs space only for a
+            // flush.
             if (findSpaceShortage(reservedBytes / DRAINING_RESERVE_DIVISOR).isEmpty()
                     && hasDeletedEntries.get()
                     && isSpoolEmpty()

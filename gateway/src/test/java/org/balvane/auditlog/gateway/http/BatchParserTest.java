@@ -197,7 +197,8 @@ final class BatchParserTest {
 
     @Test
     void keepsLegacyTextAndSingleDamagedLines() {
-        assertThat(parseBatch("", "text/plain", "\013MSH|Müller\r\034\r\n").records()).hasSize(1);
+        assertThat(parseBatch("", "text/plain", "\013MSH|Müller\r\034\r\n").records())
+                .hasSize(1);
         assertThat(parseBatch("", "text/plain", "Müller\tread\n\033[1mÄÖÜ\0").records())
                 .hasSize(2);
         assertThat(parseBatch("", "text/plain", "a line of text\n\1ÿ\2\3\n8=FIX\1")

@@ -378,7 +378,9 @@ class FileRecordsIT {
         try (GatewayProcess earlier = new GatewayProcess(cluster, 3, "files = []").start()) {
             earlier.kill();
             PreviousStore.writeCursors(
-                    earlier.getFile("gateway-data/database"), source.name(), Map.of(source.appendText("a.log", ""), ""));
+                    earlier.getFile("gateway-data/database"),
+                    source.name(),
+                    Map.of(source.appendText("a.log", ""), ""));
         }
         FileTime rotationTime = Files.getLastModifiedTime(source.appendText("a.log.1", "one\n"));
         Files.setLastModifiedTime(

@@ -146,7 +146,8 @@ class HospitalIT {
                 () -> gateway.readOwnEntries(sender).stream().anyMatch(entry -> entry.contains(expected.getLast())));
 
         List<String> messages = gateway.readOwnEntries(sender).stream()
-                .filter(entry -> !entry.strip().endsWith("-- MARK --"))
+                // The recipe also ships rsyslog's own messages, whose APP-NAME starts with rsyslogd.
+                .filter(entry -> !entry.matches("(?s)<\\d+>1 \\S+ \\S+ rsyslogd.*"))
                 .map(entry -> entry.substring(entry.indexOf("<AuditMessage>")).strip())
                 .toList();
         assertThat(messages).isEqualTo(expected);
