@@ -23,6 +23,7 @@ than that, and come in bursts over 2 s apart. A resent bundle that was saved alr
 | 2.5 s gradually, while blocks stay frequent | 24 s, recurring | 15.5 s, once |
 
 In the tester's case on real processes, two corrections before the final code, the oldest line had waited at most 6.1 s at the ends of six 10 s intervals.
+With the final code, on a busy machine, it waited 14.4 s once and 3 s from then on. That run was not traced. The last row of the table shows such a wait, and stays an expected failure.
 
 The fault schedules ran on 32 cores, two at a time, in three alternating runs of one build with each window. All 24 runs passed. Each cell has the longest waits, and any throughput in entries a second.
 

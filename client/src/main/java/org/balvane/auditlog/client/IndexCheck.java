@@ -16,14 +16,31 @@ record IndexCheck(Set<Long> indexes, long nextIndex) {
         UNKNOWN
     }
 
-    /** Returns false if f+1 nodes lack that part of the index. Each node learns the keys of {@code request}. */
-    static boolean confirmMatches(ShardContext shard, Request.FindKey request, Response.KeyMatches matches)
+    /**
+     * Returns false if f+1 nodes lack that part of the index or, with {@code awaitsHolders}, if fewer than f+1 that have it
+     * answer within the timeout. Each node learns the keys of {@code request}.
+     */
+    static boolean confirmMatches(
+            ShardContext shard, Request.FindKey request, Response.KeyMatches matches, boolean awaitsHolders)
             throws IOException, VerificationException, InterruptedException {
         IndexCheck check =
                 new IndexCheck(Set.copyOf(matches.indexes()), Math.min(matches.nextIndex(), request.treeSize()));
         String subject = "the matches from index " + request.firstIndex() + " to " + check.nextIndex();
-        Answer answer = AgreementQuery.awaitAnswer(
-                shard, new AgreementQuery.Question<>(subject, connection -> check.askNode(connection, request)));
+        AgreementQuery.Question<Answer> question = new AgreementQuery.Question<>(
+                subject,
+                connection -> check.askNode(connection, request)
+                        .thenCompose(answer -> awaitsHolders && answer == Answer.UNKNOWN
+                                ? CompletableFuture.failedFuture(new IOException("the node lacks the index"))
+                                : CompletableFuture.completedFuture(answer)));
+        Answer answer;
+        try {
+            answer = AgreementQuery.awaitAnswer(shard, question);
+        } catch (UnavailableException e) {
+            if (awaitsHolders) {
+                return false;
+            }
+            throw e;
+        }
         if (answer == Answer.INCOMPLETE) {
             throw new VerificationException(subject + " omit entries that other nodes report");
         }

@@ -204,8 +204,15 @@ public final class KeyLookup {
             throw new VerificationException(
                     "the matches do not lie between index " + request.firstIndex() + " and " + nextIndex);
         }
-        if (matcher.getTagCount() == 0 && !IndexCheck.confirmMatches(shard, request, matches)) {
-            return filterPage(anyNode, request.firstIndex(), filter);
+        if (matcher.getTagCount() == 0 && !IndexCheck.confirmMatches(shard, request, matches, false)) {
+            try {
+                return filterPage(anyNode, request.firstIndex(), filter);
+            } catch (PrunedException e) {
+                // The nodes that lack the index may only have answered first.
+                if (!IndexCheck.confirmMatches(shard, request, matches, true)) {
+                    throw e;
+                }
+            }
         }
         NavigableSet<Long> pending = new TreeSet<>(matches.indexes());
         PageSource pages = (index, maxBytes) -> {

@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.balvane.auditlog.client.lookup.KeyMatcher;
 import org.balvane.auditlog.client.lookup.LookupVerdict;
@@ -222,6 +223,28 @@ final class LookupTest extends ClientTestBase {
     @ExpectedFailure(message = "(?s).*Expecting code to raise a throwable.*")
     void copyOfAnEntryOfSealVersion1DoesNotOpen(@TempDir Path directory) throws Exception {
         assertCopyDoesNotOpen(createKeys(new SealingDirectory(directory)));
+    }
+
+    @Test
+    void nodesWithoutTheIndexThatAnswerFirstDoNotFailALookup() throws Exception {
+        AtomicBoolean wasPageRequested = new AtomicBoolean();
+        for (int number = 0; number < MockShard.MEMBER_COUNT; number++) {
+            int member = number;
+            shard.lies.put(member, response -> switch (response) {
+                case Response.Page _ -> {
+                    wasPageRequested.set(true);
+                    yield new Response.Refusal(RefusalReason.PRUNED, "its archive is A");
+                }
+                case Response.KeyMatches _
+                when member == 1 || member == 2 -> new Response.Refusal(RefusalReason.PRUNED, "its archive is A");
+                case Response.KeyMatches _ when member == 3 && !wasPageRequested.get() -> null;
+                default -> response;
+            });
+        }
+        KeyQuery query = new KeyQuery(Bytes.fromUtf8("absent"), 0, KeyQuery.END_OF_TIME_MILLIS);
+
+        assertThat(client.openLookup(query).searchIndex(this::collectIndexes).matchCount())
+                .isZero();
     }
 
     @Test

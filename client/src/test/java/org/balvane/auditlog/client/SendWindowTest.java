@@ -2,6 +2,7 @@ package org.balvane.auditlog.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.balvane.auditlog.format.ExpectedFailure;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -35,6 +36,20 @@ final class SendWindowTest {
         model.run(60_000);
 
         assertThat(model.maxEntryWaitMillis).isLessThan(RESUME_LIMIT_MILLIS);
+    }
+
+    @Test
+    @ExpectedFailure(message = "longest wait of an entry")
+    void producerKeepsItsRateWhenTheLatencyRisesWithoutAPause() {
+        SendWindowModel model = startModel(1, 300);
+        while (model.latencyMillis < 2500) {
+            model.latencyMillis += 50;
+            model.run(100);
+        }
+
+        model.run(60_000);
+
+        assertThat(model.maxEntryWaitMillis).as("longest wait of an entry").isLessThan(RESUME_LIMIT_MILLIS);
     }
 
     @Test

@@ -97,8 +97,9 @@ record PipeState(Path file, FileChannel lock) implements Closeable {
                 }
                 if (preview.isFragment()) {
                     Bytes submitted = findSubmitted(new ResumeFiles(file), input, ordinal, journal.readDigest(ordinal));
-                    // The fragment may end between the CR and the LF.
+                    // The fragment may end between the CR and the LF, also those of an empty line.
                     return submitted == null
+                            || data.equals(Bytes.fromUtf8("\r"))
                             || new Encoder()
                                     .writeRaw(submitted)
                                     .writeU8('\r')

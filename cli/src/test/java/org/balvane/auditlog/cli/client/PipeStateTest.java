@@ -14,9 +14,11 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import org.balvane.auditlog.client.input.RecordFormat;
+import org.balvane.auditlog.client.seal.SealingDirectory;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.Domain;
 import org.balvane.auditlog.format.Entry;
+import org.balvane.auditlog.format.ExpectedFailure;
 import org.balvane.auditlog.format.ProducerId;
 import org.balvane.auditlog.format.json.Json;
 import org.junit.jupiter.api.Test;
@@ -67,11 +69,34 @@ final class PipeStateTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"header\na", "header\na1", "header\r\na1\r"})
+    @ValueSource(strings = {"header\na", "header\na1", "header\r\na1\r", "header\r\n\r"})
     void inputThatEndsInsideASubmittedLineContinues(String text) throws IOException {
         Path interrupted = interruptAppend("header\na1\na2\n");
 
         assertThat(findState(openText(text))).isEqualTo(interrupted);
+    }
+
+    @Test
+    @ExpectedFailure(message = "resealing after a second rotation")
+    void secondRotationResealsAgain() throws IOException {
+        SealingDirectory keys = new SealingDirectory(directory);
+        keys.createTagSecret();
+        keys.createKeys("first");
+        String sessions = openSealed(keys).formatSessions();
+        keys.createKeys("second");
+        EntrySource resealed = openSealed(keys);
+        resealed.restoreSessions(sessions);
+        resealed.resealRecords(0);
+        keys.createKeys("third");
+        EntrySource resumed = openSealed(keys);
+        resumed.restoreSessions(resealed.formatSessions());
+
+        assertThat(resumed.canReseal(0)).as("resealing after a second rotation").isTrue();
+    }
+
+    private static EntrySource openSealed(SealingDirectory keys) throws IOException {
+        BufferedInputStream input = new BufferedInputStream(openText("a\n"));
+        return new EntrySource(new LineReader(input, "input"), input, null, KEY, keys.createSealer(1));
     }
 
     private Path interruptAppend(String text) throws IOException {
