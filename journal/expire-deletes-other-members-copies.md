@@ -18,3 +18,5 @@ An independent tester (a model) then tried the fix.
 - **Open:** if all nodes sealed at the same heights, the second member's `archive` stored nothing. The archive is then byte for byte that of
   one member, where `expire` must work, so no rule can tell them apart (`RetentionIT.anArchiveOfAnEarlierReleaseKeepsOtherMembersSegments`,
   an expected failure).
+- A third tester (a model) found that `download` copied `members/complete` into such an archive. It now does so only into an empty one
+  (`RetentionIT.aDownloadDoesNotCompleteTheMemberListOfAnotherArchive`).

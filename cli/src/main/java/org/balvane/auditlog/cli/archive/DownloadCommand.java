@@ -67,7 +67,8 @@ public final class DownloadCommand implements Callable<Integer> {
                 for (String name : listing.getMemberNames()) {
                     transfer.getListing().registerMember(name);
                 }
-                if (listing.hasCompleteMemberList()) {
+                if (listing.hasCompleteMemberList()
+                        && transfer.getListing().listSegments().isEmpty()) {
                     transfer.getListing().markMemberListComplete();
                 }
                 for (Expiry expiry : expiries) {

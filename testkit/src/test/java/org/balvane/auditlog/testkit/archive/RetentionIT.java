@@ -269,6 +269,17 @@ final class RetentionIT extends OfflineTestBase {
     }
 
     @Test
+    void aDownloadDoesNotCompleteTheMemberListOfAnotherArchive() throws Exception {
+        Path target = root.resolve("target");
+        runOffline("archive", "--archive", target, data).expectExitCode(0);
+        Files.delete(target.resolve("shards/0/members/complete"));
+
+        runOnArchive("download", target).expectExitCode(0);
+
+        assertThat(target.resolve("shards/0/members/complete")).doesNotExist();
+    }
+
+    @Test
     void aDownloadedArchiveKeepsItsMembers() throws Exception {
         runOnArchive("download", root.resolve("moved")).expectExitCode(0);
         archive = root.resolve("moved");
