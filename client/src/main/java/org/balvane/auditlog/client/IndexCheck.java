@@ -1,15 +1,22 @@
 package org.balvane.auditlog.client;
 
 import java.io.IOException;
+import java.util.HashSet;
+import java.util.List;
+import java.util.NavigableSet;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
+import org.balvane.auditlog.client.lookup.PageSource;
 import org.balvane.auditlog.format.VerificationException;
 import org.balvane.auditlog.transport.api.Request;
 import org.balvane.auditlog.transport.api.Response;
 
 /** An index has no proof, so one node's matches count once f+1 nodes, at least one honest, know no other. */
-record IndexCheck(Set<Long> indexes, long nextIndex) {
+record IndexCheck(Set<Long> indexes, long nextIndex, Set<Long> disputedIndexes) {
     private enum Answer {
         COMPLETE,
         INCOMPLETE,
@@ -18,40 +25,67 @@ record IndexCheck(Set<Long> indexes, long nextIndex) {
 
     /**
      * Returns false if f+1 nodes lack that part of the index or, with {@code awaitsHolders}, if fewer than f+1 that have it
-     * answer within the timeout. Each node learns the keys of {@code request}.
+     * answer within the timeout. Each node learns the keys of {@code request}. A pruned node also reports keys with the same
+     * checksum, so an index that only other nodes report is an omission only if its entry in {@code pages} satisfies
+     * {@code isMatch}.
      */
     static boolean confirmMatches(
-            ShardContext shard, Request.FindKey request, Response.KeyMatches matches, boolean awaitsHolders)
+            ShardContext shard,
+            Request.FindKey request,
+            Response.KeyMatches matches,
+            PageSource pages,
+            Predicate<LogEntry> isMatch,
+            boolean awaitsHolders)
             throws IOException, VerificationException, InterruptedException {
-        IndexCheck check =
-                new IndexCheck(Set.copyOf(matches.indexes()), Math.min(matches.nextIndex(), request.treeSize()));
-        String subject = "the matches from index " + request.firstIndex() + " to " + check.nextIndex();
+        Set<Long> knownIndexes = new HashSet<>(matches.indexes());
+        long nextIndex = Math.min(matches.nextIndex(), request.treeSize());
+        String subject = "the matches from index " + request.firstIndex() + " to " + nextIndex;
+        while (true) {
+            IndexCheck check = new IndexCheck(Set.copyOf(knownIndexes), nextIndex, ConcurrentHashMap.newKeySet());
+            Answer answer = check.awaitAgreement(shard, request, subject, awaitsHolders);
+            if (answer != Answer.INCOMPLETE) {
+                return answer == Answer.COMPLETE;
+            }
+            NavigableSet<Long> pending = new TreeSet<>(check.disputedIndexes());
+            knownIndexes.addAll(pending);
+            while (!pending.isEmpty()) {
+                for (LogEntry entry : pages.readFirstPage(pending)) {
+                    if (pending.remove(entry.getIndex()) && isMatch.test(entry)) {
+                        throw new VerificationException(subject + " omit entries that other nodes report");
+                    }
+                }
+            }
+        }
+    }
+
+    private Answer awaitAgreement(ShardContext shard, Request.FindKey request, String subject, boolean awaitsHolders)
+            throws IOException, VerificationException, InterruptedException {
         AgreementQuery.Question<Answer> question = new AgreementQuery.Question<>(
                 subject,
-                connection -> check.askNode(connection, request)
+                connection -> askNode(connection, request)
                         .thenCompose(answer -> awaitsHolders && answer == Answer.UNKNOWN
                                 ? CompletableFuture.failedFuture(new IOException("the node lacks the index"))
                                 : CompletableFuture.completedFuture(answer)));
-        Answer answer;
         try {
-            answer = AgreementQuery.awaitAnswer(shard, question);
+            return AgreementQuery.awaitAnswer(shard, question);
         } catch (UnavailableException e) {
             if (awaitsHolders) {
-                return false;
+                return Answer.UNKNOWN;
             }
             throw e;
         }
-        if (answer == Answer.INCOMPLETE) {
-            throw new VerificationException(subject + " omit entries that other nodes report");
-        }
-        return answer == Answer.COMPLETE;
     }
 
     private CompletableFuture<Answer> askNode(NodeConnection connection, Request.FindKey request) {
         return connection
                 .call(request, Response.KeyMatches.class)
                 .thenCompose(other -> {
-                    if (other.indexes().stream().anyMatch(index -> index < nextIndex && !indexes.contains(index))) {
+                    List<Long> extraIndexes = other.indexes().stream()
+                            .filter(index ->
+                                    index >= request.firstIndex() && index < nextIndex && !indexes.contains(index))
+                            .toList();
+                    if (!extraIndexes.isEmpty()) {
+                        disputedIndexes.addAll(extraIndexes);
                         return CompletableFuture.completedFuture(Answer.INCOMPLETE);
                     }
                     if (other.nextIndex() >= nextIndex) {

@@ -204,12 +204,14 @@ public final class KeyLookup {
             throw new VerificationException(
                     "the matches do not lie between index " + request.firstIndex() + " and " + nextIndex);
         }
-        if (matcher.getTagCount() == 0 && !IndexCheck.confirmMatches(shard, request, matches, false)) {
+        PageSource nodePages = (index, maxBytes) -> readPage(session, connection, index, maxBytes);
+        if (matcher.getTagCount() == 0
+                && !IndexCheck.confirmMatches(shard, request, matches, nodePages, filter::isIndexMatch, false)) {
             try {
                 return filterPage(anyNode, request.firstIndex(), filter);
             } catch (PrunedException e) {
                 // The nodes that lack the index may only have answered first.
-                if (!IndexCheck.confirmMatches(shard, request, matches, true)) {
+                if (!IndexCheck.confirmMatches(shard, request, matches, nodePages, filter::isIndexMatch, true)) {
                     throw e;
                 }
             }
@@ -217,7 +219,7 @@ public final class KeyLookup {
         NavigableSet<Long> pending = new TreeSet<>(matches.indexes());
         PageSource pages = (index, maxBytes) -> {
             try {
-                return checkMatches(readPage(session, connection, index, maxBytes), pending, filter);
+                return checkMatches(nodePages.readPage(index, maxBytes), pending, filter);
             } catch (RefusedException e) {
                 // Of a pruned entry the node knows only the key's checksum, so a mismatch is no lie.
                 requireMissingHistory(e);

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.balvane.auditlog.client.lookup.KeyMatcher;
 import org.balvane.auditlog.client.lookup.LookupVerdict;
@@ -245,6 +246,34 @@ final class LookupTest extends ClientTestBase {
 
         assertThat(client.openLookup(query).searchIndex(this::collectIndexes).matchCount())
                 .isZero();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void checksumCollisionOnPrunedNodesCausesAFailoverOnlyWithAnOmission(boolean omitsMatch) throws Exception {
+        AtomicBoolean hasFailedOver = new AtomicBoolean();
+        // The first member that is asked has not pruned, whichever connection wins.
+        AtomicInteger unprunedMember = new AtomicInteger(-1);
+        for (int member : List.of(0, 1, 2, 3)) {
+            shard.lies.put(member, response -> switch (response) {
+                case Response.KeyMatches honest
+                when unprunedMember.compareAndSet(-1, member) || unprunedMember.get() == member ->
+                    omitsMatch ? new Response.KeyMatches(honest.startIndex(), List.of(2L), honest.nextIndex()) : honest;
+                case Response.Page _
+                when unprunedMember.get() != member -> {
+                    hasFailedOver.set(true);
+                    yield new Response.Refusal(RefusalReason.PRUNED, "its archive is A");
+                }
+                case Response.KeyMatches honest ->
+                    new Response.KeyMatches(honest.startIndex(), List.of(2L, 3L, 4L), honest.nextIndex());
+                default -> response;
+            });
+        }
+
+        client.openLookup(QUERY).searchIndex(this::collectIndexes);
+
+        assertThat(found).containsExactly(2L, 4L);
+        assertThat(hasFailedOver.get()).as("failover from the unpruned member").isEqualTo(omitsMatch);
     }
 
     @Test
