@@ -139,6 +139,29 @@ final class CredentialChangeIT {
                 .doesNotContain("store_lost");
     }
 
+    @Test
+    @ExpectedFailure(message = "the log after the number is reissued")
+    void reportsNoLossIfAnotherGatewaysNumberIsReissued() throws Exception {
+        deliverAsEarlierProducer();
+        Path retiredCredential = issueCredential(77, "retired.toml");
+        assertThat(saveEntryAndReadLog(retiredCredential, "second", "d")).doesNotContain("store_lost");
+        rotateAdminKey(cluster.getDirectory().getMember(0));
+
+        assertThat(saveEntryAndReadLog(issueCredential(77), "gateway-data", "e"))
+                .as("the log after the number is reissued")
+                .doesNotContain("store_lost");
+    }
+
+    /** A gateway compares its store with the log before it sends a new entry, so the result has any warning about that. */
+    private String saveEntryAndReadLog(Path clientFile, String dataDirectory, String text) throws Exception {
+        try (GatewayProcess gateway = new GatewayProcess(
+                        cluster, 0, "client = '" + clientFile + "'", "data_directory = '" + dataDirectory + "'")
+                .start()) {
+            assertThat(readIndexes(postBatch(gateway, text))).hasSize(1);
+            return gateway.readLog();
+        }
+    }
+
     /** Returns the gateway's log once it has searched for earlier records of the source. */
     private String followNewSource(int member, String... settings) throws Exception {
         new GatewayProcess(cluster, member, settings).close();
@@ -214,8 +237,12 @@ final class CredentialChangeIT {
     }
 
     private Path issueCredential(int number) throws Exception {
+        return issueCredential(number, "next-" + number + ".toml");
+    }
+
+    private Path issueCredential(int number, String fileName) throws Exception {
         MemberDirectory member = cluster.getDirectory().getMember(0);
-        Path clientFile = member.getClientFile().resolveSibling("next-" + number + ".toml");
+        Path clientFile = member.getClientFile().resolveSibling(fileName);
         Auditlog.runSuccessfully(
                 "member",
                 "client",

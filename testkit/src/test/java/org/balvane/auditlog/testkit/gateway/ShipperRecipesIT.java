@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.balvane.auditlog.format.ExpectedFailure;
 import org.balvane.auditlog.format.ExternalPrograms;
 import org.balvane.auditlog.launcher.LaunchHooks;
 import org.balvane.auditlog.launcher.LocalCluster;
@@ -250,18 +251,9 @@ class ShipperRecipesIT {
     /** The first pass blocks on the pipe, which holds only a part of the old file. */
     @Test
     void syslogNgsProgramKeepsTheIdsOfAFileThatAppearsDuringAPass() throws Exception {
-        ExternalPrograms.requireProgram("python3", "python3");
-        String recipe = Documentation.readCodeBlock("gateway.md", "use-uniqid");
         Files.write(directory.resolve("audit.jsonl.2"), Collections.nCopies(20_000, "old"));
         Path input = Files.write(directory.resolve("audit.jsonl"), List.of("rotated"));
-        Process program = new ProcessBuilder(
-                        "python3",
-                        "-c",
-                        recipe.substring(recipe.indexOf("import "), recipe.indexOf("END'"))
-                                .replace("/var/log/ehr", directory.toString())
-                                .replace("/var/lib/syslog-ng", directory.toString()))
-                .redirectErrorStream(true)
-                .start();
+        Process program = startSyslogNgProgram();
         try (BufferedReader output = program.inputReader()) {
             assertThat(output.readLine()).endsWith("old");
             Files.move(input, directory.resolve("audit.jsonl.1"));
@@ -278,6 +270,44 @@ class ShipperRecipesIT {
         } finally {
             program.destroyForcibly().waitFor();
         }
+    }
+
+    /** The program has read all lines and blocks on the pipe, so it cannot poll while the file is empty. */
+    @Test
+    @ExpectedFailure(message = "the ids of both versions of the file")
+    void syslogNgsProgramShipsAFileThatIsRefilledIdentically() throws Exception {
+        List<String> lines = Collections.nCopies(20_000, "same");
+        Path input = Files.write(directory.resolve("audit.jsonl"), lines);
+        Process program = startSyslogNgProgram();
+        try (BufferedReader output = program.inputReader()) {
+            assertThat(output.readLine()).endsWith("same");
+            Files.write(input, lines);
+            Files.write(input, List.of("last"), StandardOpenOption.APPEND);
+
+            long remainingIdCount = output.lines()
+                    .takeWhile(line -> !line.endsWith("last"))
+                    .distinct()
+                    .count();
+
+            assertThat(1 + remainingIdCount)
+                    .as("the ids of both versions of the file")
+                    .isEqualTo(2L * lines.size());
+        } finally {
+            program.destroyForcibly().waitFor();
+        }
+    }
+
+    private Process startSyslogNgProgram() throws Exception {
+        ExternalPrograms.requireProgram("python3", "python3");
+        String recipe = Documentation.readCodeBlock("gateway.md", "use-uniqid");
+        return new ProcessBuilder(
+                        "python3",
+                        "-c",
+                        recipe.substring(recipe.indexOf("import "), recipe.indexOf("END'"))
+                                .replace("/var/log/ehr", directory.toString())
+                                .replace("/var/lib/syslog-ng", directory.toString()))
+                .redirectErrorStream(true)
+                .start();
     }
 
     private static void waitUntilShipped(GatewayProcess gateway, String line) throws Exception {
