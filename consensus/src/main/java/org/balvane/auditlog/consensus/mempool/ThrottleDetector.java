@@ -25,6 +25,9 @@ final class ThrottleDetector {
     /** When neither had last been so for a sustained turnaround. */
     private long unexplainedMillis = Context.NEVER;
 
+    /** When the shard last had no established term. */
+    private long interruptedMillis = Context.NEVER;
+
     private long detectedMillis = Context.NEVER;
     private long expectedRate;
 
@@ -45,7 +48,12 @@ final class ThrottleDetector {
 
     void tick(boolean isOverloaded) {
         long now = context.getTimeMillis();
-        long nearPeakRate = -negatedPeakRate.addValue(now, -service.getMeanRate()) * 4 / 5;
+        if (!head.isTermEstablished()) {
+            interruptedMillis = now;
+        }
+        // A new leader drains the backlog in its first turnaround. A mean that includes it exceeds the offered load.
+        boolean includesBacklog = now - interruptedMillis < timeouts.getTurnaroundMillis(0) + LedgerState.WINDOW_MILLIS;
+        long nearPeakRate = -negatedPeakRate.addValue(now, includesBacklog ? 0 : -service.getMeanRate()) * 4 / 5;
         long lateBeforeMillis = now - timeouts.getSustainedTurnaroundMillis(0);
         long oldestBlockMillis = tree.getOldestProposalMillis(head.getHeader().term(), now);
         if (oldestBlockMillis < lateBeforeMillis) {
