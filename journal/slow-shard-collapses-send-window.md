@@ -23,7 +23,7 @@ than that, and come in bursts over 2 s apart. A resent bundle that was saved alr
 | 2.5 s gradually, while blocks stay frequent | 24 s, recurring | 15.5 s, once |
 
 In the tester's case on real processes, two corrections before the final code, the oldest line had waited at most 6.1 s at the ends of six 10 s intervals.
-With the final code, on a busy machine, it waited 14.4 s once and 3 s from then on. That run was not traced. The last row of the table shows such a wait, and stays an expected failure.
+With the final code, on a busy machine, it waited 14.4 s once and 3 s from then on. That run was not traced. The last row of the table shows such a wait, which the next section corrects.
 
 The fault schedules ran on 32 cores, two at a time, in three alternating runs of one build with each window. All 24 runs passed. Each cell has the longest waits, and any throughput in entries a second.
 
@@ -47,3 +47,21 @@ with this one, with waits of up to 13.4 and 17.9 s, and one election with this o
 | A stall timeout that follows the receipt time | Not built: a lying node could lengthen its own timeout |
 
 **Cost.** Ten overloading producers of one member keep up to 8 s of signed bundles queued in the model, where they kept 4.5 s; thirty keep 9 s, where they kept 14 s.
+
+## Latency that rises without a pause
+
+**Cause.** The window shrank to 16 KiB before it measured the base delay again, and then grew by half per round trip of 2.5 s, while the backlog grew.
+
+**Fix.** If a bundle with a third of the outstanding bytes takes as long as the late one with the most, the queue was not the cause. Its delay becomes the base, and the limit returns.
+
+**Test.** `SendWindowTest.producerKeepsItsRateWhenTheLatencyRisesWithoutAPause`. These are the model's longest waits, for 300 and 1,000 entries a second and a latency that rises by 0.1, 0.5 or 2 s a second.
+
+| Final latency | Before | After |
+|---|---|---|
+| 1.5 s | 7.9 to 11.1 s | 2.8 to 4.5 s |
+| 2.5 s | 15.3 to 35.1 s | 6.0 to 7.5 s |
+| 3 s | 20.4 to 39.5 s | 7.1 to 8.7 s |
+
+Restoring only the earlier rate left waits of 11.7 s. With a half in place of a third, the waits were the same, and three producers that share a queue lengthened it sooner.
+
+**Cost.** After 160 s of overload in the model, 2, 3, 10 and 30 producers of one member keep 6.4, 5.0, 7.2 and 8.7 s of signed bundles queued, where they kept 4.4, 6.3, 8.1 and 7.5 s. One producer is unaffected.

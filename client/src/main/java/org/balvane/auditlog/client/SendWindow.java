@@ -4,6 +4,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.function.LongSupplier;
 import org.balvane.auditlog.client.SignedSequence.SignedBundle;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The bundles that the current node holds. The window grows with receipts and shrinks when they are late or the node
@@ -28,6 +29,12 @@ final class SendWindow {
     /** After a pause of the shard, the limit is at most this multiple of the outstanding bytes, so that all backlogs do not arrive at once. */
     private static final int MAX_GROWTH_AFTER_PAUSE = 4;
 
+    /** With a lower factor, producers that share a queue take it for latency sooner. */
+    private static final int CONCLUSIVE_DECREASE_FACTOR = 3;
+
+    /** {@code limitBytes} is the highest limit since receipts became late. */
+    private record LateReceipt(long outstandingBytes, long delayMillis, long limitBytes) {}
+
     private final Deque<SignedBundle> sent = new ArrayDeque<>();
     private final RecurringMax recentDelayMillis = new RecurringMax(MAX_QUEUE_MILLIS);
     private final CheckpointIntervals intervals = new CheckpointIntervals();
@@ -48,6 +55,9 @@ final class SendWindow {
 
     /** The most bytes that were outstanding since the last checkpoint. */
     private long peakSentBytes;
+
+    /** Of the receipts since the last timely one, that of the bundle with the most outstanding bytes. */
+    private @Nullable LateReceipt largestLateReceipt;
 
     SendWindow(LongSupplier clock) {
         this.clock = clock;
@@ -137,6 +147,7 @@ final class SendWindow {
             // A resent bundle may be saved already, so its true delay lies between these two.
             long totalDelayMillis = now - signed.signedMillis;
             updateBaseDelay(signed, totalDelayMillis);
+            undoIneffectiveDecrease(signed.precedingBytes + length, totalDelayMillis);
             adjustLimit(signed, delayMillis, totalDelayMillis);
             sentBytes -= length;
         }
@@ -170,7 +181,7 @@ final class SendWindow {
         return baseDelayMillis + Math.clamp(baseDelayMillis, MAX_QUEUE_MILLIS, MAX_SLOW_QUEUE_MILLIS);
     }
 
-    /** The base rises only at the minimum limit or once after a pause: otherwise producers that share a queue would take it for the base. */
+    /** Here the base rises only at the minimum limit or once after a pause: otherwise producers that share a queue would take it for the base. */
     private void updateBaseDelay(SignedBundle signed, long totalDelayMillis) {
         if (signed.signedMillis >= baseStaleSinceMillis
                 || (limitBytes <= 2 * MIN_LIMIT_BYTES && signed.precedingBytes < MIN_LIMIT_BYTES)) {
@@ -178,6 +189,21 @@ final class SendWindow {
             baseStaleSinceMillis = Long.MAX_VALUE;
         }
         baseDelayMillis = Math.min(baseDelayMillis, totalDelayMillis);
+    }
+
+    /** A delay that stays while the outstanding bytes fall is the shard's latency, so it becomes the base and the limit returns. */
+    private void undoIneffectiveDecrease(long outstandingBytes, long delayMillis) {
+        LateReceipt late = largestLateReceipt;
+        if (late != null && outstandingBytes * CONCLUSIVE_DECREASE_FACTOR <= late.outstandingBytes() && delayMillis >= late.delayMillis()) {
+            baseDelayMillis = delayMillis;
+            long sameRateBytes = late.outstandingBytes() * delayMillis / late.delayMillis();
+            limitBytes = Math.max(limitBytes, Math.min(late.limitBytes(), MAX_GROWTH_AFTER_PAUSE * sameRateBytes));
+        }
+        if (delayMillis <= getTargetDelayMillis()) {
+            largestLateReceipt = null;
+        } else if (late == null || outstandingBytes >= late.outstandingBytes()) {
+            largestLateReceipt = new LateReceipt(outstandingBytes, delayMillis, Math.max(limitBytes, late == null ? 0 : late.limitBytes()));
+        }
     }
 
     /** The receipts of one window scale the limit by the target delay over their delay, and at most double it. */

@@ -2,7 +2,6 @@ package org.balvane.auditlog.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.balvane.auditlog.format.ExpectedFailure;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -38,12 +37,12 @@ final class SendWindowTest {
         assertThat(model.maxEntryWaitMillis).isLessThan(RESUME_LIMIT_MILLIS);
     }
 
-    @Test
-    @ExpectedFailure(message = "longest wait of an entry")
-    void producerKeepsItsRateWhenTheLatencyRisesWithoutAPause() {
+    @ParameterizedTest
+    @CsvSource({"50, 2500", "10, 3000", "200, 3000"})
+    void producerKeepsItsRateWhenTheLatencyRisesWithoutAPause(long stepMillis, long finalLatencyMillis) {
         SendWindowModel model = startModel(1, 300);
-        while (model.latencyMillis < 2500) {
-            model.latencyMillis += 50;
+        while (model.latencyMillis < finalLatencyMillis) {
+            model.latencyMillis += stepMillis;
             model.run(100);
         }
 
