@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class NodeConnection implements ConnectionHandler {
     /** Above the longest time for which a node holds a read before it answers or refuses. */
-    private static final long CALL_TIMEOUT_MILLIS = 8_000;
+    static final long CALL_TIMEOUT_MILLIS = 8_000;
 
     private static final long SILENCE_CHECK_MILLIS = 500;
 

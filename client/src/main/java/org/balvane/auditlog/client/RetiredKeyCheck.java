@@ -26,6 +26,9 @@ record RetiredKeyCheck(ShardContext shard, QuerySession session, NodeConnection 
     /** The hash chain can be long, so it is read only if the other nodes need more than this. */
     private static final long AGREEMENT_HEAD_START_MILLIS = 1_000;
 
+    /** How much longer the other nodes get if the node refuses its hash chain. */
+    private static final long MAX_AGREEMENT_WAIT_MILLIS = NodeConnection.CALL_TIMEOUT_MILLIS;
+
     /** Decides whether a node's response supports a claim. */
     interface Comparison<T> {
         boolean isSupportedBy(T response) throws VerificationException, UnavailableException;
@@ -84,19 +87,21 @@ record RetiredKeyCheck(ShardContext shard, QuerySession session, NodeConnection 
         HeaderChain chain = shard.getHeaderChain();
         BlockHeader header = range.last().header();
         CompletableFuture<Boolean> support = AgreementQuery.start(shard, question, _ -> {}, () -> false);
+        // Unlike support, it never fails, so the chain is still read after the other nodes have timed out.
+        CompletableFuture<Boolean> agreement = new CompletableFuture<>();
+        shard.handle(support, agreement::complete, _ -> {});
         try {
             if (!chain.hasPassed(header.height())) {
-                Futures.await(
-                        support.handle((_, _) -> true)
-                                .completeOnTimeout(false, AGREEMENT_HEAD_START_MILLIS, TimeUnit.MILLISECONDS),
-                        Long.MAX_VALUE);
+                waitForCompletion(support, AGREEMENT_HEAD_START_MILLIS);
             }
             try {
-                if (chain.proveHeader(session, connection, header, () -> support.state() == Future.State.SUCCESS)) {
+                if (chain.proveHeader(session, connection, header, agreement)) {
                     return;
                 }
             } catch (IOException e) {
-                if (support.isCompletedExceptionally()) {
+                // Perhaps fewer than f+1 nodes hold the block, and another node's chain needs the rest of the timeout.
+                waitForCompletion(support, connection.isOpen() ? MAX_AGREEMENT_WAIT_MILLIS : 0);
+                if (support.state() != Future.State.SUCCESS) {
                     throw e;
                 }
             }
@@ -104,6 +109,11 @@ record RetiredKeyCheck(ShardContext shard, QuerySession session, NodeConnection 
         } finally {
             support.cancel(false);
         }
+    }
+
+    private void waitForCompletion(CompletableFuture<Boolean> support, long timeoutMillis)
+            throws IOException, VerificationException, InterruptedException {
+        session.await(support.handle((_, _) -> true).completeOnTimeout(false, timeoutMillis, TimeUnit.MILLISECONDS));
     }
 
     /** Returns the question whether a node's response to {@code request} supports the claim about {@code subject}. */

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import org.balvane.auditlog.client.seal.Disclosure;
 import org.balvane.auditlog.client.seal.Opener;
@@ -24,9 +25,13 @@ import org.balvane.auditlog.transport.api.RefusalReason;
 import org.balvane.auditlog.transport.api.Response;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Member 0 holds every key of epoch 0. Index 0 was saved in that epoch, and index 1 after all keys were replaced. */
 final class RetiredKeyTest extends ClientTestBase {
+    private static final Response PRUNED = new Response.Refusal(RefusalReason.PRUNED, "its archive is A");
+
     @BeforeEach
     void fillLog() throws Exception {
         shard.addEntries(OTHER_PRODUCER, createEntries("a"));
@@ -130,6 +135,22 @@ final class RetiredKeyTest extends ClientTestBase {
         for (int member = 0; member < 3; member++) {
             setLie(member, Response.Page.class, _ -> new Response.Refusal(RefusalReason.PRUNED, "its archive is A"));
         }
+
+        assertThat(readEntry(0).getData().toUtf8()).isEqualTo("a");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void nodeThatWithholdsItsChainCostsOnlyAFailover(boolean refuses) throws Exception {
+        AtomicBoolean hasServedPage = new AtomicBoolean();
+        shard.lies.put(0, response -> switch (response) {
+            case Response.Page _ when hasServedPage.getAndSet(true) -> PRUNED;
+            case Response.TimeBoundary _ -> refuses ? PRUNED : null;
+            default -> response;
+        });
+        setLie(1, Response.Page.class, page -> hasServedPage.get() ? page : PRUNED);
+        setLie(2, Response.Page.class, _ -> PRUNED);
+        setLie(3, Response.Page.class, _ -> PRUNED);
 
         assertThat(readEntry(0).getData().toUtf8()).isEqualTo("a");
     }

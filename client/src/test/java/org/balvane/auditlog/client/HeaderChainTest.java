@@ -1,0 +1,34 @@
+package org.balvane.auditlog.client;
+
+import java.util.concurrent.atomic.AtomicInteger;
+import org.balvane.auditlog.transport.TestNetwork;
+import org.balvane.auditlog.transport.api.RefusalReason;
+import org.balvane.auditlog.transport.api.Response;
+import org.junit.jupiter.api.Test;
+
+final class HeaderChainTest extends ClientTestBase {
+    @Test
+    void proofThatTimedOutContinuesInTheNextRead() throws Exception {
+        shard.addEntries(OTHER_PRODUCER, createEntries("a"));
+        for (int window = 1; window <= 6; window++) {
+            shard.closeWindow(1000 + window);
+        }
+        shard.rotateSigningKeys();
+        shard.closeWindow(9000);
+        AtomicInteger remainingRangeCount = new AtomicInteger();
+        setLie(0, Response.TimeBoundary.class, range -> remainingRangeCount.decrementAndGet() < 0 ? null : range);
+        for (int member = 1; member < MockShard.MEMBER_COUNT; member++) {
+            setLie(member, Response.Page.class, _ -> new Response.Refusal(RefusalReason.PRUNED, "its archive is A"));
+        }
+        client = shard.openClient(SHORT_TIMEOUT);
+
+        TestNetwork.waitUntil("a read completes the chain", () -> {
+            remainingRangeCount.set(4);
+            try (LogReader reader = client.read(0, ReadOptions.from(0).withMember(0))) {
+                return reader.readSingleEntry() != null;
+            } catch (UnavailableException _) {
+                return false;
+            }
+        });
+    }
+}
