@@ -4,8 +4,7 @@ These come from the project's own records. In most, two cases that need opposite
 
 | Case | Why it stays | Test |
 |---|---|---|
-| Two copies of one unfinished spool append identical plaintext, and get one entry | The second copy has the same state, and sends the same bytes, as a replay after a crash, which must store nothing. No node or client can treat the two differently | `AppendTest.identicalEntriesOfTwoCopiesOfASpoolStayTwo`, expected to fail |
-| The same for two machines on one stream, until an upgraded shard reaches ledger version 3 | Earlier versions have no room for a nonce, and [the other options](client-exactly-once.md#two-machines-with-one-credential) are unsafe or add entries. Refusing plaintext until then would stop every such producer for up to a day | The same test: without a nonce, both have one state |
+| Identical plaintext entries of two machines on one stream become one, until an upgraded shard reaches ledger version 3 | Earlier versions have no room for a nonce, and [the other options](client-exactly-once.md#two-machines-with-one-credential) are unsafe or add entries. Refusing plaintext until then would stop every such producer for up to a day | `AppendTest.explicitResubmissionReturnsTheOriginalIndexes`: without a nonce, the second is that replay |
 | After an interrupted `append`, a new input that repeats a submitted line is refused | An edited input and a new one with an equal line are the same bytes. Accepting them stores the first's lines twice, for good; refusing them loses nothing, and names the way to continue | `AmbiguousInputTest.newInputMayRepeatALineOfAnInterruptedOne`, expected to fail; `ClientCommandsIT.changedCommandCannotContinueAnInterruptedAppend` holds the opposite case |
 | A rerun repeats an `append` that was killed between the deletion of its marker and its exit | No step is atomic with the exit. A marker that outlived the exit would make a deliberate second append of the same input save nothing | `AmbiguousInputTest.appendThatWasKilledAfterItsSummaryContinues`, expected to fail; `ClientCommandsIT.linesComeBackAndRepeatedInputIsAppendedAgain` holds the opposite case |
 | A producer that dies inside a line leaves a fragment | A pipe does not carry its writer's exit code, so that is the same input as a last line without a newline, which is an entry | `AmbiguousInputTest.fragmentOfADeadProducerIsNoEntry`, expected to fail |

@@ -5,4 +5,13 @@
 - **Cause:** A node may still hold a journaled line. Other bytes for it would conflict, and be renumbered and stored twice.
 - **Fix:** The next run asks where the producer's sequence ends, and reseals from there under the same sequence numbers. Leaves are chained, so only one of the two sealings can be saved. The marker keeps both until the first resealed line has a receipt (`SealingPlan`). A conflict at that line restores the earlier sessions, and ends the run with exit code 3.
 - **Test:** `ClientCommandsIT.journaledLinesThatTheLogLacksAreSealedForTheCurrentRecipient`.
-- **Cost:** One query after a rotation. A further rotation before that receipt, or another client's entries on the stream, can still leave journaled lines with earlier recipients. A tester reproduced the first (`PipeStateTest.secondRotationResealsAgain`, an expected failure); a third sealing was not attempted.
+- **Cost:** One query after a rotation.
+
+## Two more cases
+
+| Case | Cause | Fix | Test |
+|---|---|---|---|
+| A second interruption and rotation before any receipt, found by an independent tester (a model) | The marker held one replaced plan, so no third sealing was allowed | It holds all that a node may still submit. A receipt drops those that it excludes, and a conflict returns to the newest one that differs at that line | `PipeStateTest.secondRotationResealsAgain`, `everyEarlierSealingIsKeptUntilAReceiptExcludesIt` |
+| Another client had used the stream | Its entries counted as the journaled lines, which were then renumbered with their old sealing | A conflict proves that no earlier sealing can be saved, so renumbering reseals every line without a receipt | `ClientCommandsIT.journaledLineIsSealedForTheCurrentRecipientAfterAnotherUsedItsStream` |
+
+Each earlier sealing that a node does submit costs one run with exit code 3.

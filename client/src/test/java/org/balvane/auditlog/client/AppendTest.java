@@ -422,15 +422,33 @@ final class AppendTest extends ClientTestBase {
     }
 
     @Test
-    @ExpectedFailure(message = "(?s).*entries of two copies of one spool.*")
-    void identicalEntriesOfTwoCopiesOfASpoolStayTwo() throws Exception {
+    void copiesOfASpoolShareOnlyTheEntriesFromBeforeTheCopy() throws Exception {
         ProducerStream stream = client.lockFreeStream();
         ProducerState copiedState = stream.fetchState(0).get();
         for (int copy = 0; copy < 2; copy++) {
             try (Producer producer = stream.openProducer(0, copiedState)) {
-                producer.append(0, createEntry("a")).get();
+                producer.append(0, createEntry("spooled")).get();
+            }
+            try (Producer producer = stream.openProducer(0, stream.fetchState(0).get())) {
+                producer.append(producer.getNextSequence(), createEntry("new")).get();
             }
         }
-        assertThat(shard.getTexts()).as("entries of two copies of one spool").containsExactly("a", "a");
+        assertThat(shard.getTexts()).containsExactly("spooled", "new", "new");
+    }
+
+    @Test
+    @ExpectedFailure(message = "(?s).*index after the copy's entry.*")
+    void identicalEntryOfACopyOfABusyProcessIsNoRetry() throws Exception {
+        for (int member = 0; member < MockShard.MEMBER_COUNT; member++) {
+            // The first entry has no receipt until the second is signed.
+            setLie(member, Response.Receipts.class, receipts -> receipts.runs().stream()
+                    .anyMatch(run -> run.firstSequence() + run.entryCount() > 1) ? receipts : null);
+        }
+        var _ = client.append(createEntry("before the copy"));
+        TestNetwork.waitUntil("the first entry is in the log", () -> !shard.entries.isEmpty());
+        shard.addEntries(firstProducer, createEntries("same"));
+        CompletableFuture<SavedEntry> second = client.append(createEntry("same"));
+
+        assertThat(second.get().getIndex()).as("index after the copy's entry").isEqualTo(2);
     }
 }

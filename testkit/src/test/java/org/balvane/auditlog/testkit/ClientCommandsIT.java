@@ -556,15 +556,7 @@ final class ClientCommandsIT {
         waitForReceipts(2);
         process.destroyForcibly().waitFor();
         // The kill came after c was journaled, and before it was sent.
-        long digest = Hash.compute(new Encoder()
-                        .write(Bytes.fromUtf8("k"))
-                        .write(Hash.compute(Bytes.fromUtf8("c")))
-                        .toBytes())
-                .word0();
-        Files.write(
-                directory.resolve("receipts.jsonl.resume-input"),
-                ByteBuffer.allocate(Long.BYTES).putLong(digest | 1).array(),
-                StandardOpenOption.APPEND);
+        journalLine("c");
         Files.writeString(receiptsFile, "");
         replaceSealingKey(keys, "second");
         // A later run resealed b, which a node then submitted as it was first sealed.
@@ -579,6 +571,67 @@ final class ClientCommandsIT {
         append(input).expectExitCode(0);
 
         assertThat(readLog()).hasSize(3).endsWith("c").doesNotContain("a", "b");
+    }
+
+    @Test
+    void journaledLineIsSealedForTheCurrentRecipientAfterAnotherUsedItsStream() throws Exception {
+        Process process = startAppend(receiptsFile, "-", 120);
+        writeLines(process, List.of("a"));
+        waitForReceipts(1);
+        process.destroyForcibly().waitFor();
+        journalLine("b");
+        ClusterGenerator.deleteTree(clientFile.resolveSibling("client-state"));
+        assertThat(startAppend(directory.resolve("other"), writeInput("other\n"), 120)
+                        .waitFor())
+                .isZero();
+        replaceSealingKey(cluster.getDirectory().getMember(0).getSealingDirectory(), "second");
+
+        append(writeInput("a\nb\n")).expectExitCode(0);
+
+        assertThat(readLog()).hasSize(3).endsWith("b");
+    }
+
+    @Test
+    void identicalLinesThatFollowACopyOfAnInterruptedAppendStayTwo() throws Exception {
+        interruptPlaintextAppend();
+        for (String suffix : List.of("", ".resume", ".resume-input")) {
+            Files.copy(directory.resolve("receipts.jsonl" + suffix), directory.resolve("copy" + suffix));
+        }
+
+        for (Path receipts : List.of(receiptsFile, directory.resolve("copy"))) {
+            Auditlog.run(createPlaintextArguments(receipts, writeInput("a\nb\nc\n")))
+                    .expectExitCode(0);
+        }
+
+        assertThat(readLog()).containsExactly("a", "b", "c", "c");
+    }
+
+    @Test
+    void appendThatWasInterruptedTwicePrintsEveryReceiptAgain() throws Exception {
+        List<String> lines = List.of("a", "b", "c");
+        for (int lineCount = 1; lineCount < lines.size(); lineCount++) {
+            Process interrupted = startAppend(Path.of("-"), "-", 120);
+            writeLines(interrupted, lines.subList(0, lineCount));
+            assertThat(interrupted.inputReader().lines().limit(lineCount)).hasSize(lineCount);
+            interrupted.destroyForcibly().waitFor();
+        }
+
+        Files.write(receiptsFile, appendThroughPipes("a", "b", "c"));
+
+        assertThat(readLog()).isEqualTo(lines);
+        assertReceipts(receiptsFile, lines, lines);
+    }
+
+    private void journalLine(String line) throws IOException {
+        long digest = Hash.compute(new Encoder()
+                        .write(Bytes.fromUtf8("k"))
+                        .write(Hash.compute(Bytes.fromUtf8(line)))
+                        .toBytes())
+                .word0();
+        Files.write(
+                directory.resolve("receipts.jsonl.resume-input"),
+                ByteBuffer.allocate(Long.BYTES).putLong(digest | 1).array(),
+                StandardOpenOption.APPEND);
     }
 
     private static void replaceSealingKey(SealingDirectory keys, String name) throws IOException {

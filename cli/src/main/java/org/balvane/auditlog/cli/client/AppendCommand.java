@@ -134,7 +134,7 @@ public final class AppendCommand implements Callable<Integer> {
                 AppendJob job = new AppendJob(
                         stream,
                         shard,
-                        continuation == null ? null : continuation.state(),
+                        continuation,
                         input,
                         receipts,
                         clientOptions.getTimeout(ClientOptions.DEFAULT.timeout()));

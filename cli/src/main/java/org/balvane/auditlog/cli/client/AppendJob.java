@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
@@ -19,7 +20,6 @@ import org.balvane.auditlog.client.AppendException;
 import org.balvane.auditlog.client.Producer;
 import org.balvane.auditlog.client.ProducerStream;
 import org.balvane.auditlog.client.SavedEntry;
-import org.balvane.auditlog.format.Entry;
 import org.balvane.auditlog.format.ProducerState;
 import org.jspecify.annotations.Nullable;
 
@@ -39,18 +39,17 @@ final class AppendJob {
     private sealed interface Event {}
 
     private static final class Submitted implements Event {
-        final Entry entry;
-        final long lineNumber;
-        final long inputPosition;
+        final EntryPrefetcher.Prefetched prefetched;
         CompletableFuture<SavedEntry> result;
 
-        Submitted(Entry entry, long lineNumber, long inputPosition, CompletableFuture<SavedEntry> result) {
-            this.entry = entry;
-            this.lineNumber = lineNumber;
-            this.inputPosition = inputPosition;
+        Submitted(EntryPrefetcher.Prefetched prefetched, CompletableFuture<SavedEntry> result) {
+            this.prefetched = prefetched;
             this.result = result;
         }
     }
+
+    /** The record at {@code ordinal} starts a numbering, and is submitted once {@code started} is released. */
+    private record NumberingReached(LaterNumberings numberings, long ordinal, Semaphore started) implements Event {}
 
     private record InputEnded(@Nullable Exception error) implements Event {}
 
@@ -61,13 +60,14 @@ final class AppendJob {
     private final Duration timeout;
     private final Semaphore pendingBytes = new Semaphore(MAX_PENDING_BYTES);
     private final BlockingQueue<Event> events = new LinkedBlockingQueue<>();
+    private final @Nullable LaterNumberings laterNumberings;
     private volatile Producer producer;
 
-    /** Continues at {@code start}, or at the end of the stream's sequence if it is null. */
+    /** Starts at the end of the stream's sequence, unless {@code continuation} has a state. */
     AppendJob(
             ProducerStream stream,
             int shard,
-            @Nullable ProducerState start,
+            ReceiptFile.@Nullable Continuation continuation,
             EntrySource input,
             ReceiptFile receipts,
             Duration timeout)
@@ -77,6 +77,8 @@ final class AppendJob {
         this.receipts = receipts;
         this.input = input;
         this.timeout = timeout;
+        this.laterNumberings = continuation == null ? null : continuation.laterNumberings();
+        ProducerState start = continuation == null ? null : continuation.state();
         if (start != null) {
             resealUnsaved(start);
         }
@@ -90,20 +92,24 @@ final class AppendJob {
             switch (events.take()) {
                 case Submitted first -> {
                     List<SavedEntry> saved = new ArrayList<>(List.of(awaitSaved(first)));
-                    int byteCount = getPendingBytes(first.entry);
+                    int byteCount = getPendingBytes(first.prefetched);
                     Submitted last = first;
                     while (byteCount < MAX_WRITE_BYTES
                             && events.peek() instanceof Submitted next
                             && next.result.state() == Future.State.SUCCESS) {
                         events.remove();
                         saved.add(next.result.resultNow());
-                        byteCount += getPendingBytes(next.entry);
+                        byteCount += getPendingBytes(next.prefetched);
                         last = next;
                     }
                     receipts.write(saved);
                     receipts.settleResealing(input);
                     pendingBytes.release(byteCount);
-                    onProgress.accept(last.inputPosition);
+                    onProgress.accept(last.prefetched.endPosition());
+                }
+                case NumberingReached(LaterNumberings numberings, long ordinal, Semaphore started) -> {
+                    startLaterNumbering(numberings, ordinal);
+                    started.release();
                 }
                 case InputEnded(Exception error) -> {
                     if (error != null) {
@@ -120,8 +126,8 @@ final class AppendJob {
         }
     }
 
-    private static int getPendingBytes(Entry entry) {
-        return entry.getEncodedLength() + ENTRY_OVERHEAD_BYTES;
+    private static int getPendingBytes(EntryPrefetcher.Prefetched prefetched) {
+        return prefetched.entry().getEncodedLength() + ENTRY_OVERHEAD_BYTES;
     }
 
     private ProducerState startNumbering() throws IOException, InterruptedException, ExecutionException {
@@ -131,11 +137,28 @@ final class AppendJob {
         return state;
     }
 
+    /** Every record before {@code ordinal} has a receipt. */
+    private void startLaterNumbering(LaterNumberings numberings, long ordinal)
+            throws IOException, InterruptedException, ExecutionException {
+        ProducerState state = numberings.findStart(ordinal);
+        if (state == null) {
+            state = stream.fetchState(shard).get();
+            numberings.storeStart(ordinal, state);
+        }
+        producer.close();
+        producer = stream.openProducer(shard, state);
+    }
+
     /** Seals the records of an interrupted run that the log lacks for the current recipients. The first without a receipt follows {@code start}. */
     private void resealUnsaved(ProducerState start) throws IOException, InterruptedException, ExecutionException {
         receipts.settleResealing(input);
         if (receipts.canReseal(input, 0)) {
-            long savedCount = stream.fetchState(shard, stream.getId()).get().nextSequence() - start.nextSequence();
+            long endSequence = stream.fetchState(shard, stream.getId()).get().nextSequence();
+            long savedCount = endSequence - start.nextSequence();
+            if (laterNumberings != null && laterNumberings.getLastOrdinal() >= receipts.getReceiptCount()) {
+                long ordinal = laterNumberings.getLastOrdinal();
+                savedCount = ordinal - receipts.getReceiptCount() + endSequence - Objects.requireNonNull(laterNumberings.findStart(ordinal)).nextSequence();
+            }
             if (savedCount >= 0 && receipts.canReseal(input, savedCount)) {
                 receipts.resealRecords(input, savedCount);
             }
@@ -146,16 +169,18 @@ final class AppendJob {
         EntryPrefetcher prefetcher = new EntryPrefetcher(input);
         try {
             for (var items = prefetcher.takeAvailable(); !items.isEmpty(); items = prefetcher.takeAvailable()) {
-                receipts.updateSealingSession(input);
-                List<EntryPrefetcher.Prefetched> batch = prefetcher.sealBatch(items);
-                receipts.recordSubmission(batch);
-                for (EntryPrefetcher.Prefetched next : batch) {
-                    pendingBytes.acquire(getPendingBytes(next.entry()));
-                    synchronized (this) {
-                        events.add(new Submitted(
-                                next.entry(), next.lineNumber(), next.endPosition(), submit(next.entry())));
+                int firstIndex = 0;
+                for (int index = 0; index < items.size(); index++) {
+                    long ordinal = items.get(index).ordinal();
+                    if (laterNumberings != null && laterNumberings.hasStartAt(ordinal)) {
+                        submitBatch(prefetcher, items.subList(firstIndex, index));
+                        firstIndex = index;
+                        Semaphore started = new Semaphore(0);
+                        events.add(new NumberingReached(laterNumberings, ordinal, started));
+                        started.acquire();
                     }
                 }
+                submitBatch(prefetcher, items.subList(firstIndex, items.size()));
             }
             events.add(new InputEnded(prefetcher.getFailure()));
         } catch (IOException | InterruptedException | RuntimeException e) {
@@ -163,8 +188,23 @@ final class AppendJob {
         }
     }
 
-    private CompletableFuture<SavedEntry> submit(Entry entry) throws AppendException, InterruptedException {
-        return producer.append(producer.getNextSequence(), entry);
+    private void submitBatch(EntryPrefetcher prefetcher, List<EntrySource.Item> items) throws IOException, InterruptedException {
+        if (items.isEmpty()) {
+            return;
+        }
+        receipts.updateSealingSession(input);
+        List<EntryPrefetcher.Prefetched> batch = prefetcher.sealBatch(items);
+        receipts.recordSubmission(batch);
+        for (EntryPrefetcher.Prefetched next : batch) {
+            pendingBytes.acquire(getPendingBytes(next));
+            synchronized (this) {
+                events.add(new Submitted(next, submit(next)));
+            }
+        }
+    }
+
+    private CompletableFuture<SavedEntry> submit(EntryPrefetcher.Prefetched next) throws AppendException, InterruptedException {
+        return producer.append(producer.getNextSequence(), input.updateEntry(next.entry(), next.ordinal()));
     }
 
     private SavedEntry awaitSaved(Submitted first) throws IOException, InterruptedException, ExecutionException {
@@ -193,15 +233,15 @@ final class AppendJob {
         }
     }
 
-    /** A conflict proves that no pending entry can be included under its sequence number, so all get new ones. */
+    /** A conflict proves that no pending entry can be included under its sequence number, so all get new ones, and the current recipients. */
     private synchronized void renumberFrom(Submitted first)
             throws IOException, InterruptedException, ExecutionException {
-        receipts.checkRenumbering(first.lineNumber);
+        receipts.checkRenumbering(first.prefetched.lineNumber());
         producer = stream.openProducer(shard, startNumbering());
-        first.result = submit(first.entry);
+        first.result = submit(first.prefetched);
         for (Event event : events) {
             if (event instanceof Submitted later) {
-                later.result = submit(later.entry);
+                later.result = submit(later.prefetched);
             }
         }
     }
@@ -210,7 +250,7 @@ final class AppendJob {
         return new CommandException(
                 exitCode,
                 cause + "; " + receipts.getReceiptCount() + " entries have receipts, and those from line "
-                        + first.lineNumber
+                        + first.prefetched.lineNumber()
                         + " on may or may not be saved. Run the same command again to continue without duplicates");
     }
 }

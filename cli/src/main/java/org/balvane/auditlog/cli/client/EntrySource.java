@@ -8,6 +8,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CopyOnWriteArraySet;
 import org.balvane.auditlog.client.seal.Sealer;
 import org.balvane.auditlog.client.seal.SealingSession;
 import org.balvane.auditlog.format.Bytes;
@@ -28,6 +30,7 @@ final class EntrySource {
     private final byte[] sample;
     private final Bytes key;
     private final @Nullable Sealer sealer;
+    private final Set<SealingSession> supersededSessions = new CopyOnWriteArraySet<>();
 
     private volatile SealingPlan plan = SealingPlan.EMPTY;
 
@@ -118,9 +121,7 @@ final class EntrySource {
 
     /** Returns whether {@link #resealRecords} would change the recipients of a record from {@code firstOrdinal} on. */
     boolean canReseal(long firstOrdinal) throws IOException {
-        return sealer != null
-                && plan.replaced() == null
-                && !plan.hasRecipients(firstOrdinal, sealer.getCurrentSession());
+        return sealer != null && !plan.hasRecipients(firstOrdinal, sealer.getCurrentSession());
     }
 
     /** Like {@link #updateSession}, for records that a node may hold. The earlier sessions are kept until {@link #settleResealing}. */
@@ -129,19 +130,41 @@ final class EntrySource {
                 .withReplaced(new SealingPlan.Replaced(firstOrdinal, plan));
     }
 
-    /** Returns the first ordinal of {@link #resealRecords}, or {@code Long.MAX_VALUE} if no resealing is in doubt. */
-    long getResealedOrdinal() {
-        SealingPlan.Replaced replaced = plan.replaced();
-        return replaced == null ? Long.MAX_VALUE : replaced.ordinal();
+    /** Forgets the replaced sessions that the first {@code savedCount} records exclude, and returns whether there were any. */
+    boolean settleResealing(long savedCount) {
+        SealingPlan earlier = plan;
+        plan = earlier.withoutExcluded(savedCount);
+        return !plan.equals(earlier);
     }
 
-    void settleResealing() {
+    /** Returns the text of the sessions that {@link #resealRecords} last replaced at {@code firstOrdinal}, or null if none are in doubt there. */
+    @Nullable
+    String findReplacedSessions(long firstOrdinal) {
+        SealingPlan replaced = plan.findReplaced(firstOrdinal);
+        return replaced == null ? null : replaced.format();
+    }
+
+    /** Like {@link #resealRecords}, once no earlier sealing of those records can be saved. */
+    void restartSessions(long firstOrdinal) throws IOException {
+        if (canReseal(firstOrdinal)) {
+            supersededSessions.addAll(plan.sessions().values());
+            resealRecords(firstOrdinal);
+        }
         plan = plan.withReplaced(null);
     }
 
-    /** Returns the text of the sessions that {@link #resealRecords} replaced. */
-    String formatReplacedSessions() {
-        return Objects.requireNonNull(plan.replaced()).plan().format();
+    /** Returns {@code entry}, a result of {@link #createEntry} for {@code recordOrdinal}, as it is sealed since {@link #restartSessions}. */
+    Entry updateEntry(Entry entry, long recordOrdinal) {
+        for (SealingSession superseded : supersededSessions) {
+            if (superseded.hasSealed(entry.data())) {
+                try {
+                    return plan.getSession(recordOrdinal).seal(superseded.open(entry.data()), recordOrdinal);
+                } catch (VerificationException e) {
+                    throw new IllegalStateException("record " + recordOrdinal + " does not open in its session", e);
+                }
+            }
+        }
+        return entry;
     }
 
     /**

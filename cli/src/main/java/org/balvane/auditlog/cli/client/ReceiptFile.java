@@ -62,8 +62,13 @@ final class ReceiptFile implements Closeable {
         }
     }
 
-    /** Where an interrupted append continues: {@code state} precedes its first entry without a receipt, or is null if there is none. */
-    record Continuation(ProducerId producer, @Nullable ProducerState state) {}
+    /**
+     * Where an interrupted append continues.
+     *
+     * @param state precedes its first entry without a receipt, or is null if there is none
+     * @param laterNumberings null if {@code state} is, or if the append has no journal
+     */
+    record Continuation(ProducerId producer, @Nullable ProducerState state, @Nullable LaterNumberings laterNumberings) {}
 
     private final Path file;
     private final Origin origin;
@@ -161,10 +166,11 @@ final class ReceiptFile implements Closeable {
     /** Records, before any is submitted, that the entries without a receipt follow {@code state}. */
     synchronized void markNumbering(ProducerId producer, ProducerState state, EntrySource input) throws IOException {
         // Nothing that was signed under an earlier numbering can still be saved.
-        input.settleResealing();
+        input.restartSessions(receiptCount);
         sealingSession = input.formatSessions();
         sync();
         if (!Files.exists(resumeFiles.getMarker())) {
+            Files.deleteIfExists(resumeFiles.getLaterNumberings());
             journal = InputJournal.create(resumeFiles.getJournal(), storedKey);
         }
         writeMarker(new Marker(
@@ -200,19 +206,19 @@ final class ReceiptFile implements Closeable {
 
     /** Forgets the replaced sessions once the first resealed record has a receipt. */
     synchronized void settleResealing(EntrySource input) throws IOException {
-        if (input.getResealedOrdinal() < receiptCount) {
-            input.settleResealing();
+        if (input.settleResealing(receiptCount)) {
             writeSessions(input.formatSessions());
         }
     }
 
     /** Returns true if a conflict at the first record without a receipt may be with its earlier sealing, which the next run then submits. */
     synchronized boolean revertResealing(EntrySource input) throws IOException {
-        if (input.getResealedOrdinal() != receiptCount) {
+        String replacedSessions = input.findReplacedSessions(receiptCount);
+        if (replacedSessions == null) {
             return false;
         }
         isReverted = true;
-        writeSessions(input.formatReplacedSessions());
+        writeSessions(replacedSessions);
         return true;
     }
 
@@ -398,10 +404,17 @@ final class ReceiptFile implements Closeable {
         return createContinuation(marker, marker.parseState());
     }
 
-    private Continuation createContinuation(Marker marker, ProducerState state) {
-        // Another client may have used the stream, and a new record must not get the receipt of its identical entry.
-        boolean hasEveryReceipt = journal != null && journal.getRecordCount() == receiptCount;
-        return new Continuation(marker.producer(), hasEveryReceipt ? null : state);
+    private Continuation createContinuation(Marker marker, ProducerState state) throws IOException {
+        if (journal == null) {
+            return new Continuation(marker.producer(), state, null);
+        }
+        // Another client or a copy of these files may use the stream, and a new record must not get the receipt of its identical entry.
+        return journal.getRecordCount() == receiptCount
+                ? new Continuation(marker.producer(), null, null)
+                : new Continuation(
+                        marker.producer(),
+                        state,
+                        new LaterNumberings(resumeFiles.getLaterNumberings(), marker.receiptCount(), journal.getRecordCount()));
     }
 
     /** Returns null if there is no journal and the first entry differs from the first receipt, which makes this another append. */

@@ -20,6 +20,10 @@ record ResumeFiles(Path receipts) {
         return addSuffix(".resume-abandoned");
     }
 
+    Path getLaterNumberings() {
+        return addSuffix(".resume-numberings");
+    }
+
     InputSample getSample() {
         return new InputSample(addSuffix(".resume-sample"));
     }
@@ -27,6 +31,7 @@ record ResumeFiles(Path receipts) {
     void deleteAll() throws IOException {
         deleteMarker();
         Files.deleteIfExists(getJournal());
+        Files.deleteIfExists(getLaterNumberings());
         Files.deleteIfExists(getAbandonedJournal());
         Files.deleteIfExists(getSample().file());
     }

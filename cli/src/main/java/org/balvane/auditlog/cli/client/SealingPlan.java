@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * The sealing session of each record of an {@code append}. Immutable.
  *
  * @param sessions each seals the records from its ordinal up to that of the next
- * @param replaced null unless a node may still hold records that another plan sealed
+ * @param replaced null unless a node may still hold records that another plan sealed; that plan may have replaced others, at no later ordinal
  */
 record SealingPlan(
         NavigableMap<Long, SealingSession> sessions,
@@ -30,7 +30,7 @@ record SealingPlan(
             int colonIndex = session.indexOf(':');
             sessions.put(
                     colonIndex < 0 ? 0 : Long.parseLong(session.substring(0, colonIndex)),
-                    sealer.resumeSession(Bytes.fromBase64(session.substring(colonIndex + 1))));
+                    sealer.importSession(Bytes.fromBase64(session.substring(colonIndex + 1))));
         }
         return new SealingPlan(
                 sessions, parts.length < 3 ? null : new Replaced(Long.parseLong(parts[1]), parse(parts[2], sealer)));
@@ -68,5 +68,22 @@ record SealingPlan(
 
     SealingPlan withReplaced(@Nullable Replaced other) {
         return new SealingPlan(sessions, other);
+    }
+
+    /** Returns the newest replaced plan that first differs from its successor at {@code ordinal}, or null if there is none. */
+    @Nullable
+    SealingPlan findReplaced(long ordinal) {
+        if (replaced == null) {
+            return null;
+        }
+        return replaced.ordinal() == ordinal ? replaced.plan() : replaced.plan().findReplaced(ordinal);
+    }
+
+    /** Drops the replaced plans that differ from this one in its first {@code savedCount} records. */
+    SealingPlan withoutExcluded(long savedCount) {
+        return withReplaced(
+                replaced == null || replaced.ordinal() < savedCount
+                        ? null
+                        : new Replaced(replaced.ordinal(), replaced.plan().withoutExcluded(savedCount)));
     }
 }

@@ -18,7 +18,6 @@ import org.balvane.auditlog.client.seal.SealingDirectory;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.Domain;
 import org.balvane.auditlog.format.Entry;
-import org.balvane.auditlog.format.ExpectedFailure;
 import org.balvane.auditlog.format.ProducerId;
 import org.balvane.auditlog.format.json.Json;
 import org.junit.jupiter.api.Test;
@@ -77,7 +76,6 @@ final class PipeStateTest {
     }
 
     @Test
-    @ExpectedFailure(message = "resealing after a second rotation")
     void secondRotationResealsAgain() throws IOException {
         SealingDirectory keys = new SealingDirectory(directory);
         keys.createTagSecret();
@@ -92,6 +90,32 @@ final class PipeStateTest {
         resumed.restoreSessions(resealed.formatSessions());
 
         assertThat(resumed.canReseal(0)).as("resealing after a second rotation").isTrue();
+    }
+
+    @Test
+    void everyEarlierSealingIsKeptUntilAReceiptExcludesIt() throws IOException {
+        SealingDirectory keys = new SealingDirectory(directory);
+        keys.createTagSecret();
+        keys.createKeys("first");
+        EntrySource input = openSealed(keys);
+        List<String> plans = new ArrayList<>();
+        for (long ordinal : new long[] {1, 1, 3}) {
+            plans.add(input.formatSessions());
+            keys.createKeys("rotation" + plans.size());
+            input = openSealed(keys);
+            input.restoreSessions(plans.getLast());
+            input.resealRecords(ordinal);
+        }
+
+        assertThat(input.findReplacedSessions(0)).isNull();
+        assertThat(input.findReplacedSessions(3)).isEqualTo(plans.get(2));
+        assertThat(input.findReplacedSessions(1)).isEqualTo(plans.get(1));
+        assertThat(input.settleResealing(1)).isFalse();
+        assertThat(input.settleResealing(2)).isTrue();
+        assertThat(input.findReplacedSessions(1)).isNull();
+        assertThat(input.findReplacedSessions(3)).isNotNull();
+        input.restoreSessions(plans.get(1));
+        assertThat(input.findReplacedSessions(1)).isEqualTo(plans.get(0));
     }
 
     private static EntrySource openSealed(SealingDirectory keys) throws IOException {

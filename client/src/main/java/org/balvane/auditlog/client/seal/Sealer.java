@@ -6,8 +6,8 @@ import java.nio.file.Files;
 import java.nio.file.attribute.FileTime;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicLong;
 import org.balvane.auditlog.format.Bytes;
+import org.balvane.auditlog.format.Decoder;
 import org.balvane.auditlog.format.Entry;
 import org.balvane.auditlog.format.FormatException;
 import org.jspecify.annotations.Nullable;
@@ -25,7 +25,10 @@ public final class Sealer {
 
     private final SealingDirectory directory;
     private final KeyTagger tagger;
-    private final AtomicLong nextOrdinal = new AtomicLong();
+
+    /** Set by {@link #resumeSession}, or else at its first use. */
+    private @Nullable SealingSession repeatableSession;
+
     private volatile @Nullable Loaded loaded;
 
     Sealer(SealingDirectory directory, KeyTagger tagger) {
@@ -39,11 +42,30 @@ public final class Sealer {
      * @throws UncheckedIOException while the directory's recipients are missing or unusable
      */
     public Entry seal(Entry entry) {
-        try {
-            return getCurrentSession().seal(entry, nextOrdinal.getAndIncrement());
-        } catch (IOException e) {
-            throw new UncheckedIOException(e.getMessage(), e);
+        // With a counter, two copies of this process would seal equal entries to the same bytes, and get one receipt.
+        return requireCurrentSession().seal(entry, new Decoder(Primitives.generateRandom(Long.BYTES)).readI64());
+    }
+
+    /**
+     * Like {@link SealingSession#seal}, in the session of {@link #exportSession}. Other bytes would conflict with those that were
+     * submitted, so it does not follow the recipients; a new {@code Sealer} has the current ones.
+     */
+    public Entry seal(Entry entry, long ordinal) {
+        return getRepeatableSession().seal(entry, ordinal);
+    }
+
+    /** Returns the input of {@link #resumeSession}. It opens every entry of the session, so it is a secret. */
+    public Bytes exportSession() {
+        return getRepeatableSession().exportSecret();
+    }
+
+    /** Returns a sealer with this one's tags whose {@link #seal(Entry, long)} continues {@code session}. */
+    public Sealer resumeSession(Bytes session) {
+        Sealer resumed = new Sealer(directory, tagger);
+        synchronized (resumed) {
+            resumed.repeatableSession = importSession(session);
         }
+        return resumed;
     }
 
     /** Returns the session for the recipients that the directory has now. It is the same object until they change. */
@@ -64,8 +86,23 @@ public final class Sealer {
     }
 
     /** Returns the session of {@link SealingSession#exportSecret}, with its original recipients and this sealer's tags. */
-    public SealingSession resumeSession(Bytes secret) {
+    public SealingSession importSession(Bytes secret) {
         return SealingSession.importSecret(secret, tagger, directory.encodeAuthorId());
+    }
+
+    private SealingSession requireCurrentSession() {
+        try {
+            return getCurrentSession();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e.getMessage(), e);
+        }
+    }
+
+    private synchronized SealingSession getRepeatableSession() {
+        if (repeatableSession == null) {
+            repeatableSession = requireCurrentSession();
+        }
+        return repeatableSession;
     }
 
     synchronized SealingSession loadRecipients() throws IOException {

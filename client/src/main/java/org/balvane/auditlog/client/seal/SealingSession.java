@@ -56,13 +56,18 @@ public final class SealingSession {
         return new Entry(tagger.computeTag(entry.key()), SealedData.seal(sessionHeader, sessionKey, salt, plaintext));
     }
 
+    /** Returns whether {@code data} starts with this session's header. */
+    public boolean hasSealed(Bytes data) {
+        return data.startsWith(sessionHeader);
+    }
+
     /** Returns the entry whose sealed {@code data} is a result of this session's {@link #seal}. */
     public Entry open(Bytes data) throws VerificationException {
         SealedData sealed = SealedData.parse(data);
         return sealed.open(SealedData.deriveEntryKey(sessionKey, sealed.salt()), null);
     }
 
-    /** Returns the input of {@link Sealer#resumeSession}. It opens every entry of the session. */
+    /** Returns the input of {@link Sealer#importSession}. It opens every entry of the session. */
     public Bytes exportSecret() {
         return new Encoder().writeRaw(sessionKey).writeRaw(sessionHeader).toBytes();
     }

@@ -134,9 +134,28 @@ class SealingTest {
     }
 
     @Test
+    void resumedSealerRepeatsASealAfterARotation() throws IOException {
+        Sealer original = hospital.createSealer(SHARD_COUNT);
+        Bytes session = original.exportSession();
+        hospital.createKeys("rotated");
+        Sealer resumed = hospital.createSealer(SHARD_COUNT).resumeSession(session);
+
+        assertThat(resumed.seal(ENTRY, 7)).isEqualTo(original.seal(ENTRY, 7));
+        assertThat(SealedData.parse(resumed.seal(ENTRY).data()).wrappedKeys())
+                .hasSize(SealedData.parse(resumed.seal(ENTRY, 7).data()).wrappedKeys().size() + 1);
+    }
+
+    @Test
+    void copyOfASealerCannotPredictItsNextEntry() throws IOException {
+        Sealer sealer = hospital.createSealer(SHARD_COUNT);
+
+        assertThat(sealer.seal(ENTRY)).isNotEqualTo(sealer.getCurrentSession().seal(ENTRY, 0));
+    }
+
+    @Test
     void repeatsASealOnlyForTheSameSessionOrdinalAndContent() throws IOException {
         SealingSession original = hospital.createSealer(SHARD_COUNT).getCurrentSession();
-        SealingSession resumed = hospital.createSealer(SHARD_COUNT).resumeSession(original.exportSecret());
+        SealingSession resumed = hospital.createSealer(SHARD_COUNT).importSession(original.exportSecret());
         Entry sealed = original.seal(ENTRY, 7);
         Entry other = resumed.seal(new Entry(ENTRY.key(), Bytes.fromUtf8("other")), 7);
 
