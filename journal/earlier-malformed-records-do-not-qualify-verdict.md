@@ -9,8 +9,11 @@ That includes the first part of an oversize record.
 
 **Test.** `LookupTest.aGatewaysMalformedRecordWithoutANoticeQualifiesTheVerdict`.
 
-**Still open.** A well-formed record lacks a key if `key_pointer` selected an unusable value, or if the earlier parser missed a patient reference. The log does not hold the pointer, so the first is the same
-entry as a correct one. Qualifying every range with an earlier gateway's entries would cover both, and would leave no lookup of existing history complete.
-`aGatewaysRecordWithAnUnusableKeyWithoutANoticeQualifiesTheVerdict` is expected to fail.
+**Well-formed records.** One lacks a key if `key_pointer` selected an unusable value, or if the earlier parser missed a patient reference. The log does not hold the pointer, so such a record
+is the same entry as a correct one. Every JSON record of a gateway's stream with seal version 1 therefore qualifies the verdict (`LookupTest.sealedJsonOfAnEarlierGatewayQualifiesTheVerdict`).
+Searching the record for the key was not chosen: it is usually stored in another shard than that of the missing key.
 
-**Cost.** The scan parses those entries. A torn JSON record of a followed file qualifies the verdict too, unless the current release sealed it.
+**Still open.** A plaintext entry does not show its release: a current gateway without `key_pointer` appends the same bytes, and its log must be complete.
+`aGatewaysRecordWithAnUnusableKeyWithoutANoticeQualifiesTheVerdict` is expected to fail. A lookup also reads only one shard, so it does not notice an earlier gateway with no such record there in the range.
+
+**Cost.** No range with sealed JSON of an earlier gateway is "provably complete". The scan parses a gateway's plaintext entries, and a torn JSON record of a followed file among them qualifies the verdict too.

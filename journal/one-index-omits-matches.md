@@ -7,9 +7,18 @@
 - **Test:** `LookupTest.oneIndexCannotOmitAMatchOfAPlaintextKey`.
 - **Cost:** f+1 connections for each answer of an index, which covers up to a million entries. Those nodes learn the key.
 
+## The member's own node, and archives
+
+| Case | Fix | Test | Cost |
+|---|---|---|---|
+| With a tag secret, the own node omitted a sealed match | f+1 nodes confirm the matches of the tag alone | `LookupTest.ownNodeCannotOmitASealedMatch`, `onlyTheOwnNodeIsAskedForThePlaintextKey` | f+1 connections. Those nodes learn which tag the member looks up, and when, but not its key |
+| A forged index in an archive omitted a match | The default verifies every entry of the range and compares its stored key. `--trust-index` is the earlier behavior | `ArchiveQueryIT.aForgedIndexHidesNoEntry` | Time in proportion to the range, and on S3 its download. The same scan took 8 to 12 s as `--complete --tags-only`, where the index takes 1.4 to 2.2 s, for 10 million entries |
+
 ## Still open
 
-| Case | Options | Test |
+A header commits to the leaves in index order and to no index of keys. A reader that has not seen a leaf cannot know its key, so an answer needs every leaf of the range, or f+1 nodes.
+
+| Case | Why | Test |
 |---|---|---|
-| With a tag secret, only the member's own node is asked | Any other node would learn the key and its tag | `LookupTest.indexCannotOmitAMatch` |
-| An archive has one index | Only reading every entry checks it, which `--complete --tags-only` does: 8 to 12 s instead of 1.4 to 2.2 s for 10 million entries, and a download of the whole range | `ArchiveQueryIT.aForgedIndexHidesNoEntry` |
+| With a tag secret, plaintext matches come from the own node alone | Asking other nodes gives them the key beside its tag. Reading the range needs entries that every node prunes, so a lookup without `--since` would fail on any pruned log, also if all its matches are held | `LookupTest.indexCannotOmitAMatch`, expected to fail |
+| A segment in cold storage is searched through its index | Its leaves cannot be read. A default lookup would have to restore the whole range, which `--complete` does. The verdict counts such segments | `ArchiveQueryIT.aLookupInS3RestoresAndReadsOnlyTheSegmentsThatMatch` holds that |

@@ -4,9 +4,9 @@ import java.io.IOException;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 import org.balvane.auditlog.format.BlockHeader;
 import org.balvane.auditlog.format.CertifiedRange;
 import org.balvane.auditlog.format.Hash;
@@ -42,7 +42,8 @@ final class HeaderChain {
             QuerySession session, NodeConnection connection, BlockHeader header, CompletableFuture<?> cancellation)
             throws IOException, VerificationException, InterruptedException {
         PartialProof earlier = partialProofsByMember.remove(connection.getMember());
-        PartialProof start = earlier != null && earlier.first().equals(header) ? earlier
+        PartialProof start = earlier != null && earlier.first().equals(header)
+                ? earlier
                 : new PartialProof(header, new HashMap<>(Map.of(header.height(), header.computeHash())), header);
         Map<Long, Hash> hashesByHeight = start.hashesByHeight();
         BlockHeader last = start.last();
@@ -84,7 +85,8 @@ final class HeaderChain {
         if (cancellation.isDone()) {
             return null;
         }
-        CompletableFuture<Response.TimeBoundary> response = connection.call(new Request.GetHeaders(firstHeight), Response.TimeBoundary.class);
+        CompletableFuture<Response.TimeBoundary> response =
+                connection.call(new Request.GetHeaders(firstHeight), Response.TimeBoundary.class);
         session.await(CompletableFuture.anyOf(response, cancellation));
         return response.isDone() ? session.await(response).headers() : null;
     }

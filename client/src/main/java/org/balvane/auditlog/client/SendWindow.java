@@ -194,7 +194,9 @@ final class SendWindow {
     /** A delay that stays while the outstanding bytes fall is the shard's latency, so it becomes the base and the limit returns. */
     private void undoIneffectiveDecrease(long outstandingBytes, long delayMillis) {
         LateReceipt late = largestLateReceipt;
-        if (late != null && outstandingBytes * CONCLUSIVE_DECREASE_FACTOR <= late.outstandingBytes() && delayMillis >= late.delayMillis()) {
+        if (late != null
+                && outstandingBytes * CONCLUSIVE_DECREASE_FACTOR <= late.outstandingBytes()
+                && delayMillis >= late.delayMillis()) {
             baseDelayMillis = delayMillis;
             long sameRateBytes = late.outstandingBytes() * delayMillis / late.delayMillis();
             limitBytes = Math.max(limitBytes, Math.min(late.limitBytes(), MAX_GROWTH_AFTER_PAUSE * sameRateBytes));
@@ -202,7 +204,8 @@ final class SendWindow {
         if (delayMillis <= getTargetDelayMillis()) {
             largestLateReceipt = null;
         } else if (late == null || outstandingBytes >= late.outstandingBytes()) {
-            largestLateReceipt = new LateReceipt(outstandingBytes, delayMillis, Math.max(limitBytes, late == null ? 0 : late.limitBytes()));
+            largestLateReceipt = new LateReceipt(
+                    outstandingBytes, delayMillis, Math.max(limitBytes, late == null ? 0 : late.limitBytes()));
         }
     }
 

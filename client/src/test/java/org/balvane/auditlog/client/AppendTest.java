@@ -441,8 +441,12 @@ final class AppendTest extends ClientTestBase {
     void identicalEntryOfACopyOfABusyProcessIsNoRetry() throws Exception {
         for (int member = 0; member < MockShard.MEMBER_COUNT; member++) {
             // The first entry has no receipt until the second is signed.
-            setLie(member, Response.Receipts.class, receipts -> receipts.runs().stream()
-                    .anyMatch(run -> run.firstSequence() + run.entryCount() > 1) ? receipts : null);
+            setLie(
+                    member,
+                    Response.Receipts.class,
+                    receipts -> receipts.runs().stream().anyMatch(run -> run.firstSequence() + run.entryCount() > 1)
+                            ? receipts
+                            : null);
         }
         var _ = client.append(createEntry("before the copy"));
         TestNetwork.waitUntil("the first entry is in the log", () -> !shard.entries.isEmpty());

@@ -17,6 +17,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.balvane.auditlog.client.lookup.KeyMatcher;
 import org.balvane.auditlog.client.lookup.LookupVerdict;
+import org.balvane.auditlog.client.seal.Author;
 import org.balvane.auditlog.client.seal.Disclosure;
 import org.balvane.auditlog.client.seal.EntryPrinter;
 import org.balvane.auditlog.client.seal.KeyRing;
@@ -27,6 +28,7 @@ import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.Entry;
 import org.balvane.auditlog.format.ExpectedFailure;
 import org.balvane.auditlog.format.ProducerId;
+import org.balvane.auditlog.format.VerificationException;
 import org.balvane.auditlog.transport.api.RefusalReason;
 import org.balvane.auditlog.transport.api.Response;
 import org.junit.jupiter.api.BeforeEach;
@@ -287,6 +289,41 @@ final class LookupTest extends ClientTestBase {
     }
 
     @Test
+    void ownNodeCannotOmitASealedMatch() throws Exception {
+        Entry sealed = createKeys(client.getConfig().getSealingDirectory())
+                .createSealer(1)
+                .seal(createEntry("g"));
+        shard.addEntries(firstProducer, List.of(sealed));
+        client.openLookup(OPEN_ENDED_QUERY).searchIndex(this::collectIndexes);
+        assertThat(found).endsWith(6L);
+        setLie(
+                0,
+                Response.KeyMatches.class,
+                honest -> new Response.KeyMatches(honest.startIndex(), List.of(), honest.nextIndex()));
+
+        assertThatThrownBy(() -> client.openLookup(OPEN_ENDED_QUERY).searchIndex(_ -> {}))
+                .isInstanceOf(VerificationException.class)
+                .hasMessageContainingAll("member 0", "omit entries");
+    }
+
+    @Test
+    void onlyTheOwnNodeIsAskedForThePlaintextKey() throws Exception {
+        client.getConfig().getSealingDirectory().createTagSecret();
+        Set<Long> otherMatches = ConcurrentHashMap.newKeySet();
+        for (int member = 1; member < MockShard.MEMBER_COUNT; member++) {
+            setLie(member, Response.KeyMatches.class, honest -> {
+                otherMatches.addAll(honest.indexes());
+                return honest;
+            });
+        }
+
+        client.openLookup(QUERY).searchIndex(this::collectIndexes);
+
+        assertThat(found).containsExactly(2L, 4L);
+        assertThat(otherMatches).isEmpty();
+    }
+
+    @Test
     @ExpectedFailure(message = "(?s).*matches of the index.*")
     void indexCannotOmitAMatch() throws Exception {
         setLie(
@@ -314,8 +351,26 @@ final class LookupTest extends ClientTestBase {
                             .scanRange(_ -> {})
                             .isComplete())
                     .as(record)
-                    .isEqualTo(!record.endsWith("cut"));
+                    .isEqualTo(!isSealed && !record.endsWith("cut"));
         }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, '{\"p\":1.5}', false", "true, [WARN] text, true", "false, '{\"p\":1.5}', true"})
+    void sealedJsonOfAnEarlierGatewayQualifiesTheVerdict(boolean isEarlierRelease, String record, boolean isComplete)
+            throws Exception {
+        Path keys = createKeys(client.getConfig().getSealingDirectory()).path();
+        Sealer sealer = new SealingDirectory(
+                        keys,
+                        isEarlierRelease
+                                ? null
+                                : new Author(shard.chain.getOrigin(0).genesisHash(), 1))
+                .createSealer(1);
+        shard.addEntries(
+                GATEWAY_PRODUCER, List.of(sealer.seal(new Entry(Bytes.fromUtf8("caller"), Bytes.fromUtf8(record)))));
+
+        assertThat(client.openLookup(OPEN_ENDED_QUERY).scanRange(_ -> {}).isComplete())
+                .isEqualTo(isComplete);
     }
 
     @Test

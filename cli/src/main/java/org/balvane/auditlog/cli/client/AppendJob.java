@@ -157,7 +157,11 @@ final class AppendJob {
             long savedCount = endSequence - start.nextSequence();
             if (laterNumberings != null && laterNumberings.getLastOrdinal() >= receipts.getReceiptCount()) {
                 long ordinal = laterNumberings.getLastOrdinal();
-                savedCount = ordinal - receipts.getReceiptCount() + endSequence - Objects.requireNonNull(laterNumberings.findStart(ordinal)).nextSequence();
+                savedCount = ordinal
+                        - receipts.getReceiptCount()
+                        + endSequence
+                        - Objects.requireNonNull(laterNumberings.findStart(ordinal))
+                                .nextSequence();
             }
             if (savedCount >= 0 && receipts.canReseal(input, savedCount)) {
                 receipts.resealRecords(input, savedCount);
@@ -188,7 +192,8 @@ final class AppendJob {
         }
     }
 
-    private void submitBatch(EntryPrefetcher prefetcher, List<EntrySource.Item> items) throws IOException, InterruptedException {
+    private void submitBatch(EntryPrefetcher prefetcher, List<EntrySource.Item> items)
+            throws IOException, InterruptedException {
         if (items.isEmpty()) {
             return;
         }
@@ -203,7 +208,8 @@ final class AppendJob {
         }
     }
 
-    private CompletableFuture<SavedEntry> submit(EntryPrefetcher.Prefetched next) throws AppendException, InterruptedException {
+    private CompletableFuture<SavedEntry> submit(EntryPrefetcher.Prefetched next)
+            throws AppendException, InterruptedException {
         return producer.append(producer.getNextSequence(), input.updateEntry(next.entry(), next.ordinal()));
     }
 

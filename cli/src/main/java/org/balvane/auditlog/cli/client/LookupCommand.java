@@ -50,7 +50,7 @@ public final class LookupCommand implements Callable<Integer> {
     @Nullable
     Instant until;
 
-    @Option(names = "--complete", description = "Examine every entry of the time range instead of asking an index.")
+    @Option(names = "--complete", description = "Examine every entry of the time range, and open the sealed ones.")
     boolean complete;
 
     // Saves about two thirds of a long scan's CPU time. It is off because it misses an entry that its own member filed
@@ -61,13 +61,24 @@ public final class LookupCommand implements Callable<Integer> {
                     "With --complete: compare sealed entries by tag instead of opening each. Nearly as fast as 'audit', but trusts each member to tag its entries correctly.")
     boolean tagsOnly;
 
+    // Takes seconds for any range, while the default reads about 1 GB/s. It is off because a forged index can omit
+    // entries; turn it on for a long range in an archive that nobody else can write. See
+    // journal/one-index-omits-matches.md.
+    @Option(
+            names = "--trust-index",
+            description =
+                    "In an archive, without --complete: read only the entries that its indexes name. A forged index can omit entries.")
+    boolean trustsIndex;
+
     private LogSource.@Nullable LookupResult result;
 
     @Override
     public Integer call() throws IOException, VerificationException, InterruptedException {
         KeyQuery query =
                 KeyQuery.create(KeyArgument.parseKey(key), since, Objects.requireNonNullElse(until, Instant.MAX));
-        LookupVerdict.Method method = complete ? LookupVerdict.Method.SCAN : LookupVerdict.Method.INDEX;
+        LookupVerdict.Method method = complete
+                ? LookupVerdict.Method.SCAN
+                : trustsIndex ? LookupVerdict.Method.INDEX : LookupVerdict.Method.KEY_SCAN;
         try (LogSource source = sourceOptions.openSource()) {
             KeyRing keys = sourceOptions.openKeys(source);
             KeyMatcher matcher = keys.createMatcher(

@@ -68,7 +68,10 @@ final class ReceiptFile implements Closeable {
      * @param state precedes its first entry without a receipt, or is null if there is none
      * @param laterNumberings null if {@code state} is, or if the append has no journal
      */
-    record Continuation(ProducerId producer, @Nullable ProducerState state, @Nullable LaterNumberings laterNumberings) {}
+    record Continuation(
+            ProducerId producer,
+            @Nullable ProducerState state,
+            @Nullable LaterNumberings laterNumberings) {}
 
     private final Path file;
     private final Origin origin;
@@ -408,13 +411,15 @@ final class ReceiptFile implements Closeable {
         if (journal == null) {
             return new Continuation(marker.producer(), state, null);
         }
-        // Another client or a copy of these files may use the stream, and a new record must not get the receipt of its identical entry.
+        // Another client or a copy of these files may use the stream, and a new record must not get the receipt of its
+        // identical entry.
         return journal.getRecordCount() == receiptCount
                 ? new Continuation(marker.producer(), null, null)
                 : new Continuation(
                         marker.producer(),
                         state,
-                        new LaterNumberings(resumeFiles.getLaterNumberings(), marker.receiptCount(), journal.getRecordCount()));
+                        new LaterNumberings(
+                                resumeFiles.getLaterNumberings(), marker.receiptCount(), journal.getRecordCount()));
     }
 
     /** Returns null if there is no journal and the first entry differs from the first receipt, which makes this another append. */

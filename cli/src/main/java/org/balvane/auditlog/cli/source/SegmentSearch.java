@@ -24,6 +24,9 @@ final class SegmentSearch {
     long unopenedCount;
     MemberSet unopenedMembers = MemberSet.EMPTY;
 
+    /** Whether the index has replaced a scan of the keys, because the segment is in cold storage. */
+    boolean isCold;
+
     /** Set by a successful scan. */
     @Nullable
     VerifiedSegment content;
@@ -46,14 +49,17 @@ final class SegmentSearch {
     SegmentSearch collectCandidates(ArchivedShard shard, LookupVerdict.Method method) {
         ArchivedSegments segments = shard.getSegments();
         try {
-            if (method == LookupVerdict.Method.SCAN) {
+            // A restore of every segment in the range would be slow and expensive, so only a complete lookup requests
+            // it.
+            isCold = method == LookupVerdict.Method.KEY_SCAN && segments.isCold(range);
+            if (method != LookupVerdict.Method.INDEX && !isCold) {
                 content = segments.useSegment(
                         range,
                         file -> Audit.verifySegment(
                                 shard.getConfigurations(),
                                 shard.getHead().origin().shard(),
                                 file,
-                                this::scanBlock));
+                                block -> scanBlock(block, method)));
             } else {
                 LongStream.of(segments.findKeyCandidates(range, matcher.getStoredKeys()))
                         .filter(index -> index >= nextIndex && index < endIndex)
@@ -79,19 +85,23 @@ final class SegmentSearch {
         }
     }
 
-    private void scanBlock(Block block) {
+    private void scanBlock(Block block, LookupVerdict.Method method) {
         long index = block.getFirstIndex();
         for (Bundle bundle : block.payload().bundles()) {
             for (Entry entry : bundle.getEntries()) {
                 if (index >= nextIndex && index < endIndex) {
                     nextIndex = index + 1;
-                    classifyEntry(
-                            index,
-                            new Author(
-                                    block.header().origin().genesisHash(),
-                                    bundle.getProducer().member()),
-                            bundle.getProducer().stream(),
-                            entry);
+                    if (method == LookupVerdict.Method.SCAN) {
+                        classifyEntry(
+                                index,
+                                new Author(
+                                        block.header().origin().genesisHash(),
+                                        bundle.getProducer().member()),
+                                bundle.getProducer().stream(),
+                                entry);
+                    } else if (matcher.hasStoredKey(entry.key())) {
+                        addCandidate(index);
+                    }
                 }
                 index++;
             }

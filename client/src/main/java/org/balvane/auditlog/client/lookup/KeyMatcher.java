@@ -23,7 +23,7 @@ public final class KeyMatcher {
         MISMATCH,
         /** The entry is sealed, has none of the reader's tags, and no identity of the reader opens it. */
         UNKNOWN,
-        /** The entry is an {@link UnkeyedNotice}, or a malformed record that a gateway may have saved without one. */
+        /** The entry is an {@link UnkeyedNotice}, or a record that a gateway may have saved without one. */
         UNKEYED_NOTICE
     }
 
@@ -49,6 +49,15 @@ public final class KeyMatcher {
         return storedKeys;
     }
 
+    /** Returns {@link #getStoredKeys} without the routing key. */
+    public List<Bytes> getTags() {
+        return storedKeys.subList(1, storedKeys.size());
+    }
+
+    public boolean hasStoredKey(Bytes storedKey) {
+        return storedKeySet.contains(storedKey);
+    }
+
     /** Returns a matcher that opens nothing, and so compares sealed entries by tag alone. */
     public KeyMatcher withoutIdentities() {
         return new KeyMatcher(key, taggers, Opener.EMPTY);
@@ -69,13 +78,21 @@ public final class KeyMatcher {
                 if (view.key().equals(key)) {
                     yield Result.MATCH;
                 }
-                // Earlier releases appended no notices, and a plaintext entry does not show its release.
-                boolean mayLackNotice = stream >= ProducerStream.FIRST_RESERVED_STREAM && !Opener.namesAuthor(data);
-                yield mayLackNotice && UnkeyedNotice.isMalformedRecord(view.data())
+                yield stream >= ProducerStream.FIRST_RESERVED_STREAM && mayLackNotice(data, view.data())
                         ? Result.UNKEYED_NOTICE
                         : Result.MISMATCH;
             }
             case CLOSED, INVALID -> storedKeySet.contains(storedKey) ? Result.MATCH : Result.UNKNOWN;
         };
+    }
+
+    /**
+     * The gateways of earlier releases missed keys of JSON records, well-formed or not, and appended no notices. Their seal
+     * version shows the release; a plaintext entry does not.
+     */
+    private static boolean mayLackNotice(Bytes storedData, Bytes record) {
+        return Entry.isSealed(storedData)
+                ? !Opener.namesAuthor(storedData) && UnkeyedNotice.startsAsJsonRecord(record)
+                : UnkeyedNotice.isMalformedRecord(record);
     }
 }

@@ -36,8 +36,7 @@ public final class LookupFilter {
 
     /** Returns whether an honest index names {@code entry}. */
     public boolean isIndexMatch(LogEntry entry) {
-        return isInRange(entry)
-                && matcher.getStoredKeys().contains(entry.getLeaf().key());
+        return isInRange(entry) && matcher.hasStoredKey(entry.getLeaf().key());
     }
 
     /** Returns the matches in {@code entries}, in order. A scan must pass every match of the range once, and pass or {@link #addUnopened} every entry that it cannot rule out. */

@@ -13,7 +13,7 @@ import org.balvane.auditlog.format.MemberSet;
  * @param tagCount the number of tag secrets that the reader holds
  * @param unopenedCount the entries of a {@link Method#SCAN} that are {@link KeyMatcher.Result#UNKNOWN}
  * @param unopenedMembers the members that appended those entries
- * @param unkeyedMembers the members whose gateways state that they saved records without their routing keys
+ * @param unkeyedMembers the members whose gateways may have saved records without their routing keys
  */
 public record LookupVerdict(
         Checkpoint checkpoint,
@@ -29,7 +29,9 @@ public record LookupVerdict(
         /** An unverified index named the candidates. */
         INDEX,
         /** Every entry of the time range was verified and examined. */
-        SCAN
+        SCAN,
+        /** The stored key of every entry was verified and compared. Only an archive does this; nodes' indexes confirm each other. */
+        KEY_SCAN
     }
 
     /** Returns whether no member has another entry with the key in the time range, up to {@link #checkpoint}. */
@@ -51,11 +53,13 @@ public record LookupVerdict(
                         : " (" + earlyMatchCount
                                 + " with a log time before the range, which may have been saved in it)")
                 + ": "
-                + (method == Method.SCAN ? formatScanScope(formatMember, omissions.isEmpty()) : formatIndexScope())
+                + (method == Method.SCAN
+                        ? formatScanScope(formatMember, omissions.isEmpty())
+                        : formatKeyScope(omissions.isEmpty()))
                 + (unkeyedMembers.isEmpty()
                         ? ""
-                        : "; invalid records of " + formatMembers(unkeyedMembers, formatMember)
-                                + " were saved without their routing keys, and may be missing")
+                        : "; records of " + formatMembers(unkeyedMembers, formatMember)
+                                + " may be missing, if they were saved without their routing keys")
                 + omissions;
     }
 
@@ -73,8 +77,12 @@ public record LookupVerdict(
                 + (tagCount == 0 ? "" : ", unless they were tagged with a tag secret that this reader holds");
     }
 
-    private String formatIndexScope() {
-        return "each is verified, but an unverified index can omit entries, and sealed entries were "
+    private String formatKeyScope(boolean coversRange) {
+        return (method == Method.INDEX
+                        ? "each is verified, but an unverified index can omit entries"
+                        : "compared the stored key of every entry"
+                                + (coversRange ? "" : " in a part of the time range"))
+                + ", and sealed entries were "
                 + (tagCount == 0
                         ? "not searched without a tag secret"
                         : "searched only under " + tagCount

@@ -142,7 +142,10 @@ class SealingTest {
 
         assertThat(resumed.seal(ENTRY, 7)).isEqualTo(original.seal(ENTRY, 7));
         assertThat(SealedData.parse(resumed.seal(ENTRY).data()).wrappedKeys())
-                .hasSize(SealedData.parse(resumed.seal(ENTRY, 7).data()).wrappedKeys().size() + 1);
+                .hasSize(SealedData.parse(resumed.seal(ENTRY, 7).data())
+                                .wrappedKeys()
+                                .size()
+                        + 1);
     }
 
     @Test

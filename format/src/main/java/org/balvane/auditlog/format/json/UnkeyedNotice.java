@@ -24,11 +24,17 @@ public record UnkeyedNotice(int version, String auditlogNotice) {
         return storedKey.startsWith(KEY_PREFIX);
     }
 
-    /** Returns whether {@code record} starts as a JSON object or an array of them does, but is not one JSON value. */
+    /** Returns whether {@code record} starts as a JSON object or an array of them does. */
+    public static boolean startsAsJsonRecord(Bytes record) {
+        return OBJECT_START
+                .matcher(record.slice(0, Math.min(record.length(), MAX_START_BYTES))
+                        .toUtf8())
+                .lookingAt();
+    }
+
+    /** Returns whether {@code record} satisfies {@link #startsAsJsonRecord}, but is not one JSON value. */
     public static boolean isMalformedRecord(Bytes record) {
-        String start =
-                record.slice(0, Math.min(record.length(), MAX_START_BYTES)).toUtf8();
-        if (!OBJECT_START.matcher(start).lookingAt()) {
+        if (!startsAsJsonRecord(record)) {
             return false;
         }
         try (JsonParser parser = JsonMapper.shared().createParser(record.array(), record.offset(), record.length())) {

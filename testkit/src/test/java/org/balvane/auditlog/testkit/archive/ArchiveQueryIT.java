@@ -18,7 +18,6 @@ import org.balvane.auditlog.audit.TestLogs;
 import org.balvane.auditlog.client.seal.SealingDirectory;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.Entry;
-import org.balvane.auditlog.format.ExpectedFailure;
 import org.balvane.auditlog.format.Member;
 import org.balvane.auditlog.format.ProducerId;
 import org.balvane.auditlog.ledger.TestChain;
@@ -67,7 +66,7 @@ final class ArchiveQueryIT extends OfflineTestBase {
         Files.writeString(archive.resolve(Archive.getIndexKey(0, findRange(indexes.getLast()))), "damaged");
         copySegments(DataDirectory.open(other).listSealedSegments());
 
-        for (String command : List.of("lookup", "lookup --complete")) {
+        for (String command : List.of("lookup", "lookup --trust-index", "lookup --complete")) {
             assertThat(parseIndexes(runOnArchive(command, "--key", key))).isEqualTo(indexes);
             // An entry with the log time 2 s may have been saved until the log time two windows later.
             assertThat(parseIndexes(runOnArchive(
@@ -137,7 +136,9 @@ final class ArchiveQueryIT extends OfflineTestBase {
             assertThat(server.restoreRequests).isEqualTo(matchingKeys).hasSizeLessThan(server.coldKeys.size());
 
             server.coldKeys.removeAll(matchingKeys);
-            assertThat(parseIndexes(runOnS3(server, "lookup", "--key", key))).isEqualTo(indexes);
+            Auditlog.Result restored = runOnS3(server, "lookup", "--key", key);
+            assertThat(parseIndexes(restored)).isEqualTo(indexes);
+            assertThat(restored.errors()).contains("in cold storage were searched through unverified indexes");
         }
     }
 
@@ -310,7 +311,6 @@ final class ArchiveQueryIT extends OfflineTestBase {
     }
 
     @Test
-    @ExpectedFailure(message = "the matches of a default lookup")
     void aForgedIndexHidesNoEntry() throws Exception {
         long index = appendMatch(chain, "match");
         runOnArchive("archive", writeLog("data", chain)).expectExitCode(0);
