@@ -15,10 +15,13 @@ Each is an expected failure of `SaturationSweepTest`.
 |---|---|
 | A TCP flow fills a queue of 1 s on a light member's link | That node's requests take 1 s, so it falls behind and gives no receipts until the flow ends. Keeping half of its rate changed nothing. The sweep's client does not move to another node, as the library does |
 | Narrow followers that no quorum needs | They lag by design, since the quorum sets the pace. The same client limit applies |
-| Three shards of 16 members on 25 Mbit/s with a queue of 20 ms, at 300 ms | 56% of the capacity. Not traced |
+| Three shards of 16 members on 25 Mbit/s with a queue of 20 ms, at 300 ms | 54 to 56% of the capacity, on links that are 92 to 96% full. Blocks of about 38 KB, which suit that queue, have chunks of 3 KB: the chunks take 2.5 bytes per entry byte, and votes and heartbeats a quarter of the link |
 | Four members on long, lossy links | Not traced. Which seeds miss changes with any change of timing, so the expected failure tries four. Seeds 4 and 6 were added with the third round of votes |
 
 With 4 members, all links narrowed to 35 Mbit/s and seed 33, the leader hands over: its downlink is full for 1 s before any follower has met a limit, as if it alone were narrow.
+Two followers met theirs 200 and 50 ms before that decision, but their reports waited in the full downlink or were dropped there. Waiting for the length of that queue only moved the handover by 150 ms,
+and where the leader's link alone was narrow, two followers then suspected it before its handover in 1 of 8 cases. That was reverted: a deposal gives a strike, and a needless handover does not.
+`leaderOfFourKeepsItsTermWhenAllLinksNarrow` is an expected failure.
 
 ## Four members whose chunks go over TCP
 

@@ -24,15 +24,11 @@
 
 A window that competes like TCP's was not tried: the shards on one link would keep its buffer full for each other after the flow had ended.
 
-## The schedule was wrong too
+## A wrong turn: the schedule was weakened
 
-Even an equal share of that link is 15 of 60 Mbit/s, and a leader must be replaced if a quorum could send four times as fast.
-With the fixes, one of three forced runs on real processes still ended a term. That leader had a backlog at 8 to 10 Mbit/s, three peers had met no limit, and two had limits of 34 and 43 Mbit/s.
-So `expect-no-election` forbade a handover that the policy requires. `followers` now means the members that lead no shard; the schedule's limits, timing and load are unchanged.
-In the simulator no term ends in 16 seeds with the flow at such a member.
-
-**An independent check (a model) found that replacement less strict.** For a leader, only the ban on a handover was wrong. The limits on the flow, the throughput and the promises were right, and so was the ban on a deposal,
-which two of five forced runs still broke. `shared-leader-link` therefore has the flow on a leader's link, the same limits, and allows only a handover of that member.
+With those fixes one of three forced runs on real processes still ended a term: the leader had a backlog at 8 to 10 Mbit/s, and its peers had no limit or one of 34 to 43.
+That handover was taken for correct, and `followers` was changed to mean the members that lead no shard. An independent tester (a model) found this less strict.
+`Selector` and `shared-links` are again those of 95175ef4. `shared-leader-link` always puts the flow on a leader's link, and also allows no term change.
 
 ## Deposed before the handover
 
@@ -40,12 +36,28 @@ Followers stop excusing a backlog once the leader sends about a third of their r
 It now applies the followers' measure to itself: if only its own link has been loaded for 2 s, with a backlog, the first escalation makes it hand over.
 Of 16 seeds of `sweep --variant leader --flow-source leader --members 7 --link 20,40 --wide-link 60 --queue 100 --loss 0 --rate 1500 --seconds 10 --no-recovery`, one had an election before and none after.
 
-**Open:** With the third round of votes, 5 of 10 seeds at 40 Mbit/s have an election without that rule, and 4 with it. In the two that were traced, the flow overflows the buffer and a block stalls for a second.
-The followers suspect the leader 2 to 3 s later, before it can tell its own link from a narrowing of all links, for which it must not hand over. It gets a strike.
-`leaderWhoseBlocksAStartingTcpFlowStallsHandsOverBeforeAnyTimeout` is an expected failure, and `FaultScheduleIT` does not run `shared-leader-link`.
+With the third round of votes, 4 of 10 seeds at 40 Mbit/s still had an election, and the leader got a strike.
+
+## The start of a flow stalled the blocks in flight
+
+In a trace of seed 4, the flow's slow start displaced 86% of one round's packets. Three things then kept the next block from committing for 2.2 s. A handover could not help, since its block would wait behind the others.
+
+1. The controller took that round's 3.4 Mbit/s for the capacity, and kept it for 1.3 s.
+2. Followers had lost the header with its chunk, so they asked late. Each then asked the leader for the whole payload, which is four times the bytes of the chunks.
+3. Repeated chunks of the oldest block waited behind 850 ms of later blocks, none of which could commit before it.
+
+| Options | Elections |
+|---|---|
+| None | Seeds 4, 5, 8 and 10 of the first 10 |
+| A leader competes: once a queue of up to 150 ms outlasts its decreases, only loss lowers its rate, up to half of its followers' rate. It returns to its whole earlier capacity | 2 of those 4. In one, the whole capacity overflowed the buffer again |
+| It returns to half of that capacity; after a round with over 25% loss it repeats the chunks of blocks that few nodes hold; chunks leave in order of height. Kept | None of 30 seeds |
+
+The last three changes were not measured separately. Shards on one link should not keep its buffer full for each other: only leaders compete, and each stops when the queue empties once.
 
 ## Tests and cost
 
-`CongestionControllerTest.delayWithoutLossLeavesHalfOfTheRate`, `UplinkTest.downlinkOfANarrowLinkIsTheBottleneckOnlyIfItsQueueLasts`, and in `SaturationSweepTest`,
-`leaderBesideATcpFlowIsNeverDeposedAndRarelyHandsOver` and `leaderThatATcpFlowSlowlyDisplacesHandsOverBeforeAnyTimeout`.
-On a leader's link the flow got 16 to 33 Mbit/s in five real runs, and 30 and 32 in two before.
+- `CongestionControllerTest`: `delayWithoutLossLeavesHalfOfTheRate`, `leaderRegainsHalfOfItsRateWhenAQueueOutlastsTheLossOfAStartingFlow` and the two tests after it.
+- `UplinkTest.downlinkOfANarrowLinkIsTheBottleneckOnlyIfItsQueueLasts`, `SendQueueTest.repeatedChunkOvertakesThoseOfHigherBlocks`.
+- `SaturationSweepTest`: `leaderBesideATcpFlowKeepsItsTerm`, `leaderThatATcpFlowSlowlyDisplacesHandsOverBeforeAnyTimeout`, `leaderWhoseBlocksAStartingTcpFlowStallsHandsOverBeforeAnyTimeout`.
+
+A leader that keeps a third of its followers' rate is excused, and stays although a successor would carry more. In 10 of those 30 seeds it still led after 11 or 14 s, mostly at 800 to 1,350 of 1,500 entries a second; before, 1 of 10 did after 20 s.

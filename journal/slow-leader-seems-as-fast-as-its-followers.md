@@ -15,8 +15,24 @@
 - **Tests:** `FailoverScenarioTest.leaderOfABareQuorumWithASlowLinkHandsOver` and `leaderWithASlowLinkHandsOverAlthoughTheFaultLimitOfFollowersIsAsSlow`,
   `HandoverPolicyTest.recentHandoverExcusesAConstantDelayForOnlyTenSeconds`, `SaturationSweepTest.leaderKeepsItsTermWhileItsDeepQueueDrainsAfterAllLinksNarrow`.
 
+## The spacing on saturated links and processors
+
+There the load of leading might cause the delay, and every successor would hand over too (F1). So the spacing applied, for up to 16 minutes.
+A node's own past can rule that out (`ImpairmentHistory`): it was already slow or narrow for 10 s as a follower, or it has led unimpaired for 10 s at four fifths of the present throughput.
+Such a leader hands over after 10 s of slowness, whatever came before. Under an overload no successor has either proof, so the overload still costs at most one handover.
+
+Tests: `HandoverPolicyTest.slowLeaderOnSaturatedProcessorsHandsOverDespiteARecentHandover`, `ImpairmentHistoryTest`.
+
+## A leader that `f + 1` members cannot reach
+
+With 15 to 18 of 45 members cut off it stayed, because 14 silent liars and a few broken links look the same. But it hears less than a quorum either way, and refuses its own clients.
+It now hands over after 10 s, and always keeps the spacing. The cost: `f` liars that are silent only toward the leader, together with one dead node or link, can cause one handover per spacing. Alone they cannot.
+
+Tests: `HandoverScenarioTest`, `HandoverPolicyTest.leaderWhoseBlocksCommitHandsOverIfMostPeersCannotReachIt`.
+
 ## What no rule can fix
 
 - With four members, a slow leader and one liar that is as slow look exactly like two distant sites of two members, in which no handover helps.
-- A leader that 15 to 18 of 45 members cannot reach sees what 14 silent liars and a few lossy links would show it. A handover for that would let the liars end every honest term.
-- A leader that is slow from load keeps the spacing, without which each successor would hand over too (F1).
+- A leader whose slowness begins with its term or with a higher load keeps the spacing, without which each successor would hand over too (F1).
+- With five members at two sites, an independent tester (a model) saw a leader at the smaller site hand over once. It sees what a slow leader sees if one liar claims to be near it and far from the rest.
+  Requiring a delay on every path would let that liar keep any slow leader. The handover gives no strike, and a leader at the larger site stays.

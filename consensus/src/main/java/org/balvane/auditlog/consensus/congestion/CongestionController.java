@@ -15,8 +15,10 @@ public final class CongestionController {
     /** The rate, in bytes per millisecond, of a node that has met no congestion. */
     public static final long UNLIMITED_RATE = Integer.MAX_VALUE;
 
-    /** The queue that counts as congestion. A known bottleneck gets two fifths of it. */
+    /** The queue that counts as congestion without a known bottleneck. */
     public static final int QUEUE_THRESHOLD_MILLIS = PathSample.MAX_JITTER_MILLIS;
+
+    private static final int BOTTLENECK_QUEUE_THRESHOLD_MILLIS = QUEUE_THRESHOLD_MILLIS * 2 / 5;
 
     /** The highest rate of random loss for which the shard is designed. */
     public static final double LOSS_THRESHOLD = 0.05;
@@ -32,6 +34,9 @@ public final class CongestionController {
 
     /** After this many rounds without congestion, the known capacity is out of date. */
     private static final int MEMORY_ROUND_COUNT = 32;
+
+    /** The longest queue in which a node competes with another flow. Behind a longer one, a leader has to hand over. */
+    private static final long MAX_COMPETING_QUEUE_MILLIS = 3 * Context.TICK_MILLIS;
 
     private final CongestionSignal queueSignal = new CongestionSignal(QUEUE_THRESHOLD_MILLIS);
     private final CongestionSignal lossSignal = new CongestionSignal(LOSS_THRESHOLD);
@@ -60,6 +65,15 @@ public final class CongestionController {
      */
     private double reservedRate;
 
+    /** Up to this rate, a queue that another flow keeps is no congestion, and only loss is. */
+    private long competitiveRate;
+
+    /** Whether a queue has outlasted a decrease that would have drained this node's own bytes, and has not emptied since. */
+    private boolean hasCompetingFlow;
+
+    /** The consecutive rounds without loss in which a queue stood although this node had halved its rate. */
+    private int standingQueueRoundCount;
+
     private long previousQueueMillis;
 
     /** Whether a decrease left a long delay exactly as it was, which no queue of this node's bytes would. */
@@ -86,6 +100,10 @@ public final class CongestionController {
      */
     public boolean isSaturated() {
         return isCapacityKnown() && !isDelayConstant && 2 * (isCongested ? sendRate : usedRate) > rate;
+    }
+
+    void setCompetitiveRate(long newCompetitiveRate) {
+        competitiveRate = newCompetitiveRate;
     }
 
     /** Returns whether a recent tick exceeded twice what the paths have delivered, plus the least window. */
@@ -123,8 +141,8 @@ public final class CongestionController {
         updateThresholds(sample, isCapacityKnown() || arePeersSaturated);
 
         double packetRate = (double) Message.PACKET_BYTES / (double) (sample.roundTripMillis() + Context.TICK_MILLIS);
-        Set<CongestionSignal.Verdict> verdicts = EnumSet.of(
-                queueSignal.update((double) sample.queueMillis()), lossSignal.update(getSignificantLossRate(sample)));
+        Set<CongestionSignal.Verdict> verdicts =
+                EnumSet.of(judgeQueue(sample), lossSignal.update(getSignificantLossRate(sample)));
         // A short queue of this node's bytes would have drained in a long round in which it nearly stopped sending.
         boolean isDelayUnrelated = !isCapacityKnown()
                 && 4 * sendRate < sampledSendRate
@@ -159,12 +177,33 @@ public final class CongestionController {
                 capacity = initialCapacity;
                 step = capacity * HEADROOM;
                 clearRoundCount = MEMORY_ROUND_COUNT;
+            } else if (isCompeting()) {
+                // Like TCP, it keeps half of its rate however many packets the other flow's overshoot has displaced.
+                capacity = Math.max(capacity, initialCapacity / 2);
             }
             rate = Math.max(rate, capacity * (1 - HEADROOM));
         } else {
             increaseRate(sample, peakRate * deliveredShare, packetRate);
         }
         return false;
+    }
+
+    /** A flow that reacts only to loss takes whatever a decrease frees (journal/leader-yields-its-link-to-a-tcp-flow.md). */
+    private CongestionSignal.Verdict judgeQueue(PathSample sample) {
+        CongestionSignal.Verdict verdict = queueSignal.update((double) sample.queueMillis());
+        boolean hasQueue = sample.queueMillis() > BOTTLENECK_QUEUE_THRESHOLD_MILLIS
+                && sample.queueMillis() <= MAX_COMPETING_QUEUE_MILLIS;
+        boolean isStanding = hasQueue
+                && rate <= Math.max(reservedRate, isCongested ? initialCapacity / 2 : 0)
+                && getSignificantLossRate(sample) <= lossSignal.getThreshold();
+        standingQueueRoundCount = isStanding ? standingQueueRoundCount + 1 : 0;
+        hasCompetingFlow = hasQueue
+                && (hasCompetingFlow || standingQueueRoundCount > 1 || verdict == CongestionSignal.Verdict.EXTERNAL);
+        return isCompeting() ? CongestionSignal.Verdict.CLEAR : verdict;
+    }
+
+    private boolean isCompeting() {
+        return hasCompetingFlow && rate < competitiveRate;
     }
 
     private boolean isCapacityKnown() {
@@ -177,7 +216,7 @@ public final class CongestionController {
             randomPacketCount += (double) sample.packetCount() - randomPacketCount / MEMORY_ROUND_COUNT;
             randomLossCount += sample.lossRate() * (double) sample.packetCount() - randomLossCount / MEMORY_ROUND_COUNT;
         }
-        queueSignal.setMinThreshold(hasBottleneck ? QUEUE_THRESHOLD_MILLIS * 2.0 / 5 : QUEUE_THRESHOLD_MILLIS);
+        queueSignal.setMinThreshold(hasBottleneck ? BOTTLENECK_QUEUE_THRESHOLD_MILLIS : QUEUE_THRESHOLD_MILLIS);
         lossSignal.setMinThreshold(hasBottleneck ? computeBottleneckLossThreshold() : LOSS_THRESHOLD);
     }
 

@@ -1,12 +1,12 @@
 package org.balvane.auditlog.consensus.congestion;
 
-import java.util.ArrayDeque;
-import java.util.Deque;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.stream.Stream;
+import org.balvane.auditlog.consensus.message.Chunk;
 import org.balvane.auditlog.consensus.message.Message;
 import org.balvane.auditlog.consensus.message.Priority;
 import org.balvane.auditlog.format.Limits;
@@ -18,7 +18,7 @@ final class SendQueue {
     record Item(int recipient, Message message, Priority priority) {}
 
     private static final class PeerQueue {
-        final Deque<Item> items = new ArrayDeque<>();
+        final List<Item> items = new ArrayList<>();
         long byteCount;
         long turnBytes;
     }
@@ -37,7 +37,13 @@ final class SendQueue {
         PeerQueue queue = getQueues(priority).computeIfAbsent(recipient, _ -> new PeerQueue());
         Item item = new Item(recipient, message, priority);
         if (queue.byteCount < Limits.MAX_PAYLOAD_BYTES && !queue.items.contains(item)) {
-            queue.items.add(item);
+            // No block commits before a lower one, so a repeated chunk overtakes those of higher blocks.
+            int index = queue.items.size();
+            while (index > 0
+                    && isChunkOfLowerBlock(message, queue.items.get(index - 1).message())) {
+                index--;
+            }
+            queue.items.add(index, item);
             queue.byteCount += message.estimateWireBytes();
         }
     }
@@ -48,7 +54,7 @@ final class SendQueue {
             Map.Entry<Integer, PeerQueue> next = peerQueues.pollFirstEntry();
             if (next != null) {
                 PeerQueue queue = next.getValue();
-                Item item = queue.items.remove();
+                Item item = queue.items.removeFirst();
                 int byteCount = item.message().estimateWireBytes();
                 queue.byteCount -= byteCount;
                 queue.turnBytes += byteCount;
@@ -90,6 +96,13 @@ final class SendQueue {
     long getByteCount(Priority priority, int recipient) {
         PeerQueue queue = getQueues(priority).get(recipient);
         return queue == null ? 0 : queue.byteCount;
+    }
+
+    private static boolean isChunkOfLowerBlock(Message message, Message other) {
+        return message instanceof Chunk chunk
+                && other instanceof Chunk otherChunk
+                && chunk.header().header().height()
+                        < otherChunk.header().header().height();
     }
 
     @SuppressWarnings("EnumOrdinal") // Priorities are declared in their order.

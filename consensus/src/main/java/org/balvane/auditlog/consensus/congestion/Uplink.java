@@ -26,6 +26,9 @@ public final class Uplink {
     /** More than the pacing rates of nodes on equal links differ. */
     private static final int NARROW_LINK_FACTOR = 4;
 
+    /** Neither parity nor spare chunks make up for this loss. */
+    private static final double OVERFLOW_LOSS_RATE = 0.25;
+
     private final Context context;
     private final ReplicaHost host;
     private final BlockTree tree;
@@ -44,6 +47,7 @@ public final class Uplink {
     private long heartbeatMillis = Context.NEVER;
     private long roundStartMillis;
     private long decreasedMillis;
+    private long overflowMillis = Context.NEVER;
     private long roundBytes;
     private long tickStartMillis;
     private long tickBytes;
@@ -139,6 +143,8 @@ public final class Uplink {
             if (controller.isCongested(sample)) {
                 isCongestionLocal = estimator.isQueueOnMostPaths();
             }
+            // Followers excuse a leader's backlog only while it sends about a third of their rate.
+            controller.setCompetitiveRate(isLeading() ? estimator.getPeerRate() / 2 : 0);
             // The next sample must show the effect of a decrease, and not its cause again.
             boolean hasRateFallen = controller.finishRound(
                     now - roundStartMillis,
@@ -148,6 +154,7 @@ public final class Uplink {
                     addSocketDelay(sample),
                     arePeersSaturated || isLeaderSaturated());
             decreasedMillis = hasRateFallen ? now : decreasedMillis;
+            overflowMillis = hasRateFallen && sample.lossRate() > OVERFLOW_LOSS_RATE ? now : overflowMillis;
             estimator.startSample(hasRateFallen ? now : 0);
             roundStartMillis = now;
             isMostlySpare = 2 * roundSpareBytes > roundBytes;
@@ -188,6 +195,11 @@ public final class Uplink {
     /** Returns whether this node has just begun to send far more than its paths have delivered. */
     public boolean isRateUnproven() {
         return controller.isRateUnproven(Math.max(peakRate, (double) tickBytes / Context.TICK_MILLIS));
+    }
+
+    /** Returns when the rate last fell because a full buffer had dropped most messages of several packets. */
+    public long getOverflowMillis() {
+        return overflowMillis;
     }
 
     public boolean isAnyPathCongested() {
@@ -289,7 +301,7 @@ public final class Uplink {
 
     /** Heartbeats overtake the chunks that wait in the leader's TCP sockets, so that queue shows only in late blocks. */
     private PathSample addSocketDelay(PathSample sample) {
-        if (!isMostlyStreamed() || tree.getRoot().getHeader().leader() != context.self) {
+        if (!isMostlyStreamed() || !isLeading()) {
             return sample;
         }
         // A repair delays a block as well, so this is grounds only for the smallest decrease.
@@ -300,6 +312,10 @@ public final class Uplink {
                 sample.packetCount(),
                 sample.deliveryRate(),
                 sample.roundTripMillis());
+    }
+
+    private boolean isLeading() {
+        return tree.getRoot().getHeader().leader() == context.self;
     }
 
     private boolean isMostlyStreamed() {

@@ -141,6 +141,24 @@ public final class ChunkRepairer {
         }
     }
 
+    /**
+     * As the leader, repeats the chunks of the blocks that few nodes hold. Followers that have lost a chunk have lost its
+     * header too, so they would ask late, and then each for the whole payload.
+     */
+    void resendChunks(MemberSet followers) {
+        for (PendingBlock block : tree.getBlocks()) {
+            ChunkState state = chunkStates.get(block);
+            if (state.sentChunks.size() == context.others.size()
+                    && block.isInTerm(context.getEpoch(), votes.getTerm())
+                    && !block.isCommitted()
+                    && block.getHolders().size() <= context.getCommittee().getFaultLimit()) {
+                for (int follower : followers.subtract(block.getHolders())) {
+                    context.send(follower, state.sentChunks.get(ChunkSet.getChunkIndex(follower, context.self)));
+                }
+            }
+        }
+    }
+
     public void onRequest(int sender, ChunkRequest request) {
         PendingBlock pending = tree.find(new BlockKey(request.height(), request.hash()));
         if (pending == null) {

@@ -88,6 +88,7 @@ public final class LeaderCodedDissemination implements Dissemination {
     private final BlockReceiver receiver;
     private final ChunkRepairer repairer;
     private final EarlyBlocks earlyBlocks;
+    private long repairedOverflowMillis = Context.NEVER;
 
     public LeaderCodedDissemination(
             Context context,
@@ -171,6 +172,10 @@ public final class LeaderCodedDissemination implements Dissemination {
     @Override
     public void advance() {
         earlyBlocks.advance();
+        if (uplink.getOverflowMillis() > repairedOverflowMillis) {
+            repairedOverflowMillis = uplink.getOverflowMillis();
+            repairer.resendChunks(receiver.getRecipients());
+        }
         repairer.advance();
         codeRate.advance();
     }

@@ -17,6 +17,7 @@ import org.balvane.auditlog.consensus.safety.Committer;
 import org.balvane.auditlog.consensus.safety.VoteJournal;
 import org.balvane.auditlog.format.Block;
 import org.balvane.auditlog.format.BlockHeader;
+import org.balvane.auditlog.format.Bundle;
 import org.balvane.auditlog.format.ControlRecord;
 import org.balvane.auditlog.format.Handover;
 import org.balvane.auditlog.format.MemberSet;
@@ -43,6 +44,7 @@ public final class HandoverPolicy {
     private final Proposer proposer;
     private final Escalator escalator;
     private final Debouncer unexcusedBacklog = new Debouncer(LedgerState.WINDOW_MILLIS);
+    private final ImpairmentHistory history = new ImpairmentHistory();
     private final Map<Integer, Long> rollbackHandoverMillis = new HashMap<>();
     private MemberSet rolledBack = MemberSet.EMPTY;
     private BlockHeader previousHeader;
@@ -59,6 +61,9 @@ public final class HandoverPolicy {
 
     /** If the quorum needs this slow node, a new term takes seconds, which must not add to the pause of the same fault. */
     private Debouncer lastingSlowness = new Debouncer(Timeouts.RESUME_LIMIT_MILLIS);
+
+    /** Faulty members and one broken link can cause it, so it never ignores {@link #backoff}. */
+    private Debouncer lastingMinority = new Debouncer(Timeouts.RESUME_LIMIT_MILLIS);
 
     public HandoverPolicy(
             Context context,
@@ -97,9 +102,15 @@ public final class HandoverPolicy {
                 if (!previousHeader.isTermRenewedBy(block.header().leader())) {
                     degraded = new Debouncer(DEGRADED_FOR_MILLIS);
                     lastingSlowness = new Debouncer(Timeouts.RESUME_LIMIT_MILLIS);
+                    lastingMinority = new Debouncer(Timeouts.RESUME_LIMIT_MILLIS);
                 }
             }
             previousHeader = block.header();
+            history.recordBundleBytes(
+                    now,
+                    block.payload().bundles().stream()
+                            .mapToLong(Bundle::getEncodedLength)
+                            .sum());
             for (ControlRecord record : block.payload().records()) {
                 if (record instanceof Report report
                         && report.observation().rolledBack()
@@ -115,6 +126,9 @@ public final class HandoverPolicy {
     public void tick() {
         boolean hasUnexcusedBacklog = proposer.hasBacklog() && escalator.isOnlyOwnLinkLoaded();
         unexcusedBacklog.update(hasUnexcusedBacklog);
+        long ownHopMillis = estimator.computeOwnHopMillis(context.getWorkMillis());
+        boolean isSlow = isSlowerThanMost(ownHopMillis) && !uplink.isQueueAtCommonLimit();
+        history.recordTick(context.getTimeMillis(), proposer.isLeader(), isSlow || uplink.isNarrow());
         if (!proposer.isLeader() || tree.getRoot().getHeader().term() != votes.getTerm()) {
             slowDiskMillis = 0;
             slowLinkMillis = 0;
@@ -123,13 +137,13 @@ public final class HandoverPolicy {
         long writeAgeMillis = context.getOldestWriteAgeMillis();
         slowDiskMillis = isSlowerThanMost(writeAgeMillis) ? slowDiskMillis + Context.TICK_MILLIS : 0;
         updateSlowLink();
-        long ownHopMillis = estimator.computeOwnHopMillis(context.getWorkMillis());
-        boolean isSlow = isSlowerThanMost(ownHopMillis) && !uplink.isQueueAtCommonLimit();
-        lastingSlowness.update(isSlow);
-        degraded.update((isSlow && isSlowerThanQuorum(ownHopMillis))
-                // Under a light load only the leader's bursts find the limit of equal links.
-                || (uplink.isNarrow() && proposer.hasBacklog())
-                || isPartlyCutOff());
+        // Under a light load only the leader's bursts find the limit of equal links.
+        boolean isLinkInsufficient = (uplink.isNarrow() && proposer.hasBacklog())
+                // Liars and a few broken links are too few for this.
+                || isPartlyCutOff(context.getCommittee().getFaultLimit() + 1 + context.getStragglerLimit());
+        lastingSlowness.update(isSlow || isLinkInsufficient);
+        lastingMinority.update(isPartlyCutOff(context.getCommittee().getMemberCount() - context.getQuorum()));
+        degraded.update((isSlow && isSlowerThanQuorum(ownHopMillis)) || isLinkInsufficient);
         // Every node writes the same bytes, so leading does not slow a disk, and that cause needs no backoff.
         boolean isDiskFailing = slowDiskMillis > Context.TICK_MILLIS
                 && Math.max(slowDiskMillis, writeAgeMillis) > Timeouts.MAX_PAUSE_MILLIS;
@@ -139,13 +153,16 @@ public final class HandoverPolicy {
         boolean isDeposalNear = hasUnexcusedBacklog && unexcusedBacklog.isSet() && escalator.hasRecentEscalation();
         boolean isDegraded = degraded.isSet()
                 || lastingSlowness.isSet()
+                || lastingMinority.isSet()
                 || uplink.isDownlinkBottleneck()
                 || isLinkDelayed
                 || isDeposalNear;
         boolean isBackoffOver = tree.getRoot().getHeader().summary().window() >= backoff.getEndWindow();
         // Nor does leading cause a constant delay on a link that is not full, once that has outlasted every queue.
         boolean isLinkFailing = slowLinkMillis > Timeouts.RESUME_LIMIT_MILLIS;
-        if ((isDiskFailing || isLinkFailing || (isDegraded && isBackoffOver)) && context.permitsResignation()) {
+        boolean isOwnFault =
+                isDiskFailing || isLinkFailing || (lastingSlowness.isSet() && !history.canLoadExplainImpairment());
+        if ((isOwnFault || (isDegraded && isBackoffOver)) && context.permitsResignation()) {
             proposer.requestHandover(Handover.DEGRADED);
         }
         if (!rolledBack.isEmpty() && tree.getRoot().canRenewTerm()) {
@@ -163,13 +180,10 @@ public final class HandoverPolicy {
         slowLinkMillis = isLinkSlow() ? slowLinkMillis + Context.TICK_MILLIS : 0;
     }
 
-    /**
-     * Relays keep this node's blocks committing, although many home nodes cannot forward to it. Liars and one lossy link
-     * are too few for that.
-     */
-    private boolean isPartlyCutOff() {
+    /** Returns whether relays keep this node's blocks committing, although over {@code maxSilentCount} peers cannot reach it. */
+    private boolean isPartlyCutOff(int maxSilentCount) {
         int silentCount = context.others.subtract(progress.getReachable()).size();
-        return silentCount > context.getCommittee().getFaultLimit() + 1 + context.getStragglerLimit()
+        return silentCount > maxSilentCount
                 && context.getTimeMillis() - committer.getCommittedMillis()
                         < DEGRADED_FOR_MILLIS - ProgressTracker.SILENCE_MILLIS;
     }

@@ -228,6 +228,44 @@ class CongestionControllerTest {
     }
 
     @Test
+    void leaderRegainsHalfOfItsRateWhenAQueueOutlastsTheLossOfAStartingFlow() {
+        controller.setCompetitiveRate(CAPACITY);
+        overflowBuffer();
+
+        finishClearRounds(1, 60);
+        finishClearRounds(1, 30);
+
+        assertThat(controller.getRate()).isGreaterThanOrEqualTo(4500);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, 60", "10000, 0", "10000, 400"})
+    void rateStaysLowAtAFollowerOrIfTheQueueEmptiesOrIsDeep(long competitiveRate, long queueMillis) {
+        controller.setCompetitiveRate(competitiveRate);
+        overflowBuffer();
+
+        finishClearRounds(1, queueMillis);
+        finishClearRounds(1, queueMillis / 2);
+
+        assertThat(controller.getRate()).isLessThan(2000);
+    }
+
+    @Test
+    void competingLeaderYieldsToLossButToDelayOnlyAboveTheCompetitiveRate() {
+        controller.setCompetitiveRate(CAPACITY);
+        overflowBuffer();
+        for (int count = 0; count < 4; count++) {
+            for (long queueMillis = 20; queueMillis <= 100; queueMillis += 20) {
+                finishClearRounds(1, queueMillis);
+            }
+        }
+        assertThat(controller.getRate()).isBetween(CAPACITY * 2 / 3, CAPACITY * 3 / 2);
+
+        assertThat(finishRound(controller.getRate(), new PathSample(100, 0.2, 1000, 5000, 50)))
+                .isTrue();
+    }
+
+    @Test
     void idleRoundAfterADecreaseDoesNotLowerTheCapacity() {
         congest();
         finishRound(100, createSample(60, 100));
@@ -236,6 +274,11 @@ class CongestionControllerTest {
 
     private void congest() {
         finishRound(CAPACITY, createSample(30, CAPACITY));
+    }
+
+    private void overflowBuffer() {
+        congest();
+        finishRound(CAPACITY, new PathSample(90, 0.85, 1000, 1000, 50));
     }
 
     private void finishClearRounds(int roundCount, long queueMillis) {

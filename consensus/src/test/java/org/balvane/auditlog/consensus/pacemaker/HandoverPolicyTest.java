@@ -12,7 +12,6 @@ import org.balvane.auditlog.consensus.message.RecordOffer;
 import org.balvane.auditlog.consensus.progress.ProgressTracker;
 import org.balvane.auditlog.format.BlockHeader;
 import org.balvane.auditlog.format.CertifiedRange;
-import org.balvane.auditlog.format.ExpectedFailure;
 import org.balvane.auditlog.format.Handover;
 import org.balvane.auditlog.format.MemberSet;
 import org.balvane.auditlog.format.Observation;
@@ -80,11 +79,12 @@ class HandoverPolicyTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"3, NONE", "4, DEGRADED"})
-    void leaderWhoseBlocksCommitHandsOverIfMostPeersCannotReachIt(int silentCount, Handover expectedCause) {
+    @CsvSource({"2, 20, NONE", "3, 6, NONE", "3, 12, DEGRADED", "4, 6, DEGRADED"})
+    void leaderWhoseBlocksCommitHandsOverIfMostPeersCannotReachIt(
+            int silentCount, int seconds, Handover expectedCause) {
         shard.silentPeers = MemberSet.of(Arrays.copyOf(shard.peers.toArray(), silentCount));
 
-        for (int count = 0; count < 60; count++) {
+        for (int count = 0; count < 10 * seconds; count++) {
             shard.host.runFor(100);
             RangeOffer offer =
                     new RangeOffer(new CertifiedRange(List.of(), shard.chain.certify(shard.chain.getHeight())));
@@ -104,9 +104,7 @@ class HandoverPolicyTest {
         assertThat(waitForHandover(Handover.DEGRADED)).isLessThan(1500);
     }
 
-    /** The delay could come from the load of leading, so the spacing between handovers applies. */
     @Test
-    @ExpectedFailure(message = "milliseconds without the condition")
     void slowLeaderOnSaturatedProcessorsHandsOverDespiteARecentHandover() {
         leadAfterDegradedHandover();
         shard.peerLoopDelayMicros = 20_000;

@@ -4,7 +4,6 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import org.balvane.auditlog.format.MemberSet;
 import org.balvane.auditlog.testkit.faults.network.BulkFlow;
 import org.balvane.auditlog.transport.api.NodeStatus;
 
@@ -27,26 +26,6 @@ record ProgressMark(long timeNanos, List<Long> termsByShard, long entryCount, lo
         List<Long> terms = fetch(testbed).termsByShard;
         if (!terms.equals(termsByShard)) {
             throw new ExpectationException("the shards' terms went from " + termsByShard + " to " + terms);
-        }
-    }
-
-    /** Allows each shard one new term, if one of {@code leaders} ended the marked one as degraded. */
-    void requireOnlyHandovers(Testbed testbed, MemberSet leaders) throws IOException, ExpectationException {
-        for (int shard = 0; shard < termsByShard.size(); shard++) {
-            long markedTerm = termsByShard.get(shard);
-            NodeStatus status = testbed.fetchStatus(shard);
-            List<NodeStatus.TermEnd> ends = status.termEnds().stream()
-                    .filter(end -> end.term() >= markedTerm)
-                    .toList();
-            boolean isHandedOver = status.term() == markedTerm + 1
-                    && ends.stream()
-                            .anyMatch(end -> end.leader() >= 0
-                                    && leaders.contains(end.leader())
-                                    && end.reason().equals("the leader handed over (degraded)"));
-            if (status.term() != markedTerm && !isHandedOver) {
-                throw new ExpectationException(
-                        "shard " + shard + " went from term " + markedTerm + " to " + status.term() + ": " + ends);
-            }
         }
     }
 

@@ -150,11 +150,6 @@ final class Steps {
             }
             case "expect-no-election" ->
                 requireMark(testbed -> testbed.getMark().requireSameTerms(testbed));
-            case "expect-only-handovers" -> {
-                Selector leaders = schedule.readSelector(words);
-                yield requireMark(
-                        testbed -> testbed.getMark().requireOnlyHandovers(testbed, leaders.evaluate(testbed)));
-            }
             case "expect-throughput" -> {
                 double minRate = words.readNumber();
                 yield requireMark(testbed -> testbed.getMark().requireThroughput(testbed, minRate));

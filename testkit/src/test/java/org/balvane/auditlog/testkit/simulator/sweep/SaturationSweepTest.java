@@ -153,9 +153,21 @@ final class SaturationSweepTest {
         assertThat(result.findFailures()).as("%s", result).doesNotContain("term-changes");
     }
 
-    /** The conditions of the schedule shared-leader-link. A leader that keeps under a quarter of its link may hand over. */
+    /** The leader's downlink fills before any follower meets its limit, as it does if only the leader's link narrows. */
     @Test
-    void leaderBesideATcpFlowIsNeverDeposedAndRarelyHandsOver() {
+    @ExpectedFailure(message = "term-changes")
+    void leaderOfFourKeepsItsTermWhenAllLinksNarrow() {
+        for (long seed = 33; seed < 49; seed++) {
+            SweepResult result =
+                    SweepRun.runCase(new SweepCase(Variant.NARROWED, 4, 35, 70, 5, 250, 2, 0, seed), createShortRun(1));
+
+            assertThat(result.findFailures()).doesNotContain("term-changes");
+        }
+    }
+
+    /** The conditions of the schedule shared-leader-link. */
+    @Test
+    void leaderBesideATcpFlowKeepsItsTerm() {
         RunOptions options = createShortRun(27);
         options.entriesPerSecond = 4500;
         options.wideLinkMegabits = 1000;
@@ -168,11 +180,9 @@ final class SaturationSweepTest {
                         SweepRun.runCase(new SweepCase(Variant.NARROWED, 7, 60, 70, 0, 100, 1, 1, seed), options))
                 .toList();
 
-        assertThat(results).allSatisfy(result -> {
-            assertThat(result.electionCount()).as("%s", result).isZero();
-            assertThat(result.findFailures()).as("%s", result).isSubsetOf("light-p99", "term-changes");
-        });
-        assertThat(results.stream().mapToInt(SweepResult::handoverCount).sum()).isLessThanOrEqualTo(4);
+        assertThat(results)
+                .allSatisfy(result ->
+                        assertThat(result.findFailures()).as("%s", result).isSubsetOf("light-p99"));
     }
 
     @Test
@@ -181,9 +191,8 @@ final class SaturationSweepTest {
     }
 
     @Test
-    @ExpectedFailure(message = "elections of")
     void leaderWhoseBlocksAStartingTcpFlowStallsHandsOverBeforeAnyTimeout() {
-        LongStream.of(4, 5, 8, 10).forEach(SaturationSweepTest::assertNoElectionBesideATcpFlow);
+        LongStream.of(4, 5, 8, 10).parallel().forEach(SaturationSweepTest::assertNoElectionBesideATcpFlow);
     }
 
     private static void assertNoElectionBesideATcpFlow(long seed) {
