@@ -10,4 +10,4 @@
 
 **Test.** `GatewayEpochIT.aNewcomerReportsNoLossForItsPredecessorsEntries`.
 
-**Cost.** If that entry is pruned, the gap entry is still appended.
+**Cost.** If the log is [pruned beyond the join](first-gateway-on-pruned-log-reports-store-loss.md), the gap entry is still appended.

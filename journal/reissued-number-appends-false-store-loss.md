@@ -1,16 +1,19 @@
-# A gateway with another gateway's earlier client number appends a false `store_lost`
-
-**Open.** No fix was built.
+# A gateway with another gateway's earlier client number appended a false `store_lost`
 
 **Found by.** An independent tester (a model), in 2 of 2 runs.
 
 **How it showed.** After an admin key rotation, two gateways of one member got new credentials with their numbers swapped. Each appended a `store_lost` gap entry, although both stores
-were intact. With their earlier numbers, neither did.
+were intact.
 
-**Cause.** A producer's id has the client number, but not the key that issued it. `ShardQueue.continuesLog` finds entries of the new producer that this store does not know, which is also
-what a restored store looks like.
+**Cause.** `ShardQueue.continuesLog` found entries of the new or the earlier producer that this store did not know. A store that is restored from before its own change of number finds the
+same, and the log did not show which store wrote an entry.
 
-**Option, not tried.** Ignore a producer whose last entry precedes the rotation. That alone would hide a real loss: a store that is restored from before a change of its own number, and then
-gets that number after a rotation. Until the log shows which store wrote an entry, the gateway reports the doubt. `docs/gateway.md` tells operators not to reuse a number.
+**Fix.** Each queue has a random `StoreTag`, which starts all its session nonces, and which a backup keeps. After a change of producer with unknown entries, `LaterVersionSearch` reads the log from the
+store's last entry on. It reports a loss only if a session of the two producers has this tag, or continues the stored session. A store without a tag accepts only entries from before its last one.
 
-**Test.** `CredentialChangeIT.reportsNoLossIfAnotherGatewaysNumberIsReissued`, an expected failure. It shows one direction of the swap.
+**Rejected.** Ignoring entries from before the rotation hides a real restore. A marker entry at each change would add entries that nobody sent, and a second path into the exactly-once numbering.
+
+**Test.** `CredentialChangeIT.reportsNoLossIfAnotherGatewaysNumberIsReissued`, in both directions. `GatewayStoreIT.reportsARestored*` show that real restores are still reported.
+
+**Cost.** Two copies of one store draw the same nonce with a probability of 2^-40, not 2^-64. The queue waits for the search, so beyond a million entries, or on a pruned range, the gateway reports the doubt.
+An empty data directory under a used number is exactly what a lost store looks like, and is still reported.

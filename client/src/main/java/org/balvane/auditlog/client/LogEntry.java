@@ -63,6 +63,11 @@ public final class LogEntry {
                 .name();
     }
 
+    /** Returns the epoch of the entry's block. */
+    public int getEpoch() {
+        return header.epoch();
+    }
+
     BlockHeader getHeader() {
         return header;
     }

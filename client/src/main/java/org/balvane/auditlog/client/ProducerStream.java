@@ -49,8 +49,12 @@ public final class ProducerStream implements AutoCloseable {
      * its own {@linkplain ProducerState#withSessionNonce nonce}, so only entries that are resubmitted from the same result count as retries.
      */
     public CompletableFuture<ProducerState> fetchState(int shard) {
-        return ProducerStateQuery.fetchSessionStart(
-                shards.apply(shard), id, ProducerStateQuery.generateNonce(), _ -> {}, () -> false);
+        return fetchSessionStart(shard, ProducerStateQuery.generateNonce());
+    }
+
+    /** Like {@link #fetchState(int)}, with a {@code nonce} that the caller has drawn. The result lacks it if the shard allows none. */
+    public CompletableFuture<ProducerState> fetchSessionStart(int shard, long nonce) {
+        return ProducerStateQuery.fetchSessionStart(shards.apply(shard), id, nonce, _ -> {}, () -> false);
     }
 
     /** Like {@link #fetchState(int)}, but without a nonce, and for any {@code producer}, such as the one that this stream replaces. */

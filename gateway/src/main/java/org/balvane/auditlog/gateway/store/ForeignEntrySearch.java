@@ -1,5 +1,8 @@
 package org.balvane.auditlog.gateway.store;
 
+import org.balvane.auditlog.format.MemberSet;
+import org.balvane.auditlog.client.lookup.LookupCursor;
+import org.balvane.auditlog.client.KeyLookup;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.concurrent.ExecutionException;
@@ -33,8 +36,28 @@ public record ForeignEntrySearch(
 
     /** Returns whether the first entry under {@code key} of an earlier spool producer has no receipt in this store, or may be pruned and older than this store. */
     public boolean hasForeignEntry(Bytes key) throws IOException, VerificationException, InterruptedException {
+        int shard = client.computeShard(key);
         try {
-            var _ = client.openLookup(KeyQuery.create(key, Instant.EPOCH, Instant.MAX))
+            try {
+                return hasForeignEntryFrom(key, 0);
+            } catch (PrunedException e) {
+                LogEntry beforeJoin = new PredecessorSearch(client, shard).findEntryBeforeJoin();
+                if (beforeJoin == null) {
+                    throw e;
+                }
+                return hasForeignEntryFrom(key, beforeJoin.getIndex());
+            }
+        } catch (PrunedException _) {
+            return hasEarlierSpool(shard) && !hasPrunedReceipt(shard);
+        }
+    }
+
+    private boolean hasForeignEntryFrom(Bytes key, long firstIndex)
+            throws IOException, VerificationException, InterruptedException {
+        KeyLookup lookup = client.openLookup(KeyQuery.create(key, Instant.EPOCH, Instant.MAX));
+        lookup.resumeFrom(new LookupCursor(firstIndex, 0, 0, 0, MemberSet.EMPTY, MemberSet.EMPTY));
+        try {
+            var _ = lookup
                     .searchIndex(entries -> {
                         for (LogEntry entry : entries) {
                             if (isEarlierSpool(entry.getLeaf().producer())
@@ -46,9 +69,6 @@ public record ForeignEntrySearch(
             return false;
         } catch (EntryFoundException e) {
             return receipts.find(client.computeShard(key), e.index) == null;
-        } catch (PrunedException _) {
-            int shard = client.computeShard(key);
-            return hasEarlierSpool(shard) && !hasPrunedReceipt(shard);
         }
     }
 

@@ -1,5 +1,6 @@
 package org.balvane.auditlog.gateway.store;
 
+import org.balvane.auditlog.client.PrunedException;
 import java.io.IOException;
 import java.util.List;
 import java.util.function.Predicate;
@@ -35,8 +36,12 @@ record ProducerHistory(AuditLogClient client, int shard, ProducerId producer, lo
 
     /** Returns whether a replaced member wrote all entries. Its successor continues the sequences of its producers. */
     boolean isOfReplacedMember() throws IOException, VerificationException, InterruptedException {
-        return client.getConfigurations().getEpoch() > 0
-                && !isOfCurrentMember(client.findEntry(shard, producer, endSequence - 1), client.getConfigurations());
+        try {
+            return client.getConfigurations().getEpoch() > 0
+                    && !isOfCurrentMember(client.findEntry(shard, producer, endSequence - 1), client.getConfigurations());
+        } catch (PrunedException _) {
+            return new PredecessorSearch(client, shard).findEntryBeforeJoin() != null;
+        }
     }
 
     static boolean isOfCurrentMember(LogEntry entry, ConfigurationChain chain) {

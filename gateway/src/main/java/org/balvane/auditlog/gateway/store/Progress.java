@@ -22,6 +22,11 @@ record Progress(Position next, ProducerId producer, ProducerState state) impleme
         return encodeKey("numbering-end", spool, shard);
     }
 
+    /** Returns the key of the {@link StoreTag}. It is absent until a session has had one. */
+    static Bytes encodeTagKey(int spool, int shard) {
+        return encodeKey("store-tag", spool, shard);
+    }
+
     /** Returns the key of the {@link ProducerState} at which this store stopped using {@code producer}. */
     static Bytes encodeFinalStateKey(ProducerId producer, int shard) {
         return new Encoder()

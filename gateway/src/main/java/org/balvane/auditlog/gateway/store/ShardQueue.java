@@ -401,9 +401,13 @@ final class ShardQueue {
     }
 
     private Progress startNumbering() throws ExecutionException, InterruptedException {
-        ProducerState state = stream.fetchState(shard).get();
+        Bytes encodedTag = database.find(Table.DEFAULT, Progress.encodeTagKey(spool, shard));
+        StoreTag storedTag = encodedTag == null ? null : Decoder.decode(encodedTag, StoreTag::readFrom);
+        StoreTag tag = Objects.requireNonNullElseGet(storedTag, StoreTag::generateTag);
+        long nonce = tag.generateNonce();
+        ProducerState state = stream.fetchSessionStart(shard, nonce).get();
         Progress stored = getProgress();
-        if (!continuesLog(stored, state)) {
+        if (!continuesLog(stored, state) && !isExplainedByOtherStores(stored, storedTag)) {
             database.recordDiscontinuity();
         }
         Progress start;
@@ -417,6 +421,9 @@ final class ShardQueue {
                         Table.DEFAULT,
                         Progress.encodeFinalStateKey(stored.producer(), shard),
                         stored.state().encode());
+            }
+            if (state.withSessionNonce(nonce).equals(state)) {
+                batch.put(Table.DEFAULT, Progress.encodeTagKey(spool, shard), tag.encode());
             }
             start.putInto(batch);
             batch.delete(Table.DEFAULT, Progress.encodeEndKey(spool, shard));
@@ -447,6 +454,23 @@ final class ShardQueue {
                 && stored.state()
                         .equalsIgnoringNonce(
                                 stream.fetchState(shard, stored.producer()).get());
+    }
+
+    /** Returns whether this store has changed its producer, and other stores wrote all unknown entries of the two producers. */
+    private boolean isExplainedByOtherStores(@Nullable Progress stored, @Nullable StoreTag tag)
+            throws ExecutionException, InterruptedException {
+        if (stored == null || stored.producer().equals(stream.getId())) {
+            return false;
+        }
+        long number = stored.next().number();
+        long firstIndex = number == 0
+                ? 0
+                : Decoder.decode(database.get(Table.INDEXES, getPosition(number - 1).encode()), Decoder::readU64) + 1;
+        try {
+            return !new LaterVersionSearch(client, shard, stored, tag).mayHaveLaterVersion(stream.getId(), firstIndex);
+        } catch (IOException | VerificationException e) {
+            throw new ExecutionException(e);
+        }
     }
 
     private boolean isUnusedByThisMember(ProducerState state) throws InterruptedException {

@@ -140,7 +140,6 @@ final class CredentialChangeIT {
     }
 
     @Test
-    @ExpectedFailure(message = "the log after the number is reissued")
     void reportsNoLossIfAnotherGatewaysNumberIsReissued() throws Exception {
         deliverAsEarlierProducer();
         Path retiredCredential = issueCredential(77, "retired.toml");
@@ -149,6 +148,9 @@ final class CredentialChangeIT {
 
         assertThat(saveEntryAndReadLog(issueCredential(77), "gateway-data", "e"))
                 .as("the log after the number is reissued")
+                .doesNotContain("store_lost");
+        assertThat(saveEntryAndReadLog(issueCredential(0), "second", "f"))
+                .as("the log after both numbers are swapped")
                 .doesNotContain("store_lost");
     }
 
@@ -183,20 +185,7 @@ final class CredentialChangeIT {
                                     .statusCode()
                             == 201);
         }
-        for (NodeId node : cluster.getNodes()) {
-            waitUntil(
-                    node + " has every entry",
-                    () -> cluster.getProbe(node).readMetrics().contains("auditlog_tree_size 4"));
-        }
-        cluster.stop(cluster.getNodes());
-        for (NodeId node : cluster.getNodes()) {
-            Path genesis = cluster.getDirectory().getGenesisFile();
-            Path archive = root.resolve("archive-" + node.member());
-            Path data = cluster.getDirectory().getMember(node.member()).getDataDirectory(0);
-            Auditlog.runSuccessfully("archive", "--genesis", genesis, "--archive", archive, data);
-            Auditlog.runSuccessfully("prune", "--genesis", genesis, "--archive", archive, "--before-index", 4, data);
-        }
-        startNodes();
+        Pruning.pruneAllNodes(cluster, root, 4);
     }
 
     /** Runs the original data directory under the earlier credential, and returns the indexes of b and c. */

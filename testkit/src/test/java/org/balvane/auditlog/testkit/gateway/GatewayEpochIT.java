@@ -49,7 +49,18 @@ final class GatewayEpochIT {
     @Test
     void aNewcomerReportsNoLossForItsPredecessorsEntries() throws Exception {
         try (LocalCluster cluster = LocalCluster.startNew(root.resolve("cluster"), 4, 1, LaunchHooks.NONE)) {
-            try (GatewayProcess predecessor = new GatewayProcess(cluster, 3, "http.timeout_seconds = 60").start()) {
+            FollowedSource source = SourcePool.createSource(root, "followed", "lines");
+            source.appendText("a.log", "pruned\n");
+            try (GatewayProcess predecessor = new GatewayProcess(
+                            cluster,
+                            3,
+                            "http.timeout_seconds = 60",
+                            "plaintext = true",
+                            FollowedSource.formatSettings(List.of(source)))
+                    .start()) {
+                predecessor.expectEntries(source.name(), List.of("pruned"));
+                // Only the last entry of the other spool stays readable.
+                Pruning.pruneAllNodes(cluster, root, 1);
                 assertThat(predecessor
                                 .post("/v1/entries", "a", "Idempotency-Key", "a")
                                 .statusCode())
@@ -73,6 +84,9 @@ final class GatewayEpochIT {
                     "--output",
                     clientFile);
 
+            // With a tag secret, the search would wait for the newcomer's own node, which does not run.
+            Files.delete(home.resolve("sealing/tag.secret"));
+            Files.delete(cluster.getDirectory().getMember(3).getGatewayDirectory().resolve("gateway.log"));
             try (GatewayProcess newcomer =
                     new GatewayProcess(cluster, 3, "client = '" + clientFile + "'", "data_directory = 'new'").start()) {
                 GatewayProcess.waitUntil(
@@ -80,6 +94,9 @@ final class GatewayEpochIT {
                         () -> newcomer.post("/v1/entries", "b", "Idempotency-Key", "b")
                                         .statusCode()
                                 == 201);
+                GatewayProcess.waitUntil(
+                        "the search and the file's record",
+                        () -> newcomer.readLog().contains("searched the log") && newcomer.readMetric("receipts_total") >= 2);
                 newcomer.terminate();
 
                 assertThat(newcomer.readLog()).doesNotContain("store_lost");
