@@ -9,4 +9,4 @@ process connects was rejected: senders may share a certificate and an address.
 
 **Test.** `SyslogGapsIT.endsASilentRelpSessionAndCoversItIfAnotherProcessReplacesIt`.
 
-**Cost.** Sessions without a process id still depend on keepalive. A shorter one would break idle connections that survive a partition.
+**Cost.** Sessions without a process id still depend on [keepalive](half-open-plain-connection-delays-gap.md).

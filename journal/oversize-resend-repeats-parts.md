@@ -1,21 +1,19 @@
-# An oversize RELP message that is resent after a restart has its parts saved twice
+# An oversize RELP message that was resent after a restart had its parts saved twice
 
-**Open.** No fix was built.
+**Found by.** An independent tester (a model), in 2 of 2 runs. Without the restart, the parts were saved once.
 
-**Found by.** An independent tester (a model), in 2 of 2 runs. Without the restart, the parts are saved once.
+**How it showed.** The log had one notice, but two sets of parts. No entry named the second set's key.
 
-**How it showed.** The log had one notice, but two sets of parts. No entry names the second set's key.
+**Cause.** The parts were spooled as they arrived, so their routing key could cover only the process, the id and the first part. For the same reason, two different messages that shared
+those got one key, and its entries joined to neither.
 
-**Cause.** The parts' routing key, from which their idempotency keys derive, covers `OversizeRecord.PROCESS_ID`. The hash that identifies the message as a repetition is known only
-after its parts are spooled.
+**Fix.** `RecordBuffers` reads the whole record into an unlinked file first. The store maps the record's id and hash to a random key, durably before the first part. A message that
+breaks off now leaves no parts, and a file's record continues under its key after a restart.
 
-**A second bug,** found by reading that code: the key covers only the id and the first part. Within one process, two different messages that share both get one key, and its entries join to
-neither message. No byte is lost, and each notice's length and SHA-256 show the mismatch.
+**Rejected.** A key that is computed from the content: a lost or restored store would append the parts again under the key that a notice names. The copy in `rejected/` as the buffer: it
+is unavailable once that directory is full. Waiting for buffer space: senders with half a message each could block one another for ever.
 
-**Options, none tried.**
+**Test.** `OversizeMessageIT`, `RecordBuffersTest`.
 
-- An id that is stored in the database: a restored copy has the same id but not the later idempotency keys, so it would append the parts again under the key that a notice names.
-- Storing each message's key after its last part: this survives a restore, but extends the second bug across restarts.
-- Computing the key from the whole message fixes both. The message must then be buffered on disk, sealed and within a bound, before its first part is spooled.
-
-**Test.** `OversizeMessageIT.savesThePartsOnceThroughARestart` and `separatesMessagesWithTheSameIdAndFirstPart`, both expected failures.
+**Cost.** An oversize record is written to disk once more, unsealed like its copy in `rejected/`, and costs one sync and one row. One that exceeds the buffers (4 GiB by default, and a third of the
+free space) is streamed under a new key each time, so its resend leaves unnamed parts. Each attempt has a `record_too_large` gap entry.

@@ -9,3 +9,5 @@
 **Test.** `SyslogGapsIT.coversAPlainConnectionFromItsStartUntilItsSenderReconnects`.
 
 **Cost.** A few small writes to the store for each connection. The period is as long as the connection was open.
+
+The tester's script fills the spool to within 8,000 bytes of `spool_bytes`. Records now stop 1/32 earlier, at the [reserve for gap entries](full-spool-blocks-file-watching.md), so its port fills it up to that limit.

@@ -14,11 +14,17 @@
 inotify can watch neither an unreadable directory nor its entries. For such a name the gateway now compares the change times of the name and its parent at each poll, since a rename
 sets both (`FileRecordsIT.reportsTheReplacementOfAnUnreadableAncestorUnderAnUnreadableParent`). Unrelated changes to both in one poll cause a needless gap entry.
 
+## An append that is overwritten during a pause
+
+The size and times are those of a plain append, and inotify merged the three events into one. It merges only consecutive events, so the gateway now also watches the file's directory in the same
+instance, whose events separate them. Two or more events of a file after 0.5 s in which no event was read cause a `not_watching` gap entry. A single append causes none, which a rule without the count could not offer.
+Tests: `InodeWatcherTest`, `FileRecordsIT.reportsAnAppendThatIsUndoneAndOverwrittenDuringAPause`. Cost: a pause under a busy writer is a gap entry, and the gateway reads two events for each write.
+
 ## Still open
 
-Each has an expected failure in `FileRecordsIT`.
+Each has an expected failure, in `InodeWatcherTest` and `FileRecordsIT`.
 
 | Case | Why |
 |---|---|
-| An append is truncated away and the file grows again, all while the gateway is paused | The size, the times and the one merged inotify event are those of a plain append. Only a gap entry for every append would cover it |
+| An append is truncated away and the file grows again, all between two size samples of a running gateway | Three appends give the same events, size and times, and a busy writer makes those every millisecond. The [private page](syslog-ng-recipe-misses-identical-refill.md) that shows a truncation to the shipper cannot lie beyond the known end of the file |
 | A few lines without a time are copied into a file of other records | The bytes are those of a line that recurs by itself, such as a stack trace. Both are saved. Reporting them would alert at each recurring line |

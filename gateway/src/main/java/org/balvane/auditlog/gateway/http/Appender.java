@@ -31,6 +31,7 @@ import org.balvane.auditlog.gateway.store.Position;
 import org.balvane.auditlog.gateway.store.ReceiptStore;
 import org.balvane.auditlog.gateway.store.Spool;
 import org.balvane.auditlog.gateway.store.SpoolRefusal;
+import org.balvane.auditlog.gateway.store.UnansweredRequests;
 import org.jspecify.annotations.Nullable;
 
 /** Seals and appends the entries of one request. It never blocks; a result fails with an {@link HttpError}. */
@@ -91,7 +92,37 @@ public final class Appender {
      * disk as they are iterated.
      */
     CompletableFuture<Iterator<Receipt>> appendBatch(Call call, BatchParser.Batch batch, ParserVersion version) {
-        Idempotency idempotency = computeIdempotency(call, batch.records());
+        boolean lacksIds = call.findParameter("id_pointer") != null
+                && !batch.records().isEmpty()
+                && batch.records().stream().allMatch(record -> record.identity() == null);
+        return lacksIds
+                ? appendBatchWithoutIds(call, batch, version)
+                : appendBatch(call, batch, version, computeIdempotency(call, batch.records()));
+    }
+
+    /** A caller that uses {@code id_pointer} retries without a key, and may send equal events in equal batches. */
+    private CompletableFuture<Iterator<Receipt>> appendBatchWithoutIds(
+            Call call, BatchParser.Batch batch, ParserVersion version) {
+        long deadlineNanos = admitRequest();
+        UnansweredRequests.Claim claim = spool.getUnansweredRequests()
+                .claimIdentity(
+                        call.caller(),
+                        computeIdempotency(call, "", batch.records()).contentHash());
+        return CompletableFuture.completedFuture(claim.getIdempotency())
+                .thenCompose(idempotency -> appendBatch(call, batch, version, idempotency))
+                .whenComplete((_, failure) -> {
+                    if (failure != null) {
+                        claim.release();
+                    }
+                })
+                .thenCompose(savedReceipts -> convertFailure(
+                                limitWait(claim.retire(), deadlineNanos, () -> "the gateway's disk is slow"),
+                                UNSAFE_RETRY_ADVICE)
+                        .thenApply(_ -> savedReceipts));
+    }
+
+    private CompletableFuture<Iterator<Receipt>> appendBatch(
+            Call call, BatchParser.Batch batch, ParserVersion version, @Nullable Idempotency idempotency) {
         List<Spool.Group> notices = version == ParserVersion.CURRENT && call.hasValidRoutingKey()
                 ? createNotices(batch.unkeyedRecords(), idempotency)
                 : List.of();
@@ -188,7 +219,7 @@ public final class Appender {
                                 deadlineNanos,
                                 () -> "the entries stay spooled, and the gateway keeps sending them"
                                         + spool.describeLastProblem(positions))),
-                describeRetry(records, idempotency));
+                describeRetry(call, records, idempotency));
     }
 
     /** Returns the deadline of a new request. Refuses it while the disk is stalled, since its writes would pile up. */
@@ -325,6 +356,10 @@ public final class Appender {
             return null;
         }
         FormatException.checkRange("the length of " + IDEMPOTENCY_KEY, key.length(), 1, MAX_IDEMPOTENCY_KEY_LENGTH);
+        return computeIdempotency(call, key, records);
+    }
+
+    private static Idempotency computeIdempotency(Call call, String key, List<KeyedRecord> records) {
         Encoder routingKeys = new Encoder();
         records.forEach(record ->
                 routingKeys.writeList(record.entries().stream().map(Entry::key).toList()));
@@ -365,9 +400,10 @@ public final class Appender {
         });
     }
 
-    private static String describeRetry(List<KeyedRecord> records, @Nullable Idempotency idempotency) {
+    private static String describeRetry(Call call, List<KeyedRecord> records, @Nullable Idempotency idempotency) {
         if (idempotency != null) {
-            return "Retry with the same " + IDEMPOTENCY_KEY + " to get their receipts";
+            return "Retry with the same " + (call.headers().contains(IDEMPOTENCY_KEY) ? IDEMPOTENCY_KEY : "batch")
+                    + " to get their receipts";
         }
         return records.stream().anyMatch(record -> record.identity() != null)
                 ? "Retry with id_pointer to get the receipts of the records that have an id"

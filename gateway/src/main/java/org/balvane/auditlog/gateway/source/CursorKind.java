@@ -24,7 +24,9 @@ enum CursorKind {
     /** See {@link SyslogSessions}. */
     SYSLOG_SESSION,
     /** See {@link PendingGaps}. */
-    PENDING_GAP;
+    PENDING_GAP,
+    /** See {@link OversizeRecord}. */
+    PARTS_KEY;
 
     /** Starts the name of a row of {@code owner}: a source or a sender. */
     Encoder startName(String owner) {

@@ -228,7 +228,7 @@ final class FollowedFile {
                     .addGap(
                             Cause.NOT_WATCHING,
                             earlierObservationMillis,
-                            getPath() + ": it was written and truncated between two polls")
+                            getPath() + ": it may have been written and truncated between two polls")
                     .submit();
         }
         earlierObservationMillis = previousObservationMillis;

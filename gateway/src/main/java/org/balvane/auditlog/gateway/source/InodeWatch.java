@@ -10,6 +10,7 @@ final class InodeWatch {
     private final int descriptor;
     private final AtomicLong writeCount = new AtomicLong();
     private final AtomicBoolean hasShrunk = new AtomicBoolean();
+    private final AtomicBoolean hasUnsampledWrites = new AtomicBoolean();
     private volatile @Nullable FileContent content;
     private volatile boolean mayBeUnlinked;
     private volatile boolean isRemoved;
@@ -43,6 +44,15 @@ final class InodeWatch {
         return hasShrunk.getAndSet(false);
     }
 
+    /** Returns whether, since the previous call, the file may have had several writes or truncations during a stall. */
+    boolean consumeUnsampledWrites() {
+        return hasUnsampledWrites.getAndSet(false);
+    }
+
+    void recordUnsampledWrites() {
+        hasUnsampledWrites.set(true);
+    }
+
     /** Sets the open file whose size is sampled after each write. */
     void setContent(@Nullable FileContent newContent) {
         content = newContent;
@@ -63,6 +73,7 @@ final class InodeWatch {
     synchronized void resetSamples() {
         sampledSize = 0;
         hasShrunk.set(false);
+        hasUnsampledWrites.set(false);
     }
 
     synchronized void sampleSize() {

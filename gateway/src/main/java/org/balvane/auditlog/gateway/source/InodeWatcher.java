@@ -2,6 +2,7 @@ package org.balvane.auditlog.gateway.source;
 
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -9,18 +10,25 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
 import java.util.Set;
+import java.util.function.LongSupplier;
 import org.balvane.auditlog.gateway.Supervisor;
 import org.jspecify.annotations.Nullable;
 
 /** Delivers the inotify events of the followed files of all sources to their {@link InodeWatch}es. Thread-safe. */
 final class InodeWatcher {
+    /** A longer interval between two reads of the events is a stall, in which no file size was sampled. */
+    static final Duration MAX_READ_INTERVAL = Duration.ofMillis(500);
+
     private final Supervisor supervisor;
+    private final LongSupplier nanoClock;
     /** An inode has one descriptor, also if several sources follow it. */
     private final Map<Integer, List<InodeWatch>> watchesByDescriptor = new HashMap<>();
 
     private @Nullable Inotify inotify;
+    private long lastReadNanos;
 
-    InodeWatcher(Supervisor supervisor) {
+    InodeWatcher(Supervisor supervisor, LongSupplier nanoClock) {
+        this.nanoClock = nanoClock;
         this.supervisor = supervisor;
     }
 
@@ -29,6 +37,7 @@ final class InodeWatcher {
         if (inotify == null) {
             Inotify created = new Inotify();
             inotify = created;
+            lastReadNanos = nanoClock.getAsLong();
             supervisor.start("file-events", () -> created.deliverForever(this::deliverEvents));
         }
         OptionalInt descriptor =
@@ -42,6 +51,9 @@ final class InodeWatcher {
                 .add(watch);
         boolean isSameInode = false;
         try {
+            // The kernel merges an event only with the last one in the queue, so the directory's events keep the file's
+            // apart.
+            var _ = inotify.addWatch(listing.path().toRealPath().resolveSibling("."), Inotify.IN_MODIFY);
             isSameInode = FileListing.Identity.read(listing.path()).equals(listing.identity());
         } catch (NoSuchFileException _) {
             // The file was rotated since the scan.
@@ -69,18 +81,29 @@ final class InodeWatcher {
 
     /** Returns the watches whose file was written. */
     private synchronized Set<InodeWatch> recordEvents() {
+        long startNanos = nanoClock.getAsLong();
+        List<Inotify.Event> events = inotify == null ? List.of() : inotify.readEvents();
+        boolean isAfterStall = nanoClock.getAsLong() - lastReadNanos > MAX_READ_INTERVAL.toNanos();
+        lastReadNanos = startNanos;
         Set<InodeWatch> written = new HashSet<>();
-        for (Inotify.Event event : inotify == null ? List.<Inotify.Event>of() : inotify.readEvents()) {
+        boolean isAfterDirectoryEvent = false;
+        for (Inotify.Event event : events) {
             if ((event.mask() & Inotify.IN_Q_OVERFLOW) != 0) {
                 watchesByDescriptor.values().forEach(written::addAll);
+                written.forEach(InodeWatch::recordUnsampledWrites);
             }
             for (InodeWatch watch : watchesByDescriptor.getOrDefault(event.watchDescriptor(), List.of())) {
                 if ((event.mask() & Inotify.IN_MODIFY) != 0) {
-                    written.add(watch);
+                    // A truncation has the event of a write. One write alone hides nothing, but a merged event may be
+                    // several.
+                    if ((!written.add(watch) || !isAfterDirectoryEvent) && isAfterStall) {
+                        watch.recordUnsampledWrites();
+                    }
                 } else {
                     watch.recordInodeEvent(event.mask());
                 }
             }
+            isAfterDirectoryEvent = !event.name().isEmpty();
             if ((event.mask() & Inotify.IN_IGNORED) != 0) {
                 watchesByDescriptor.remove(event.watchDescriptor());
             }

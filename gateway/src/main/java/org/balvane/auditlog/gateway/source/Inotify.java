@@ -39,8 +39,11 @@ final class Inotify {
     static final int IN_MASK_ADD = 0x20000000;
     static final int IN_ISDIR = 0x40000000;
 
-    /** Bounds the processor time under a writer that writes continuously. The kernel merges its events meanwhile. */
+    /** Bounds the processor time under a writer that writes continuously. The kernel queues its events meanwhile. */
     private static final Duration MIN_DELIVERY_INTERVAL = Duration.ofMillis(1);
+
+    /** Deliveries without events show that the process was running. */
+    private static final int MAX_DELIVERY_INTERVAL_MILLIS = 100;
 
     private static final int IN_NONBLOCK = 0x800;
     private static final int IN_CLOEXEC = 0x80000;
@@ -109,7 +112,7 @@ final class Inotify {
         var _ = invokeCall(() -> (int) removeWatch.invokeExact(descriptor, watchDescriptor));
     }
 
-    /** Runs {@code deliverEvents} whenever an event is queued. */
+    /** Runs {@code deliverEvents} whenever an event is queued, and after {@link #MAX_DELIVERY_INTERVAL_MILLIS} without one. */
     void deliverForever(Runnable deliverEvents) throws InterruptedException {
         while (true) {
             awaitEvents();
@@ -118,13 +121,13 @@ final class Inotify {
         }
     }
 
-    /** Blocks until an event is queued, or a signal arrives. */
+    /** Blocks until an event is queued, a signal arrives, or the interval ends. */
     private void awaitEvents() {
         try (Arena arena = Arena.ofConfined()) {
             MemorySegment request = arena.allocate(JAVA_INT, 2);
             request.set(JAVA_INT, 0, descriptor);
             request.set(JAVA_SHORT, Integer.BYTES, POLLIN);
-            var _ = invokeCall(() -> (int) poll.invokeExact(request, 1L, -1));
+            var _ = invokeCall(() -> (int) poll.invokeExact(request, 1L, MAX_DELIVERY_INTERVAL_MILLIS));
         }
     }
 

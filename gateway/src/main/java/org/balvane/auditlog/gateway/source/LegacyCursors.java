@@ -26,7 +26,7 @@ final class LegacyCursors {
     private final SourceContext context;
     private final FileSource source;
     private final Map<Long, Cursor> cursorsByInode = new HashMap<>();
-    /** The rotated files that were written after the last one that release 0.2.0 read. */
+    /** The rotated files of which release 0.2.0 read nothing, or that were written after the last one that it read. */
     private final Set<FileListing.Identity> unreadFiles = new HashSet<>();
 
     private boolean hasMatchedRotations;
@@ -83,7 +83,9 @@ final class LegacyCursors {
                         SourceDirectory.removeRotationSuffix(listing.getName()), listing.modifiedTime()));
         for (FileListing listing : unknownFiles) {
             FileTime lastReadTime = lastReadTimes.get(SourceDirectory.removeRotationSuffix(listing.getName()));
-            if (lastReadTime != null && listing.modifiedTime().compareTo(lastReadTime) >= 0) {
+            Cursor cursor = cursorsByInode.get(listing.identity().inode());
+            if ((cursor != null && cursor.offset() == 0)
+                    || (lastReadTime != null && listing.modifiedTime().compareTo(lastReadTime) >= 0)) {
                 unreadFiles.add(listing.identity());
             }
         }

@@ -8,16 +8,16 @@ import java.util.concurrent.CompletableFuture;
 import org.balvane.auditlog.client.input.RecordReader;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.Domain;
-import org.balvane.auditlog.format.Encoder;
 import org.balvane.auditlog.format.Hash;
 import org.balvane.auditlog.format.Limits;
 import org.balvane.auditlog.format.json.GapNotice.Cause;
 import org.balvane.auditlog.format.json.Json;
 import org.balvane.auditlog.gateway.store.Idempotency;
 import org.balvane.auditlog.gateway.store.Position;
+import org.jspecify.annotations.Nullable;
 
 /**
- * A source's record over the entry limit. Its parts are spooled as they are read, under a routing key of their own, so that no length
+ * A source's record over the entry limit. Its parts are spooled one by one, under a routing key of their own, so that no length
  * needs more memory than one part, and no reader of the source's key takes a part for a record.
  *
  * @param notice the data of the entry that stands for the record under the source's key
@@ -26,8 +26,6 @@ import org.balvane.auditlog.gateway.store.Position;
  */
 record OversizeRecord(Bytes notice, Hash hash, CompletableFuture<Position> lastPart) {
     private static final String KEY_PREFIX = "auditlog:parts:";
-    /** A lost or restored store spools a record again, and its parts must not join the earlier ones. */
-    private static final String PROCESS_ID = UUID.randomUUID().toString();
 
     private record Notice(
             int version,
@@ -38,18 +36,38 @@ record OversizeRecord(Bytes notice, Hash hash, CompletableFuture<Position> lastP
             boolean kept,
             String partsKey) {}
 
-    /** Reads {@code record} to its end. Calls of one process with the same {@code identity} and bytes spool each part only once. */
+    /**
+     * Reads {@code record} to its end. Calls with the same {@code source}, {@code identity} and bytes spool each part only once, also
+     * across restarts, unless the record exceeds the room of the {@link RecordBuffers}.
+     */
     static OversizeRecord spoolParts(
             SourceContext context, String source, String location, Bytes identity, InputStream record)
             throws IOException, InterruptedException {
-        Bytes part = readPart(record);
-        Hash recordId = Hash.compute(new Encoder()
-                .writeString(PROCESS_ID)
-                .writeString(source)
+        try (RecordBuffers.Buffer buffer = context.recordBuffers().openBuffer()) {
+            InputStream content = buffer.readRecord(record);
+            Bytes key = assignKey(context, source, identity, buffer.findHash());
+            return spoolPartsUnderKey(context, source, location, key, content);
+        }
+    }
+
+    /** The key is random, because a lost or restored store spools a record again, and those parts must not join the earlier ones. */
+    private static Bytes assignKey(SourceContext context, String source, Bytes identity, @Nullable Hash hash) {
+        Bytes newKey = Bytes.fromUtf8(KEY_PREFIX + UUID.randomUUID());
+        if (hash == null) {
+            return newKey;
+        }
+        Bytes name = CursorKind.PARTS_KEY
+                .startName(source)
                 .write(identity)
-                .write(part)
-                .toBytes());
-        Bytes key = Bytes.fromUtf8(KEY_PREFIX + recordId);
+                .write(hash)
+                .toBytes();
+        return context.spool().loadOrCreateCursor(name, newKey);
+    }
+
+    private static OversizeRecord spoolPartsUnderKey(
+            SourceContext context, String source, String location, Bytes key, InputStream record)
+            throws IOException, InterruptedException {
+        Bytes part = readPart(record);
         Idempotency idempotency = Idempotency.computeForRecord(KEY_PREFIX, key);
         MessageDigest digest = Hash.createDigest();
         CompletableFuture<Position> lastPart;

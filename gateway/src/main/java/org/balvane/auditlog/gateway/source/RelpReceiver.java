@@ -13,6 +13,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.Encoder;
+import org.balvane.auditlog.format.json.GapNotice.Cause;
 import org.balvane.auditlog.gateway.store.Idempotency;
 import org.balvane.auditlog.gateway.store.Position;
 
@@ -22,6 +23,7 @@ import org.balvane.auditlog.gateway.store.Position;
  *
  * <p>Transaction numbers start again in each session, so they cannot identify a repeated message. A message whose data starts
  * with {@code id=ID} and a space is saved once, without that prefix. {@code process=ID} and a space may precede it; see {@link SyslogSession.State} and journal/source-losses.md.
+ * The command {@code gap} reports that the sender has lost messages since the time in its data.
  */
 final class RelpReceiver {
     private static final int MAX_DIGIT_COUNT = 9;
@@ -32,6 +34,7 @@ final class RelpReceiver {
     private static final Pattern ID_PREFIX = Pattern.compile("id=[!-~]{1,128} ");
     private static final String PROCESS_FIELD = "process=";
     private static final Pattern PROCESS_PREFIX = Pattern.compile(PROCESS_FIELD + "[!-~]{0,64} ");
+    private static final Pattern GAP_START = Pattern.compile("\\d{1,18}");
     private static final int MAX_OFFER_BYTES = 8 * 1024;
     private static final String SUCCESS = "200 OK";
     /** Ends a silent session with a process id. A machine that is cut off or loses power sends no FIN or RST. */
@@ -145,12 +148,29 @@ final class RelpReceiver {
                     SUCCESS + "\nrelp_version=" + (offers.contains("relp_version=0") ? 0 : 1)
                             + "\nrelp_software=auditlog\ncommands=syslog";
                 case "close" -> SUCCESS;
+                case "gap" -> {
+                    if (!GAP_START.matcher(offers).matches()) {
+                        yield "500 expected a Unix time in milliseconds";
+                    }
+                    positions = List.of(reportDamagedMessages(Long.parseLong(offers)));
+                    yield SUCCESS;
+                }
                 default -> "500 unknown command";
             };
         }
         responder.addResponse(
                 number + " rsp " + response.length() + " " + response + "\n", positions, command.equals("close"));
         return command.equals("close");
+    }
+
+    private CompletableFuture<Position> reportDamagedMessages(long fromMillis) throws InterruptedException {
+        return new SourceBatch(context, SyslogListener.SOURCE)
+                .addGap(
+                        Cause.RECORD_TORN,
+                        Math.min(fromMillis, System.currentTimeMillis()),
+                        connection.getSubject() + " has damaged messages in its queue")
+                .submitForPositions()
+                .thenApply(List::getFirst);
     }
 
     /** Reads up to the data, or up to the trailer if there is no data. */

@@ -4,10 +4,12 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.Entry;
 import org.balvane.auditlog.format.json.GapNotice;
 import org.balvane.auditlog.format.json.GapNotice.Cause;
+import org.balvane.auditlog.gateway.store.Position;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -58,18 +60,21 @@ final class SourceBatch {
 
     /** Waits for room in the spool, but not for the disk. A batch without records may use the spool's reserve. */
     void submit() throws InterruptedException {
-        if (entries.isEmpty() && cursors.isEmpty()) {
-            return;
+        if (!entries.isEmpty() || !cursors.isEmpty()) {
+            var _ = submitForPositions();
         }
-        if (entries.size() == gaps.size()) {
-            context.spool().putReserved(entries, cursors);
-        } else {
-            context.spool().put(entries, cursors);
-        }
+    }
+
+    /** Like {@link #submit}. The result has the positions of the entries once they are durable. */
+    CompletableFuture<List<Position>> submitForPositions() throws InterruptedException {
+        CompletableFuture<List<Position>> positions = entries.size() == gaps.size()
+                ? context.spool().putReserved(entries, cursors)
+                : context.spool().put(entries, cursors);
         context.metrics().recordSourceRecords(source, entries.size() - gaps.size());
         for (Gap gap : gaps) {
             context.metrics().recordGap(gap.notice());
             LOG.warn("Gap in {} ({})", gap.notice(), gap.detail());
         }
+        return positions;
     }
 }

@@ -18,6 +18,7 @@ record SourceContext(
         Spool spool,
         UnaryOperator<Entry> sealing,
         Quarantine quarantine,
+        RecordBuffers recordBuffers,
         GatewayMetrics metrics,
         LastingProblems problems,
         InodeWatcher inodeWatcher,

@@ -18,6 +18,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Starts and stops the syslog listener and the file followers. */
 public final class Sources {
+    /** A buffered record needs disk space for its parts and for its copy in the quarantine too. */
+    private static final int BUFFER_SPACE_DIVISOR = 3;
+
     private final DirectoryWatcher directoryWatcher;
     private final SourceContext context;
     private final @Nullable SyslogListener syslogListener;
@@ -35,9 +38,12 @@ public final class Sources {
                 spool,
                 files.sealing(),
                 new Quarantine(files.getDataDirectory().resolve("rejected"), settings.spoolBytes()),
+                new RecordBuffers(
+                        files.getDataDirectory(),
+                        () -> Math.min(settings.spoolBytes(), spool.getFreeDiskBytes() / BUFFER_SPACE_DIVISOR)),
                 metrics,
                 new LastingProblems(files.getDataDirectory(), metrics),
-                new InodeWatcher(supervisor),
+                new InodeWatcher(supervisor, System::nanoTime),
                 Duration.ofSeconds(settings.newlineTimeoutSeconds()));
         directoryWatcher = new DirectoryWatcher(supervisor);
         // An alert must also see a gap that was appended just before a crash.

@@ -14,6 +14,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLSocket;
+import jdk.net.ExtendedSocketOptions;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.gateway.GatewaySettings;
 import org.balvane.auditlog.gateway.ServerTls;
@@ -33,6 +34,10 @@ final class SyslogListener {
     private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(3);
     private static final Duration ACCEPT_RETRY_DELAY = Duration.ofSeconds(1);
     private static final Duration REPORT_INTERVAL = Duration.ofMillis(500);
+    private static final int KEEPALIVE_IDLE_SECONDS = 20;
+    private static final int KEEPALIVE_INTERVAL_SECONDS = 60;
+    /** The maximum of Linux. */
+    private static final int KEEPALIVE_PROBE_COUNT = 127;
 
     private final ServerSocket server = new ServerSocket();
     private final SourceContext context;
@@ -178,7 +183,7 @@ final class SyslogListener {
         SyslogConnection connection = null;
         try {
             connection = new SyslogConnection(socket, sender, context, sessions, session);
-            socket.setKeepAlive(true);
+            enableKeepalive(socket);
             watch.recordWatching();
             continuity.addKey(SOURCE, connection.getKey());
             if (connection.waitForData() && RelpReceiver.isSessionStart(connection.getInput())) {
@@ -200,6 +205,14 @@ final class SyslogListener {
                 refusedSenders.recordAbort(socket.getInetAddress(), subject);
             }
         }
+    }
+
+    /** A restarted host answers the next probe with a reset. A partition breaks an idle connection only after over 2 hours. */
+    private static void enableKeepalive(Socket socket) throws IOException {
+        socket.setOption(ExtendedSocketOptions.TCP_KEEPIDLE, KEEPALIVE_IDLE_SECONDS);
+        socket.setOption(ExtendedSocketOptions.TCP_KEEPINTERVAL, KEEPALIVE_INTERVAL_SECONDS);
+        socket.setOption(ExtendedSocketOptions.TCP_KEEPCOUNT, KEEPALIVE_PROBE_COUNT);
+        socket.setKeepAlive(true);
     }
 
     private static void receivePlainMessages(Socket socket, TransportInput transportInput, SyslogConnection connection)

@@ -20,6 +20,8 @@ final class UnseenWrites {
     private long previousWriteCount;
     /** The previous poll saw a new modification time and a write event, but the same size. */
     private boolean isUndoSuspected;
+    /** The previous poll learned of unsampled writes, which its listing may precede. */
+    private boolean hasPendingUnsampledWrites;
     /** The write count that a poll or a gap entry accounts for. */
     private long accountedWriteCount;
 
@@ -78,7 +80,7 @@ final class UnseenWrites {
     }
 
     /**
-     * Returns whether the file was truncated since the previous call. Must be called once in each poll that observes the file,
+     * Returns whether the file was or may have been truncated since the previous call. Must be called once in each poll that observes the file,
      * before it reads the size. {@code listing} is null for a file outside the directory.
      */
     boolean detectTruncation(@Nullable FileListing listing) {
@@ -91,6 +93,11 @@ final class UnseenWrites {
         boolean hasSameSize = listing != null && previous != null && listing.size() == previous.size();
         // A write sets the modification time before the size, so one poll alone may have seen a write in progress.
         boolean isTruncated = watch.consumeShrinkage() || (isUndoSuspected && hasSameSize);
+        boolean hasUnsampledWrites = watch.consumeUnsampledWrites();
+        // An overflow of the event queue marks the unchanged files too.
+        boolean isUnchanged = listing != null && listing.equals(previous);
+        isTruncated |= (hasUnsampledWrites || hasPendingUnsampledWrites) && !isUnchanged;
+        hasPendingUnsampledWrites = hasUnsampledWrites && !isTruncated;
         isUndoSuspected = !isTruncated
                 && listing != null
                 && previous != null

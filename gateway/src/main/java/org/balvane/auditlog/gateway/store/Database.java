@@ -199,12 +199,20 @@ public final class Database implements AutoCloseable {
         runTimed(() -> waitForFreeSpace(reservedBytes));
     }
 
+    long getUnreservedBytes() {
+        return readFreeBytes() - reservedBytes;
+    }
+
     private Optional<String> findSpaceShortage(long minBytes) {
+        long freeBytes = readFreeBytes();
+        return freeBytes >= minBytes
+                ? Optional.empty()
+                : Optional.of("the gateway's disk has " + freeBytes + " bytes free; expected at least " + minBytes);
+    }
+
+    private long readFreeBytes() {
         try {
-            long freeBytes = disk.getUsableSpace();
-            return freeBytes >= minBytes
-                    ? Optional.empty()
-                    : Optional.of("the gateway's disk has " + freeBytes + " bytes free; expected at least " + minBytes);
+            return disk.getUsableSpace();
         } catch (IOException e) {
             throw convert(e);
         }

@@ -1,19 +1,19 @@
 package org.balvane.auditlog.gateway.store;
 
-import org.balvane.auditlog.format.MemberSet;
-import org.balvane.auditlog.client.lookup.LookupCursor;
-import org.balvane.auditlog.client.KeyLookup;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.concurrent.ExecutionException;
 import org.balvane.auditlog.client.AuditLogClient;
+import org.balvane.auditlog.client.KeyLookup;
 import org.balvane.auditlog.client.KeyQuery;
 import org.balvane.auditlog.client.LogEntry;
 import org.balvane.auditlog.client.LogReader;
 import org.balvane.auditlog.client.ProducerStream;
 import org.balvane.auditlog.client.PrunedException;
 import org.balvane.auditlog.client.ReadOptions;
+import org.balvane.auditlog.client.lookup.LookupCursor;
 import org.balvane.auditlog.format.Bytes;
+import org.balvane.auditlog.format.MemberSet;
 import org.balvane.auditlog.format.ProducerId;
 import org.balvane.auditlog.format.VerificationException;
 import org.balvane.auditlog.format.receipt.Receipt;
@@ -57,15 +57,14 @@ public record ForeignEntrySearch(
         KeyLookup lookup = client.openLookup(KeyQuery.create(key, Instant.EPOCH, Instant.MAX));
         lookup.resumeFrom(new LookupCursor(firstIndex, 0, 0, 0, MemberSet.EMPTY, MemberSet.EMPTY));
         try {
-            var _ = lookup
-                    .searchIndex(entries -> {
-                        for (LogEntry entry : entries) {
-                            if (isEarlierSpool(entry.getLeaf().producer())
-                                    && ProducerHistory.isOfCurrentMember(entry, client.getConfigurations())) {
-                                throw new EntryFoundException(entry.getIndex());
-                            }
-                        }
-                    });
+            var _ = lookup.searchIndex(entries -> {
+                for (LogEntry entry : entries) {
+                    if (isEarlierSpool(entry.getLeaf().producer())
+                            && ProducerHistory.isOfCurrentMember(entry, client.getConfigurations())) {
+                        throw new EntryFoundException(entry.getIndex());
+                    }
+                }
+            });
             return false;
         } catch (EntryFoundException e) {
             return receipts.find(client.computeShard(key), e.index) == null;

@@ -21,7 +21,11 @@ import org.jspecify.annotations.Nullable;
  * @param stored the progress of the store under its earlier producer
  * @param tag null if the store's sessions had none so far
  */
-record LaterVersionSearch(AuditLogClient client, int shard, Progress stored, @Nullable StoreTag tag) {
+record LaterVersionSearch(
+        AuditLogClient client,
+        int shard,
+        Progress stored,
+        @Nullable StoreTag tag) {
     /** The queue delivers nothing during the search. */
     private static final long MAX_ENTRY_COUNT = 1_000_000;
 
@@ -40,7 +44,8 @@ record LaterVersionSearch(AuditLogClient client, int shard, Progress stored, @Nu
             for (List<LogEntry> page = reader.readNext(); !page.isEmpty(); page = reader.readNext()) {
                 for (LogEntry entry : page) {
                     Leaf leaf = entry.getLeaf();
-                    if (!leaf.producer().equals(currentProducer) && !leaf.producer().equals(stored.producer())) {
+                    if (!leaf.producer().equals(currentProducer)
+                            && !leaf.producer().equals(stored.producer())) {
                         continue;
                     }
                     boolean continuesSeenSession =
@@ -57,6 +62,8 @@ record LaterVersionSearch(AuditLogClient client, int shard, Progress stored, @Nu
     }
 
     private boolean mayBeOwnSession(Leaf leaf) {
-        return tag == null || tag.isTagOf(leaf) || leaf.previousLeafHash().equals(stored.state().lastLeafHash());
+        return tag == null
+                || tag.isTagOf(leaf)
+                || leaf.previousLeafHash().equals(stored.state().lastLeafHash());
     }
 }

@@ -41,6 +41,10 @@ record PredecessorSearch(AuditLogClient client, int shard) {
         int member = client.getClientId().member();
         String name = chain.getNewest().members().get(member).name();
         return IntStream.rangeClosed(0, epoch)
-                .anyMatch(earlier -> chain.getConfiguration(earlier).members().get(member).name().equals(name));
+                .anyMatch(earlier -> chain.getConfiguration(earlier)
+                        .members()
+                        .get(member)
+                        .name()
+                        .equals(name));
     }
 }

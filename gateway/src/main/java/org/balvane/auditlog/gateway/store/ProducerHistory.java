@@ -1,12 +1,12 @@
 package org.balvane.auditlog.gateway.store;
 
-import org.balvane.auditlog.client.PrunedException;
 import java.io.IOException;
 import java.util.List;
 import java.util.function.Predicate;
 import org.balvane.auditlog.client.AuditLogClient;
 import org.balvane.auditlog.client.LogEntry;
 import org.balvane.auditlog.client.LogReader;
+import org.balvane.auditlog.client.PrunedException;
 import org.balvane.auditlog.client.ReadOptions;
 import org.balvane.auditlog.format.ConfigurationChain;
 import org.balvane.auditlog.format.ProducerId;
@@ -38,7 +38,8 @@ record ProducerHistory(AuditLogClient client, int shard, ProducerId producer, lo
     boolean isOfReplacedMember() throws IOException, VerificationException, InterruptedException {
         try {
             return client.getConfigurations().getEpoch() > 0
-                    && !isOfCurrentMember(client.findEntry(shard, producer, endSequence - 1), client.getConfigurations());
+                    && !isOfCurrentMember(
+                            client.findEntry(shard, producer, endSequence - 1), client.getConfigurations());
         } catch (PrunedException _) {
             return new PredecessorSearch(client, shard).findEntryBeforeJoin() != null;
         }

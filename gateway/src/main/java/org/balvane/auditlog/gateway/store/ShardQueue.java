@@ -465,7 +465,11 @@ final class ShardQueue {
         long number = stored.next().number();
         long firstIndex = number == 0
                 ? 0
-                : Decoder.decode(database.get(Table.INDEXES, getPosition(number - 1).encode()), Decoder::readU64) + 1;
+                : Decoder.decode(
+                                database.get(
+                                        Table.INDEXES, getPosition(number - 1).encode()),
+                                Decoder::readU64)
+                        + 1;
         try {
             return !new LaterVersionSearch(client, shard, stored, tag).mayHaveLaterVersion(stream.getId(), firstIndex);
         } catch (IOException | VerificationException e) {

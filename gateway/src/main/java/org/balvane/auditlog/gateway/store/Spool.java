@@ -85,6 +85,9 @@ public final class Spool {
     /** The requests of the batch being built. The database does not have the new ones yet. */
     private final Map<Hash, StoredRequest> batchRequests = new HashMap<>();
 
+    private final Object cursorLock = new Object();
+    private final UnansweredRequests unansweredRequests;
+
     private long byteCount;
 
     /** Recovers spool number {@code spool} and starts delivering it through {@code stream}. */
@@ -101,6 +104,7 @@ public final class Spool {
         this.database = database;
         this.receipts = receipts;
         this.maxBytes = maxBytes;
+        unansweredRequests = new UnansweredRequests(database, this::putCursor);
         for (int shard = 0; shard < shardCount; shard++) {
             shards.add(new ShardQueue(
                     database, receipts, client, stream, earlierProducers, spool, shard, this::releaseBytes));
@@ -120,8 +124,17 @@ public final class Spool {
         return byteCount;
     }
 
+    public UnansweredRequests getUnansweredRequests() {
+        return unansweredRequests;
+    }
+
     public long getMaxBytes() {
         return maxBytes;
+    }
+
+    /** Returns the free space of the disk that new entries may take, which is negative during a shortage. */
+    public long getFreeDiskBytes() {
+        return database.getUnreservedBytes();
     }
 
     /** Returns the longest time for which the disk has blocked a write, or a shard with waiting entries has given no receipt. */
@@ -197,31 +210,37 @@ public final class Spool {
 
     /**
      * Waits for room and queues {@code entries}, without waiting for the disk. {@code cursors} are stored by name atomically with
-     * them; an empty one is deleted.
+     * them; an empty one is deleted. The result has the positions of the entries once they are durable.
      */
-    public void put(List<Entry> entries, Map<Bytes, Bytes> cursors) throws InterruptedException {
+    public CompletableFuture<List<Position>> put(List<Entry> entries, Map<Bytes, Bytes> cursors)
+            throws InterruptedException {
         database.waitForReserve();
-        putWithin(maxUnreservedBytes, entries, cursors);
+        return putWithin(maxUnreservedBytes, entries, cursors);
     }
 
     /** Like {@link #put}, but may use the reserve, so that a backlog of records does not block the caller. */
-    public void putReserved(List<Entry> entries, Map<Bytes, Bytes> cursors) throws InterruptedException {
-        putWithin(maxBytesWithReserve, entries, cursors);
+    public CompletableFuture<List<Position>> putReserved(List<Entry> entries, Map<Bytes, Bytes> cursors)
+            throws InterruptedException {
+        return putWithin(maxBytesWithReserve, entries, cursors);
     }
 
-    private void putWithin(long limitBytes, List<Entry> entries, Map<Bytes, Bytes> cursors)
+    private CompletableFuture<List<Position>> putWithin(long limitBytes, List<Entry> entries, Map<Bytes, Bytes> cursors)
             throws InterruptedException {
+        CompletableFuture<List<Position>> result = new CompletableFuture<>();
         submitWhenRoom(computeLength(entries), limitBytes, batch -> {
-            addEntries(batch, entries);
-            cursors.forEach((name, cursor) -> {
-                if (cursor.length() == 0) {
-                    batch.delete(Table.CURSORS, name);
-                } else {
-                    batch.put(Table.CURSORS, name, cursor);
-                }
-            });
-            return () -> {};
+            List<Position> positions = addEntries(batch, entries);
+            cursors.forEach((name, cursor) -> writeCursor(batch, name, cursor));
+            return () -> result.complete(positions);
         });
+        return result;
+    }
+
+    private static void writeCursor(Database.Batch batch, Bytes name, Bytes cursor) {
+        if (cursor.length() == 0) {
+            batch.delete(Table.CURSORS, name);
+        } else {
+            batch.put(Table.CURSORS, name, cursor);
+        }
     }
 
     /**
@@ -275,6 +294,28 @@ public final class Spool {
     /** Returns the cursor {@code name}, or null. It may miss what was put since the last {@link #flush}. */
     public @Nullable Bytes findCursor(Bytes name) {
         return database.find(Table.CURSORS, name);
+    }
+
+    /** Returns the cursor {@code name}, which durably becomes {@code initial} if it is absent. No other method may write it. */
+    public Bytes loadOrCreateCursor(Bytes name, Bytes initial) {
+        synchronized (cursorLock) {
+            Bytes stored = findCursor(name);
+            if (stored != null) {
+                return stored;
+            }
+            putCursor(name, initial).join();
+            return initial;
+        }
+    }
+
+    /** Stores a cursor, or deletes it if {@code cursor} is empty, without blocking. The result completes once that is durable. */
+    private CompletableFuture<Void> putCursor(Bytes name, Bytes cursor) {
+        CompletableFuture<Void> durable = new CompletableFuture<>();
+        submissions.add(batch -> {
+            writeCursor(batch, name, cursor);
+            return () -> durable.complete(null);
+        });
+        return durable;
     }
 
     /** Waits until everything that was put is durable. */

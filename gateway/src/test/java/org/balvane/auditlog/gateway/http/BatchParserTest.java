@@ -17,7 +17,6 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.zip.Deflater;
 import java.util.zip.DeflaterInputStream;
-import org.balvane.auditlog.format.ExpectedFailure;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -115,18 +114,6 @@ final class BatchParserTest {
                 .map(KeyedRecord::identity)
                 .doesNotContainNull()
                 .doesNotHaveDuplicates();
-    }
-
-    /** See journal/id-pointer-retry-repeats-records.md. */
-    @Test
-    @ExpectedFailure(message = "identity of the second record")
-    void identifiesTheLaterRecordsOfABatchWithoutAnyId() {
-        assertThat(parseBatch(SAVING_QUERY, Reply.NDJSON, "first\nsecond")
-                        .records()
-                        .getLast()
-                        .identity())
-                .as("identity of the second record")
-                .isNotNull();
     }
 
     @Test

@@ -27,6 +27,8 @@ import org.balvane.auditlog.client.ClientOptions;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.Encoder;
 import org.balvane.auditlog.format.Entry;
+import org.balvane.auditlog.format.ExpectedFailure;
+import org.balvane.auditlog.format.Hash;
 import org.balvane.auditlog.format.Limits;
 import org.balvane.auditlog.format.json.Toml;
 import org.balvane.auditlog.gateway.GatewayFiles;
@@ -38,6 +40,7 @@ import org.balvane.auditlog.gateway.store.Idempotency;
 import org.balvane.auditlog.gateway.store.ReceiptStore;
 import org.balvane.auditlog.gateway.store.Spool;
 import org.balvane.auditlog.gateway.store.StoredConfigurations;
+import org.balvane.auditlog.gateway.store.UnansweredRequests;
 import org.balvane.auditlog.launcher.LaunchHooks;
 import org.balvane.auditlog.launcher.LocalCluster;
 import org.junit.jupiter.api.AfterAll;
@@ -55,6 +58,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 final class AppenderIT {
     private static final Bytes CALLER = Bytes.fromUtf8("caller");
+    /** A batch with malformed records adds one entry to each shard. */
+    private static final int NOTICE_COUNT = 1;
 
     @TempDir
     private static Path root;
@@ -217,6 +222,52 @@ final class AppenderIT {
     }
 
     @Test
+    void savesABatchWithoutIdsOnceForEachSuccess() throws Exception {
+        long receiptCount = receipts.getStoredCount();
+        // Each sync takes this monitor.
+        Object monitor = database;
+        synchronized (monitor) {
+            assertThatThrownBy(() -> appendBatchWithoutIds(1, "first\nsecond"))
+                    .hasMessageContaining("wait for the gateway's disk");
+        }
+        spool.flush();
+
+        appendBatchWithoutIds(60, "first\nsecond");
+        assertThat(receipts.getStoredCount()).as("after the retry").isEqualTo(receiptCount + 2 + NOTICE_COUNT);
+
+        appendBatchWithoutIds(60, "first\nsecond");
+        assertThat(receipts.getStoredCount())
+                .as("after an equal batch")
+                .isEqualTo(receiptCount + 2 * (2 + NOTICE_COUNT));
+    }
+
+    @Test
+    void givesConcurrentEqualRequestsDifferentIdentities() {
+        UnansweredRequests requests = spool.getUnansweredRequests();
+        UnansweredRequests.Claim failed = requests.claimIdentity("caller", Hash.ZERO);
+        spool.flush();
+        failed.release();
+
+        assertThat(requests.claimIdentity("other", Hash.ZERO).getIdempotency()).isNotEqualTo(failed.getIdempotency());
+        assertThat(requests.claimIdentity("caller", Hash.ZERO).getIdempotency()).isEqualTo(failed.getIdempotency());
+        assertThat(requests.claimIdentity("caller", Hash.ZERO).getIdempotency()).isNotEqualTo(failed.getIdempotency());
+    }
+
+    /** See journal/id-pointer-retry-repeats-records.md. */
+    @Test
+    @ExpectedFailure(message = "after the retry of a lost response")
+    void savesABatchWithoutIdsOnceIfItsResponseIsLost() throws Exception {
+        var _ = appendBatchWithoutIds(60, "lost");
+        long receiptCount = receipts.getStoredCount();
+
+        appendBatchWithoutIds(60, "lost");
+
+        assertThat(receipts.getStoredCount())
+                .as("after the retry of a lost response")
+                .isEqualTo(receiptCount);
+    }
+
+    @Test
     void timesOutAndBoundsItsQueueWhileASyncIsBlocked() throws Exception {
         // Each sync takes this monitor.
         Object monitor = database;
@@ -242,6 +293,14 @@ final class AppenderIT {
 
         assertThatThrownBy(() -> appendBatch(3, "text/plain", "refused", "refused"))
                 .hasMessageContaining("keeps sending them (");
+    }
+
+    private static Reply appendBatchWithoutIds(int timeoutSeconds, String text) throws Exception {
+        return appendBatch(
+                timeoutSeconds,
+                new DefaultHttpHeaders().set("Content-Type", Reply.NDJSON),
+                "/?id_pointer=/id&on_invalid=save",
+                text);
     }
 
     private static GatewayFiles loadFiles(int timeoutSeconds) throws IOException {

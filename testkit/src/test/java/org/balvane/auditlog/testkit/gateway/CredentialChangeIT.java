@@ -15,7 +15,6 @@ import org.balvane.auditlog.format.ExpectedFailure;
 import org.balvane.auditlog.launcher.LaunchHooks;
 import org.balvane.auditlog.launcher.LocalCluster;
 import org.balvane.auditlog.launcher.MemberDirectory;
-import org.balvane.auditlog.launcher.NodeId;
 import org.balvane.auditlog.testkit.Auditlog;
 import org.balvane.auditlog.testkit.ProposalSigning;
 import org.junit.jupiter.api.AfterEach;

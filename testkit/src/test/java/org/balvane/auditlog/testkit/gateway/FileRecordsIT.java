@@ -292,7 +292,6 @@ class FileRecordsIT {
     }
 
     @Test
-    @ExpectedFailure(message = "the gap entries of a truncated record")
     void reportsAnAppendThatIsUndoneAndOverwrittenDuringAPause() throws Exception {
         FollowedSource source = pool.takeSource("lines");
         source.appendText("a.log", "one\n");
@@ -373,26 +372,43 @@ class FileRecordsIT {
     /** Release 0.2.0 stored nothing for a file that was always empty, and offset 0 for a truncated one. */
     @Test
     void readsTheRotatedCopyOfAFileThatWasEmptyBeforeAnUpgrade() throws Exception {
-        FollowedSource source = SourcePool.createSource(root, "upgraded", "lines");
-        Files.setLastModifiedTime(source.appendText("a.log.2", "saved earlier\n"), FileTime.fromMillis(1000));
+        FollowedSource unknown = SourcePool.createSource(root, "unknown", "lines");
+        FollowedSource copied = SourcePool.createSource(root, "copied", "lines");
+        FollowedSource renamed = SourcePool.createSource(root, "renamed", "lines");
+        List<FollowedSource> sources = List.of(unknown, copied, renamed);
+        for (FollowedSource source : sources) {
+            Files.setLastModifiedTime(source.appendText("a.log.2", "saved earlier\n"), FileTime.fromMillis(1000));
+        }
         try (GatewayProcess earlier = new GatewayProcess(cluster, 3, "files = []").start()) {
             earlier.kill();
-            PreviousStore.writeCursors(
-                    earlier.getFile("gateway-data/database"),
-                    source.name(),
-                    Map.of(source.appendText("a.log", ""), ""));
+            for (FollowedSource source : List.of(copied, renamed)) {
+                PreviousStore.writeCursors(
+                        earlier.getFile("gateway-data/database"),
+                        source.name(),
+                        Map.of(source.appendText("a.log", ""), ""));
+            }
         }
-        FileTime rotationTime = Files.getLastModifiedTime(source.appendText("a.log.1", "one\n"));
+        // This record is older than the store's last write, as after a backlog.
         Files.setLastModifiedTime(
-                source.appendText("a.log", "two\n"), FileTime.fromMillis(rotationTime.toMillis() + 1));
+                Files.move(renamed.appendText("a.log", "one\n"), renamed.getFile("a.log.1")),
+                FileTime.fromMillis(2000));
+        renamed.appendText("a.log", "two\n");
+        for (FollowedSource source : List.of(unknown, copied)) {
+            FileTime rotationTime = Files.getLastModifiedTime(source.appendText("a.log.1", "one\n"));
+            Files.setLastModifiedTime(
+                    source.appendText("a.log", "two\n"), FileTime.fromMillis(rotationTime.toMillis() + 1));
+        }
 
-        try (GatewayProcess upgraded =
-                new GatewayProcess(cluster, 3, FollowedSource.formatSettings(List.of(source))).start()) {
-            waitUntil(
-                    "the last record",
-                    () -> upgraded.readOwnEntries(source.name()).contains("two"));
+        try (GatewayProcess upgraded = new GatewayProcess(cluster, 3, FollowedSource.formatSettings(sources)).start()) {
+            for (FollowedSource source : sources) {
+                waitUntil(
+                        "the last record",
+                        () -> upgraded.readOwnEntries(source.name()).contains("two"));
 
-            assertThat(upgraded.readOwnEntries(source.name())).containsExactly("one", "two");
+                assertThat(upgraded.readOwnEntries(source.name()))
+                        .as(source.name())
+                        .containsExactly("one", "two");
+            }
         }
     }
 

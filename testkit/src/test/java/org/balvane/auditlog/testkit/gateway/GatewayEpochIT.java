@@ -86,7 +86,8 @@ final class GatewayEpochIT {
 
             // With a tag secret, the search would wait for the newcomer's own node, which does not run.
             Files.delete(home.resolve("sealing/tag.secret"));
-            Files.delete(cluster.getDirectory().getMember(3).getGatewayDirectory().resolve("gateway.log"));
+            Files.delete(
+                    cluster.getDirectory().getMember(3).getGatewayDirectory().resolve("gateway.log"));
             try (GatewayProcess newcomer =
                     new GatewayProcess(cluster, 3, "client = '" + clientFile + "'", "data_directory = 'new'").start()) {
                 GatewayProcess.waitUntil(
@@ -96,7 +97,8 @@ final class GatewayEpochIT {
                                 == 201);
                 GatewayProcess.waitUntil(
                         "the search and the file's record",
-                        () -> newcomer.readLog().contains("searched the log") && newcomer.readMetric("receipts_total") >= 2);
+                        () -> newcomer.readLog().contains("searched the log")
+                                && newcomer.readMetric("receipts_total") >= 2);
                 newcomer.terminate();
 
                 assertThat(newcomer.readLog()).doesNotContain("store_lost");

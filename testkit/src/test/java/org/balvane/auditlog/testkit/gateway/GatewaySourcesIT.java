@@ -264,7 +264,37 @@ class GatewaySourcesIT {
             GatewayProcess.waitUntil(
                     "the gap entry", () -> gateway.readGapCauses("syslog").contains("connection_broken"));
             assertThat(gateway.readGapCauses("syslog")).containsOnlyOnce("connection_broken");
+
+            repeatMessagesWithoutAProcessId(gateway);
         }
+    }
+
+    /** The earlier recipe sends ids alone, so each of its broken sessions has a gap entry. */
+    private void repeatMessagesWithoutAProcessId(GatewayProcess gateway) throws Exception {
+        Path credentials = issueSender(gateway, 14);
+        try (SSLSocket socket = openRelp(gateway, credentials)) {
+            sendRelp(socket, "syslog", "id=1 <13>same", "id=2 <13>same");
+            gateway.kill();
+        }
+        try (SSLSocket abandoned = openRelp(gateway.start(), credentials);
+                SSLSocket socket = openRelp(gateway, credentials)) {
+            sendRelp(socket, "syslog", "id=2 <13>same", "id=2 <13>reused id", "id=3 <13>third", "id=1 <13>same");
+            sendRelp(abandoned, "syslog", "id=3 <13>third");
+            sendRelp(socket, "syslog", "<13>no id");
+            sendRelp(socket, "close", "");
+        }
+        long sentMillis;
+        try (SSLSocket socket = openRelp(gateway, credentials)) {
+            sendRelp(socket, "syslog", "<13>no id");
+            sentMillis = System.currentTimeMillis();
+            socket.getOutputStream().write("9 syslog 3 too long\n".getBytes(StandardCharsets.UTF_8));
+            assertThat(socket.getInputStream().read()).isNegative();
+        }
+
+        gateway.expectEntries(
+                "CN=client-14,O=gateway",
+                List.of("<13>same", "<13>same", "<13>reused id", "<13>third", "<13>no id", "<13>no id"));
+        SyslogGapsIT.waitUntilCovered(gateway, "connection_broken", sentMillis);
     }
 
     @Test

@@ -1,6 +1,7 @@
 package org.balvane.auditlog.testkit.gateway;
 
 import static org.balvane.auditlog.testkit.gateway.GatewayProcess.waitUntil;
+
 import java.nio.file.Path;
 import java.time.Duration;
 import org.balvane.auditlog.launcher.LocalCluster;

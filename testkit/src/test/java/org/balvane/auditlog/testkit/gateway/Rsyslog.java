@@ -110,7 +110,7 @@ final class Rsyslog implements AutoCloseable {
         return false;
     }
 
-    private List<Path> listSegments() throws IOException {
+    List<Path> listSegments() throws IOException {
         Path spool = directory.resolve("auditlog");
         if (Files.notExists(spool)) {
             return List.of();

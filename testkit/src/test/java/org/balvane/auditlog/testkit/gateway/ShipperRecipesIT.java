@@ -94,6 +94,30 @@ class ShipperRecipesIT {
     }
 
     @Test
+    void rsyslogReportsADamagedLineOfItsSpool() throws Exception {
+        try (GatewayProcess gateway = new GatewayProcess(cluster, 3)) {
+            long spooledMillis;
+            try (Rsyslog rsyslog = Rsyslog.startRelp(directory, gateway, gateway.getFile("sender.pem"))) {
+                rsyslog.sendMessages(List.of("to be damaged", "after the damage"));
+                GatewayProcess.waitUntil("the spooled messages", () -> rsyslog.hasSpooled("after the damage"));
+                spooledMillis = System.currentTimeMillis();
+                rsyslog.terminate();
+                for (Path segment : rsyslog.listSegments()) {
+                    Files.writeString(segment, Files.readString(segment).replace("to be damaged", "is now broken"));
+                }
+            }
+
+            try (Rsyslog _ = Rsyslog.startRelp(directory, gateway.start(), gateway.getFile("sender.pem"))) {
+                waitUntilSaved(gateway, "after the damage");
+
+                assertThat(readMessages(gateway)).doesNotContain("is now broken");
+                assertThat(gateway.readGapCauses("syslog")).contains("record_torn");
+                SyslogGapsIT.waitUntilCovered(gateway, "record_torn", spooledMillis);
+            }
+        }
+    }
+
+    @Test
     void aKillOfRsyslogWithItsBuiltinActionHasAGapEntry() throws Exception {
         try (GatewayProcess gateway = new GatewayProcess(cluster, 3).start()) {
             long connectedMillis;
@@ -248,6 +272,38 @@ class ShipperRecipesIT {
         }
     }
 
+    /** The long line exceeds the pipe, so the program blocks inside its write while syslog-ng is paused. */
+    @Test
+    void syslogNgSavesNoFragmentOfAProgramThatIsKilledInsideALine() throws Exception {
+        List<String> lines =
+                List.of("{\"patient\":\"b\"}", "{\"patient\":\"b\",\"note\":\"" + "x".repeat(200_000) + "\"}");
+        Path input = Files.write(directory.resolve("audit.jsonl"), lines.subList(0, 1));
+        Path stateFile = directory.resolve("auditlog-ehr.json");
+        try (GatewayProcess gateway = new GatewayProcess(cluster, 1).start()) {
+            Process shipper = GatewayRecordsIT.startShipper(gateway, input);
+            try {
+                GatewayProcess.waitUntil(
+                        "the first line",
+                        () -> !GatewayRecordsIT.readShippedLines(gateway, "b").isEmpty());
+                String state = Files.readString(stateFile);
+                Commands.runSuccessfully(directory, "sh", "-c", "kill -STOP " + shipper.pid());
+                Files.write(input, lines.subList(1, 2), StandardOpenOption.APPEND);
+                GatewayProcess.waitUntil(
+                        "the next poll", () -> !Files.readString(stateFile).equals(state));
+                // The write follows the sync of the state. A kill before it makes the test pass trivially.
+                Thread.sleep(500);
+                shipper.descendants().forEach(ProcessHandle::destroyForcibly);
+                Commands.runSuccessfully(directory, "sh", "-c", "kill -CONT " + shipper.pid());
+                waitUntilShipped(gateway, lines.getLast());
+
+                assertThat(GatewayRecordsIT.readShippedLines(gateway, "b")).isEqualTo(lines);
+                assertThat(gateway.readOwnEntries("ehr")).as("the fragments").isEmpty();
+            } finally {
+                shipper.destroyForcibly().waitFor();
+            }
+        }
+    }
+
     /** The first pass blocks on the pipe, which holds only a part of the old file. */
     @Test
     void syslogNgsProgramKeepsTheIdsOfAFileThatAppearsDuringAPass() throws Exception {
@@ -255,12 +311,12 @@ class ShipperRecipesIT {
         Path input = Files.write(directory.resolve("audit.jsonl"), List.of("rotated"));
         Process program = startSyslogNgProgram();
         try (BufferedReader output = program.inputReader()) {
-            assertThat(output.readLine()).endsWith("old");
+            assertThat(parseText(output.readLine())).isEqualTo("old");
             Files.move(input, directory.resolve("audit.jsonl.1"));
             Files.write(input, List.of("new"));
             List<String> lines = new ArrayList<>();
             while (!lines.contains("last")) {
-                lines.add(output.readLine().substring(64));
+                lines.add(parseText(output.readLine()));
                 if (lines.getLast().equals("rotated")) {
                     Files.write(input, List.of("last"), StandardOpenOption.APPEND);
                 }
@@ -274,18 +330,17 @@ class ShipperRecipesIT {
 
     /** The program has read all lines and blocks on the pipe, so it cannot poll while the file is empty. */
     @Test
-    @ExpectedFailure(message = "the ids of both versions of the file")
     void syslogNgsProgramShipsAFileThatIsRefilledIdentically() throws Exception {
         List<String> lines = Collections.nCopies(20_000, "same");
         Path input = Files.write(directory.resolve("audit.jsonl"), lines);
         Process program = startSyslogNgProgram();
         try (BufferedReader output = program.inputReader()) {
-            assertThat(output.readLine()).endsWith("same");
+            assertThat(parseText(output.readLine())).isEqualTo("same");
             Files.write(input, lines);
             Files.write(input, List.of("last"), StandardOpenOption.APPEND);
 
             long remainingIdCount = output.lines()
-                    .takeWhile(line -> !line.endsWith("last"))
+                    .takeWhile(line -> !parseText(line).equals("last"))
                     .distinct()
                     .count();
 
@@ -295,6 +350,55 @@ class ShipperRecipesIT {
         } finally {
             program.destroyForcibly().waitFor();
         }
+    }
+
+    /** See journal/syslog-ng-recipe-misses-identical-refill.md. */
+    @Test
+    @ExpectedFailure(message = "the id of the refilled line")
+    void syslogNgsProgramShipsAFileThatIsRefilledIdenticallyWhileItIsStopped() throws Exception {
+        List<String> shippedLines = new ArrayList<>();
+        for (int run = 0; run < 2; run++) {
+            Files.write(directory.resolve("audit.jsonl"), List.of("same"));
+            Process program = startSyslogNgProgram();
+            try (BufferedReader output = program.inputReader()) {
+                shippedLines.add(output.readLine());
+            } finally {
+                program.destroyForcibly().waitFor();
+            }
+        }
+
+        assertThat(shippedLines).allMatch(line -> parseText(line).equals("same"));
+        assertThat(shippedLines).as("the id of the refilled line").doesNotHaveDuplicates();
+    }
+
+    /** The first pass blocks on the pipe. The copy overwrites a rotated file, as if it reused the inode of that. */
+    @Test
+    void syslogNgsProgramKeepsTheIdsOfACopyThatReplacesARotatedFile() throws Exception {
+        Path rotated = Files.write(directory.resolve("audit.jsonl.1"), List.of("earlier"));
+        Path input = Files.write(directory.resolve("audit.jsonl"), Collections.nCopies(20_000, "copied"));
+        Process program = startSyslogNgProgram();
+        try (BufferedReader output = program.inputReader()) {
+            assertThat(parseText(output.readLine())).isEqualTo("earlier");
+            assertThat(parseText(output.readLine())).isEqualTo("copied");
+            Files.write(input, List.of("new"));
+            Files.write(rotated, Collections.nCopies(20_000, "copied"));
+            Files.write(rotated, List.of("last"), StandardOpenOption.APPEND);
+
+            assertThat(output.lines()
+                            .takeWhile(line -> !parseText(line).equals("last"))
+                            .filter(line -> parseText(line).equals("copied"))
+                            .distinct()
+                            .count())
+                    .as("the ids of the copied lines")
+                    .isEqualTo(20_000);
+        } finally {
+            program.destroyForcibly().waitFor();
+        }
+    }
+
+    /** Removes the ids around a line of the syslog-ng recipe's program. */
+    private static String parseText(String message) {
+        return message.substring(64, message.length() - 65);
     }
 
     private Process startSyslogNgProgram() throws Exception {

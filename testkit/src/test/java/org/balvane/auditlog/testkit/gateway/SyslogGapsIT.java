@@ -19,6 +19,8 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import javax.net.ssl.SSLSocket;
 import org.balvane.auditlog.launcher.LaunchHooks;
 import org.balvane.auditlog.launcher.LocalCluster;
@@ -64,6 +66,29 @@ class SyslogGapsIT {
             long idleMillis = System.currentTimeMillis();
             sendMessage(gateway, 1);
             waitUntilCovered(gateway, "not_watching", idleMillis);
+        }
+    }
+
+    /** Only a privileged process can make its socket vanish without a reset, so this reads the kernel's timer. */
+    @Test
+    void probesAnIdlePlainConnectionWithinAMinute() throws Exception {
+        try (GatewayProcess gateway = new GatewayProcess(cluster, 0).start();
+                SSLSocket socket = connectSyslog(gateway, issueSender(gateway, 40, 1))) {
+            socket.getOutputStream().write(frame("<13>idle"));
+            gateway.expectEntries("CN=client-40,O=gateway", List.of("<13>idle"));
+            // The columns are both addresses, the state, the queues, and the timer's type (2) and remaining 1/100 s.
+            Pattern row = Pattern.compile(
+                    ":%04X \\w+:%04X 01 \\S+ 02:(\\w+)".formatted(socket.getPort(), socket.getLocalPort()));
+            Matcher timer = row.matcher("");
+            GatewayProcess.waitUntil(
+                    "the keepalive timer",
+                    () -> timer.reset(Files.readString(Path.of("/proc/net/tcp"))
+                                    + Files.readString(Path.of("/proc/net/tcp6")))
+                            .find());
+
+            assertThat(Long.parseLong(timer.group(1), 16)).isLessThanOrEqualTo(6000);
+            socket.shutdownOutput();
+            assertThat(socket.getInputStream().read()).isNegative();
         }
     }
 
