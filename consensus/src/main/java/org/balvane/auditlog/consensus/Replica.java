@@ -41,6 +41,7 @@ import org.balvane.auditlog.consensus.message.Heartbeat;
 import org.balvane.auditlog.consensus.message.HistoryMissing;
 import org.balvane.auditlog.consensus.message.LockReply;
 import org.balvane.auditlog.consensus.message.LockRequest;
+import org.balvane.auditlog.consensus.message.LotteryTicket;
 import org.balvane.auditlog.consensus.message.Message;
 import org.balvane.auditlog.consensus.message.PayloadReply;
 import org.balvane.auditlog.consensus.message.PayloadRequest;
@@ -58,6 +59,7 @@ import org.balvane.auditlog.consensus.message.Suspicion;
 import org.balvane.auditlog.consensus.message.TermAnnouncement;
 import org.balvane.auditlog.consensus.message.TermProof;
 import org.balvane.auditlog.consensus.message.VoteRequest;
+import org.balvane.auditlog.consensus.pacemaker.CandidateLottery;
 import org.balvane.auditlog.consensus.pacemaker.HandoverPolicy;
 import org.balvane.auditlog.consensus.pacemaker.Pacemaker;
 import org.balvane.auditlog.consensus.pacemaker.Reporter;
@@ -157,6 +159,7 @@ public final class Replica {
     private final CheckpointVoter checkpointVoter;
     private final TermKeeper terms;
     private final Recovery recovery;
+    private final CandidateLottery lottery;
     private final Elector elector;
     private final Pacemaker pacemaker;
     private final StragglerDetector stragglers;
@@ -240,6 +243,7 @@ public final class Replica {
         checkpointVoter = new CheckpointVoter(context, tree, head, checkpointTally);
         terms = new TermKeeper(context, peers, tree, votes, head, health::getMillis, status::probe, this::onTermChange);
         recovery = new Recovery(context, timeouts, peers, tree, votes, head, health, terms, prepareVoter, status);
+        lottery = new CandidateLottery(context, votes, head, convictions, timeouts);
         elector = new Elector(
                 context,
                 peers,
@@ -249,7 +253,8 @@ public final class Replica {
                 head,
                 terms,
                 convictions,
-                recovery::isInRecoveredTerm);
+                recovery::isInRecoveredTerm,
+                lottery::getWinner);
 
         pool = new BundlePool(context, estimator, tree, votes);
         forwarder = new Forwarder(context, uplink, window, tree, votes, timeouts, pool);
@@ -282,6 +287,7 @@ public final class Replica {
                 timeouts,
                 terms,
                 elector,
+                lottery,
                 recovery,
                 convictions,
                 validator,
@@ -534,6 +540,7 @@ public final class Replica {
             case Status peerStatus -> status.onStatus(sender, peerStatus);
             case Suspicion suspicion -> terms.onSuspicion(sender, suspicion);
             case TermAnnouncement announcement -> terms.onProof(sender, announcement.proof());
+            case LotteryTicket ticket -> lottery.onTicket(sender, ticket);
             case Ballot ballot -> elector.onBallot(sender, ballot);
             case RecoveryRequest request -> recovery.onRequest(sender, request);
             case RecoveryReply reply -> recovery.onReply(sender, reply);
@@ -575,6 +582,7 @@ public final class Replica {
         checkpointVoter.advance();
         committer.advance();
         recovery.advance();
+        lottery.advance();
         elector.advance();
         pacemaker.advance();
         inclusion.advance();
@@ -614,6 +622,7 @@ public final class Replica {
             reporter.resetTurnaround();
         }
         reporter.tick();
+        lottery.tick();
         pacemaker.tick();
         handoverPolicy.tick();
     }
@@ -631,6 +640,7 @@ public final class Replica {
         prepareVoter.onTermChange(change.previousTerm());
         prepareTally.onTermChange();
         commitVoter.onTermChange();
+        lottery.onTermChange();
         elector.onTermChange();
         pacemaker.onTermChange(change);
         proposer.onTermChange(change.handover());

@@ -27,6 +27,11 @@ public record Committee(Origin origin, Configuration configuration, SignatureVer
                 && verifier.verify(configuration.members().get(member).signingKey(), message, signature);
     }
 
+    public boolean isVrfOutputOf(int member, Bytes input, VrfOutput output) {
+        return hasMember(member)
+                && verifier.verifyVrf(configuration.members().get(member).signingKey(), input, output);
+    }
+
     public boolean isSignedByAdmin(int member, Bytes message, Signature signature) {
         return hasMember(member)
                 && verifier.verify(configuration.members().get(member).adminKey(), message, signature);

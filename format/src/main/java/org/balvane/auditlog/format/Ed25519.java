@@ -14,6 +14,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import org.balvane.auditlog.format.curve.Ecvrf;
 
 /**
  * An Ed25519 key pair, backed by AWS-LC. That library applies the cofactorless equation and requires a canonical S, as
@@ -95,6 +96,11 @@ public final class Ed25519 implements Signer {
         } catch (GeneralSecurityException e) {
             throw new IllegalStateException("Ed25519 signing failed", e);
         }
+    }
+
+    @Override
+    public VrfOutput evaluateVrf(Bytes input) {
+        return Ecvrf.evaluate(seed, publicKey, input);
     }
 
     private static boolean verify(PublicKey key, Bytes message, Signature signature) {

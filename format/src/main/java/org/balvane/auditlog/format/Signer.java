@@ -5,4 +5,6 @@ public interface Signer {
     PublicKey getPublicKey();
 
     Signature sign(Bytes message);
+
+    VrfOutput evaluateVrf(Bytes input);
 }

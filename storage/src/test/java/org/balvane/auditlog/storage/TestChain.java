@@ -30,6 +30,7 @@ import org.balvane.auditlog.format.Signature;
 import org.balvane.auditlog.format.SignedHeader;
 import org.balvane.auditlog.format.Signer;
 import org.balvane.auditlog.format.Snapshot;
+import org.balvane.auditlog.format.VrfOutput;
 import org.balvane.auditlog.format.merkle.MemoryTree;
 import org.balvane.auditlog.format.merkle.MerkleFrontier;
 
@@ -47,6 +48,11 @@ final class TestChain {
         @Override
         public Signature sign(Bytes message) {
             return SIGNATURE;
+        }
+
+        @Override
+        public VrfOutput evaluateVrf(Bytes input) {
+            throw new UnsupportedOperationException("storage tests evaluate no VRF");
         }
     };
 

@@ -22,6 +22,7 @@ public sealed interface Message extends Encodable
                 Suspicion,
                 TermAnnouncement,
                 Ballot,
+                LotteryTicket,
                 RecoveryRequest,
                 RecoveryReply,
                 LockRequest,
@@ -53,6 +54,7 @@ public sealed interface Message extends Encodable
             .register(10, Suspicion.class, Suspicion::readFrom)
             .register(11, TermAnnouncement.class, TermAnnouncement::readFrom)
             .register(12, Ballot.class, Ballot::readFrom)
+            .register(42, LotteryTicket.class, LotteryTicket::readFrom)
             .register(13, RecoveryRequest.class, RecoveryRequest::readFrom)
             .register(14, RecoveryReply.class, RecoveryReply::readFrom)
             .register(15, LockRequest.class, LockRequest::readFrom)

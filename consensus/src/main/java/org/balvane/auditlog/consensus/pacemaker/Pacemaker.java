@@ -49,6 +49,7 @@ public final class Pacemaker {
     private final Timeouts timeouts;
     private final TermKeeper terms;
     private final Elector elector;
+    private final CandidateLottery lottery;
     private final Recovery recovery;
     private final Convictions convictions;
     private final BlockValidator validator;
@@ -85,6 +86,7 @@ public final class Pacemaker {
             Timeouts timeouts,
             TermKeeper terms,
             Elector elector,
+            CandidateLottery lottery,
             Recovery recovery,
             Convictions convictions,
             BlockValidator validator,
@@ -101,6 +103,7 @@ public final class Pacemaker {
         this.timeouts = timeouts;
         this.terms = terms;
         this.elector = elector;
+        this.lottery = lottery;
         this.recovery = recovery;
         this.convictions = convictions;
         this.validator = validator;
@@ -144,6 +147,7 @@ public final class Pacemaker {
         sentMillis = context.getTimeMillis();
         // Peers answer the status with their newest checkpoint, so that suspicions converge on one window.
         status.probeSome();
+        lottery.broadcastLowestTicket();
         context.broadcast(suspicion);
         terms.onSuspicion(context.self, suspicion);
     }
@@ -204,6 +208,7 @@ public final class Pacemaker {
             progressMillis = advancedMillis;
             if (progressMillis - enteredMillis >= Timeouts.STABLE_MILLIS) {
                 timeouts.setRun(FailedRun.NONE);
+                lottery.cancel();
             }
         }
     }

@@ -78,7 +78,9 @@ public final class NetworkEstimator {
         if (previous != null && previous.bootId() != heartbeat.bootId()) {
             paths[sender] = new PeerPath();
         }
-        paths[sender].recordHeartbeat(heartbeat, counts, bootId, nowMillis);
+        // One heartbeat may wait for no processor, and the next one twice as long as the average.
+        double jitterMillis = PathSample.MAX_JITTER_MILLIS + 2 * LOOP_DELAYS_PER_MESSAGE * getLoopDelayMillis();
+        paths[sender].recordHeartbeat(heartbeat, counts, bootId, nowMillis, jitterMillis);
     }
 
     /** Keeps what is lost while {@code member} is unreachable from being taken for congestion. */

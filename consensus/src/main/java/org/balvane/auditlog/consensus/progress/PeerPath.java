@@ -40,7 +40,9 @@ final class PeerPath {
         receivedBytes = (receivedBytes + byteCount) & Integer.MAX_VALUE;
     }
 
-    void recordHeartbeat(Heartbeat heartbeat, PacketCounts counts, long ownBootId, long nowMillis) {
+    /** {@code jitterMillis} is the variation of the delay that needs no queue in the network. */
+    void recordHeartbeat(
+            Heartbeat heartbeat, PacketCounts counts, long ownBootId, long nowMillis, double jitterMillis) {
         if (newest != null && heartbeat.sentMillis() <= newest.sentMillis()) {
             return;
         }
@@ -66,7 +68,7 @@ final class PeerPath {
             // A round trip is free of drift, and rises to follow a new route. A gap without samples shows none.
             double riseMillis = Math.min(driftMillis, (double) Context.TICK_MILLIS / CLOCK_DRIFT_DIVISOR);
             leastRoundTripMillis = Math.min(leastRoundTripMillis + riseMillis, (double) sampleMillis);
-            updateRouteDelay(echo);
+            updateRouteDelay(echo, jitterMillis);
             previousEcho = newestEcho;
             newestEcho = echo;
             newestCounts = counts;
@@ -179,12 +181,13 @@ final class PeerPath {
      * A delay that rises in one step and then stays level is a longer route (journal/route-changes.md). A queue that
      * grows so fast keeps growing, drains, or overflows, which shows as loss. Any shorter delay lowers the estimate.
      */
-    private void updateRouteDelay(Heartbeat.Echo echo) {
+    private void updateRouteDelay(Heartbeat.Echo echo, double jitterMillis) {
         if (newestEcho != null && previousEcho != null) {
             double stepMillis = Math.min(getExcessMillis(newestEcho), getExcessMillis(echo));
-            if (getExcessMillis(previousEcho) <= PathSample.MAX_JITTER_MILLIS
-                    && stepMillis > 2 * Context.TICK_MILLIS
-                    && Math.abs(getDelayMillis(echo) - getDelayMillis(newestEcho)) <= PathSample.MAX_JITTER_MILLIS) {
+            double previousMillis = getExcessMillis(previousEcho);
+            if (previousMillis <= jitterMillis
+                    && stepMillis > 2 * Context.TICK_MILLIS + Math.max(0, previousMillis - PathSample.MAX_JITTER_MILLIS)
+                    && Math.abs(getDelayMillis(echo) - getDelayMillis(newestEcho)) <= jitterMillis) {
                 routeDelayMillis += stepMillis;
             }
         }

@@ -7,6 +7,7 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
+import java.util.function.IntSupplier;
 import org.balvane.auditlog.consensus.message.Ballot;
 import org.balvane.auditlog.consensus.message.TermAnnouncement;
 import org.balvane.auditlog.consensus.message.TermProof;
@@ -31,6 +32,7 @@ public final class Elector {
     private final TermKeeper terms;
     private final Convictions convictions;
     private final BooleanSupplier isInRecoveredTerm;
+    private final IntSupplier lotteryWinner;
     private final LeaderRing ring;
     private final Map<Integer, TermVote> receivedVotes = new TreeMap<>();
 
@@ -51,7 +53,8 @@ public final class Elector {
             CertifiedHead head,
             TermKeeper terms,
             Convictions convictions,
-            BooleanSupplier isInRecoveredTerm) {
+            BooleanSupplier isInRecoveredTerm,
+            IntSupplier lotteryWinner) {
         this.context = context;
         this.peers = peers;
         this.tree = tree;
@@ -61,6 +64,7 @@ public final class Elector {
         this.terms = terms;
         this.convictions = convictions;
         this.isInRecoveredTerm = isInRecoveredTerm;
+        this.lotteryWinner = lotteryWinner;
         this.ring = new LeaderRing(context.getOrigin(), context.getCommittee().getMemberCount());
     }
 
@@ -72,7 +76,11 @@ public final class Elector {
         if (ballot != null) {
             return ballot.candidacy().candidate();
         }
-        return head.getHeader().term() < votes.getTerm() ? ring.getCandidate(head.getHeader(), votes.getTerm()) : -1;
+        if (head.getHeader().term() >= votes.getTerm()) {
+            return -1;
+        }
+        int winner = lotteryWinner.getAsInt();
+        return winner >= 0 ? winner : ring.getCandidate(head.getHeader(), votes.getTerm());
     }
 
     public void onTermChange() {

@@ -1,16 +1,19 @@
 package org.balvane.auditlog.format.curve;
 
+import java.math.BigInteger;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.util.HexFormat;
 import java.util.List;
+import java.util.Objects;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.PublicKey;
 import org.bouncycastle.math.ec.rfc7748.X25519Field;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A point of edwards25519 in extended coordinates, on Bouncy Castle's field arithmetic. It builds the tables and encodes
- * the result; {@link PointSum} does the rest. As in that library's own formulas, every factor is a sum of at most two
+ * A point of edwards25519 in extended coordinates, on Bouncy Castle's field arithmetic. It serves {@link Ecvrf}. For signatures, it builds
+ * the tables and encodes the result; {@link PointSum} does the rest. As in that library's own formulas, every factor is a sum of at most two
  * products, which its limbs hold without a carry. Immutable.
  */
 final class CurvePoint {
@@ -20,9 +23,17 @@ final class CurvePoint {
     /** An addend is an affine point stored as the three elements (y - x) / 2, (y + x) / 2 and d * x * y. */
     static final int ADDEND_LENGTH = 3 * WORD_COUNT;
 
-    private static final int ENCODING_LENGTH = 32;
+    static final int ENCODING_LENGTH = 32;
+    static final BigInteger GROUP_ORDER =
+            BigInteger.TWO.pow(252).add(new BigInteger("27742317777372353535851937790883648493"));
+
     private static final int[] D = multiply(createElement(-121665), invert(createElement(121666)));
     private static final int[] HALF = invert(createElement(2));
+    private static final CurvePoint IDENTITY =
+            new CurvePoint(createElement(0), createElement(1), createElement(1), createElement(0));
+
+    static final CurvePoint BASE =
+            Objects.requireNonNull(decode(Bytes.wrap(HexFormat.of().parseHex("58" + "66".repeat(31)))));
 
     private final int[] x;
     private final int[] y;
@@ -38,9 +49,13 @@ final class CurvePoint {
         this.t = t;
     }
 
-    /** Decodes {@code key} as in RFC 8032, section 5.1.3, or returns null if it is not on the curve. */
     static @Nullable CurvePoint decode(PublicKey key) {
-        byte[] encoding = key.bytes().toByteArray();
+        return decode(key.bytes());
+    }
+
+    /** Decodes {@code point} as in RFC 8032, section 5.1.3, or returns null if it is not on the curve. */
+    static @Nullable CurvePoint decode(Bytes point) {
+        byte[] encoding = point.toByteArray();
         int[] y = decodeElement(encoding);
         int[] numerator = multiply(y, y);
         int[] denominator = multiply(D, numerator);
@@ -58,10 +73,7 @@ final class CurvePoint {
 
     /** Returns the canonical encoding of (x / z, y / z), given as little-endian numbers below 2^255. */
     static Bytes encode(byte[] x, byte[] y, byte[] z) {
-        int[] inverseZ = invert(decodeElement(z));
-        byte[] encoding = encodeElement(multiply(decodeElement(y), inverseZ));
-        encoding[ENCODING_LENGTH - 1] |= (byte) (encodeElement(multiply(decodeElement(x), inverseZ))[0] << 7);
-        return Bytes.wrap(encoding);
+        return encodeAffine(decodeElement(x), decodeElement(y), invert(decodeElement(z)));
     }
 
     /** Returns the addend of the identity. */
@@ -112,6 +124,51 @@ final class CurvePoint {
         int[] g = add(d, c);
         int[] h = add(b, a);
         return new CurvePoint(multiply(e, f), multiply(g, h), multiply(f, g), multiply(e, h));
+    }
+
+    /** Returns the multiple by the little-endian {@code scalar}. No branch or memory access depends on its bits. */
+    CurvePoint multiply(Bytes scalar) {
+        byte[] digits = scalar.toByteArray();
+        CurvePoint product = IDENTITY;
+        for (int bit = Byte.SIZE * digits.length - 1; bit >= 0; bit--) {
+            product = product.add(product);
+            CurvePoint sum = product.add(this);
+            int mask = -((digits[bit / Byte.SIZE] >> (bit % Byte.SIZE)) & 1);
+            // The doubled point is not shared yet.
+            X25519Field.cmov(mask, sum.x, 0, product.x, 0);
+            X25519Field.cmov(mask, sum.y, 0, product.y, 0);
+            X25519Field.cmov(mask, sum.z, 0, product.z, 0);
+            X25519Field.cmov(mask, sum.t, 0, product.t, 0);
+        }
+        return product;
+    }
+
+    CurvePoint negate() {
+        return new CurvePoint(multiply(x, createElement(-1)), y, z, multiply(t, createElement(-1)));
+    }
+
+    /** Returns the multiple by 8. */
+    CurvePoint clearCofactor() {
+        CurvePoint doubled = add(this);
+        CurvePoint quadrupled = doubled.add(doubled);
+        return quadrupled.add(quadrupled);
+    }
+
+    boolean hasSmallOrder() {
+        return clearCofactor().encode().equals(IDENTITY.encode());
+    }
+
+    /** Returns the canonical encoding. The inversion takes constant time, because z may depend on a secret. */
+    Bytes encode() {
+        int[] inverseZ = X25519Field.create();
+        X25519Field.inv(z, inverseZ);
+        return encodeAffine(x, y, inverseZ);
+    }
+
+    private static Bytes encodeAffine(int[] x, int[] y, int[] inverseZ) {
+        byte[] encoding = encodeElement(multiply(y, inverseZ));
+        encoding[ENCODING_LENGTH - 1] |= (byte) (encodeElement(multiply(x, inverseZ))[0] << 7);
+        return Bytes.wrap(encoding);
     }
 
     private static int[] add(int[] left, int[] right) {

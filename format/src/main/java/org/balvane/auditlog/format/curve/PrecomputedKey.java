@@ -2,8 +2,6 @@ package org.balvane.auditlog.format.curve;
 
 import java.math.BigInteger;
 import java.security.MessageDigest;
-import java.util.HexFormat;
-import java.util.Objects;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.Hash;
 import org.balvane.auditlog.format.PublicKey;
@@ -26,12 +24,7 @@ final class PrecomputedKey {
             PointTable.getDigitCount(KEY_DIGIT_BITS) + PointTable.getDigitCount(BASE_DIGIT_BITS);
 
     private static final int HALF_LENGTH = Signature.LENGTH / 2;
-    private static final BigInteger GROUP_ORDER =
-            BigInteger.TWO.pow(252).add(new BigInteger("27742317777372353535851937790883648493"));
-    private static final PublicKey BASE_POINT =
-            new PublicKey(Bytes.wrap(HexFormat.of().parseHex("58" + "66".repeat(31))));
-    private static final PointTable BASE_TABLE =
-            new PointTable(Objects.requireNonNull(CurvePoint.decode(BASE_POINT)), BASE_DIGIT_BITS);
+    private static final PointTable BASE_TABLE = new PointTable(CurvePoint.BASE, BASE_DIGIT_BITS);
     private static final ThreadLocal<MessageDigest> DIGEST =
             ThreadLocal.withInitial(() -> Hash.createDigest("SHA-512"));
     private static final ThreadLocal<PointSum> SUM = ThreadLocal.withInitial(() -> new PointSum(MAX_ADDEND_COUNT));
@@ -51,14 +44,14 @@ final class PrecomputedKey {
         Bytes commitment = signature.bytes().slice(0, HALF_LENGTH);
         BigInteger response =
                 readScalar(signature.bytes().slice(HALF_LENGTH, HALF_LENGTH).toByteArray());
-        if (table == null || response.compareTo(GROUP_ORDER) >= 0) {
+        if (table == null || response.compareTo(CurvePoint.GROUP_ORDER) >= 0) {
             return false;
         }
         MessageDigest digest = DIGEST.get();
         digest.update(commitment.array(), commitment.offset(), HALF_LENGTH);
         digest.update(key.bytes().array(), key.bytes().offset(), PublicKey.LENGTH);
         digest.update(message.array(), message.offset(), message.length());
-        BigInteger challenge = readScalar(digest.digest()).mod(GROUP_ORDER);
+        BigInteger challenge = readScalar(digest.digest()).mod(CurvePoint.GROUP_ORDER);
 
         // The challenge is negated as an integer, not modulo the group order: the key may have a small-order component.
         PointSum sum = SUM.get();

@@ -15,12 +15,18 @@ import org.balvane.auditlog.format.LedgerVersion;
 import org.balvane.auditlog.format.Member;
 import org.balvane.auditlog.format.MemberSet;
 import org.balvane.auditlog.format.MemberSignatures;
+import org.balvane.auditlog.format.PublicKey;
+import org.balvane.auditlog.format.Signature;
+import org.balvane.auditlog.format.SignatureVerifier;
 import org.balvane.auditlog.format.SignedConfiguration;
 import org.balvane.auditlog.format.Signer;
 import org.balvane.auditlog.format.VerificationException;
+import org.balvane.auditlog.format.VrfOutput;
 
 /** The members' keys, and the configurations that they have signed. */
 public final class Consortium {
+    private static final int SIGNATURE_CHECKS_PER_VRF_CHECK = 30;
+
     /** A replica receives its signers at start-up, so the keys of all rotations exist in advance. */
     static final int MAX_EPOCH = 3;
 
@@ -43,9 +49,18 @@ public final class Consortium {
                 ? Hash.ZERO
                 : LedgerVersion.createGenesisNonce(ledgerVersion, 0, 0);
         genesis = ConfigurationChain.fromGenesis(
-                new Configuration(0, nonce, shardCount, members, List.of(), List.of()), (key, message, signature) -> {
-                    verifiedSignatureCount++;
-                    return SimulatedKey.VERIFIER.verify(key, message, signature);
+                new Configuration(0, nonce, shardCount, members, List.of(), List.of()), new SignatureVerifier() {
+                    @Override
+                    public boolean verify(PublicKey key, Bytes message, Signature signature) {
+                        verifiedSignatureCount++;
+                        return SimulatedKey.VERIFIER.verify(key, message, signature);
+                    }
+
+                    @Override
+                    public boolean verifyVrf(PublicKey key, Bytes input, VrfOutput output) {
+                        verifiedSignatureCount += SIGNATURE_CHECKS_PER_VRF_CHECK;
+                        return output.equals(SimulatedKey.computeVrfOutput(key, input));
+                    }
                 });
         newest = genesis;
     }

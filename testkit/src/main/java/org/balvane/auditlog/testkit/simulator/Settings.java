@@ -30,6 +30,9 @@ public final class Settings {
     /** Whether every message passes through {@link Message#CODEC}; otherwise nodes share the immutable objects. */
     public boolean encodesMessages;
 
+    /** Whether the ring selects every candidate, so that liars in a row all lead, as after the least likely lotteries. */
+    public boolean dropsLotteryTickets;
+
     public int maxReconnectMillis = 50;
     public int maxComputeMillis = 1;
     public int maxSyncMillis = 3;

@@ -5,10 +5,13 @@ import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.util.random.RandomGenerator;
 import org.balvane.auditlog.format.Bytes;
+import org.balvane.auditlog.format.Encoder;
+import org.balvane.auditlog.format.Hash;
 import org.balvane.auditlog.format.PublicKey;
 import org.balvane.auditlog.format.Signature;
 import org.balvane.auditlog.format.SignatureVerifier;
 import org.balvane.auditlog.format.Signer;
+import org.balvane.auditlog.format.VrfOutput;
 
 /**
  * A signer whose signature is a 64-bit checksum of the public key and the message. Anyone could forge it; simulated
@@ -36,6 +39,16 @@ public final class SimulatedKey implements Signer {
     @Override
     public Signature sign(Bytes message) {
         return computeSignature(publicKey, message);
+    }
+
+    @Override
+    public VrfOutput evaluateVrf(Bytes input) {
+        return computeVrfOutput(publicKey, input);
+    }
+
+    static VrfOutput computeVrfOutput(PublicKey key, Bytes input) {
+        Hash hash = Hash.compute(new Encoder().write(key).writeRaw(input).toBytes());
+        return new VrfOutput(hash.word0(), Bytes.wrap(new byte[VrfOutput.PROOF_LENGTH]));
     }
 
     private static Signature computeSignature(PublicKey key, Bytes message) {

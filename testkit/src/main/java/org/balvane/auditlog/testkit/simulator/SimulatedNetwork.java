@@ -2,6 +2,7 @@ package org.balvane.auditlog.testkit.simulator;
 
 import java.util.random.RandomGenerator;
 import org.balvane.auditlog.consensus.message.Delivery;
+import org.balvane.auditlog.consensus.message.LotteryTicket;
 import org.balvane.auditlog.consensus.message.Message;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.MemberSet;
@@ -165,6 +166,7 @@ public final class SimulatedNetwork {
     private boolean canSend(int from, int to, Message message) {
         return !cutLinks[from][to]
                 && connectMillis[from][to] <= loop.getTimeMillis()
+                && !(settings.dropsLotteryTickets && message instanceof LotteryTicket)
                 && (filter == null || filter.accepts(from, to, message));
     }
 

@@ -15,7 +15,6 @@ import org.balvane.auditlog.consensus.message.Message;
 import org.balvane.auditlog.consensus.message.RecordOffer;
 import org.balvane.auditlog.consensus.message.Suspicion;
 import org.balvane.auditlog.format.Bytes;
-import org.balvane.auditlog.format.ExpectedFailure;
 import org.balvane.auditlog.format.Hash;
 import org.balvane.auditlog.format.MemberSet;
 import org.balvane.auditlog.format.PayloadDescriptor;
@@ -118,18 +117,21 @@ class LyingLeaderScenarioTest {
     void fourteenStallingLeadersAreDeposedWithin10SecondsWithOneSlowDisk() {
         Scenario scenario = Scenario.startWithLiars(45, 2);
         scenario.shard.getNode(scenario.getFollower()).setExtraSyncMillis(30);
+        scenario.settings.dropsLotteryTickets = true;
 
         assertStallEndsWithin10Seconds(scenario);
     }
 
     @Test
     void fourteenStallingLeadersAreDeposedWithin10SecondsWithSyncsOfUpTo30Millis() {
-        assertStallEndsWithin10Seconds(startWithSlowDisks(30));
+        Scenario scenario = startWithSlowDisks(30);
+        scenario.settings.dropsLotteryTickets = true;
+
+        assertStallEndsWithin10Seconds(scenario);
     }
 
     /** The hop is then about 100 ms, as with 45 processes on 32 cores. */
     @Test
-    @ExpectedFailure(message = "P8_QUORUM_RESUMES|milliseconds until an honest leader")
     void fourteenStallingLeadersAreDeposedWithin10SecondsWithSyncsOfUpTo100Millis() {
         assertStallEndsWithin10Seconds(startWithSlowDisks(100));
     }
@@ -144,6 +146,7 @@ class LyingLeaderScenarioTest {
         settings.producerCount = 45;
         settings.maxSyncMillis = 30;
         settings.liars = Scenario.findCandidates(settings, 1, 4).union(Scenario.findCandidates(settings, 30, 10));
+        settings.dropsLotteryTickets = true;
         Scenario scenario = new Scenario(settings);
         scenario.runFor(4500);
 

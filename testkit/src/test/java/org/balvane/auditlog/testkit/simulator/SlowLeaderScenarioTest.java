@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.balvane.auditlog.testkit.simulator.SlowLeaderRun.NEVER;
 
 import java.util.Set;
-import org.balvane.auditlog.format.ExpectedFailure;
 import org.balvane.auditlog.format.Limits;
 import org.balvane.auditlog.testkit.liar.Lie;
 import org.balvane.auditlog.testkit.simulator.SlowLeaderRun.Result;
@@ -31,25 +30,28 @@ class SlowLeaderScenarioTest {
             int blockDelayMillis,
             int blockPeriodMillis,
             int resignationMillis) {
-        assertRunCostsAtMost10Seconds(new Strategy(
-                victimCount,
-                forwardDelayMillis,
-                escalationDelayMillis,
-                blockDelayMillis,
-                blockPeriodMillis,
-                resignationMillis));
+        Settings settings = SlowLeaderRun.createSettings(45, 1);
+        settings.dropsLotteryTickets = true;
+        assertRunCostsAtMost10Seconds(
+                settings,
+                new Strategy(
+                        victimCount,
+                        forwardDelayMillis,
+                        escalationDelayMillis,
+                        blockDelayMillis,
+                        blockPeriodMillis,
+                        resignationMillis));
     }
 
     /** These leaders keep every wait under 2 s, so the first is replaced late. */
     @Test
-    @ExpectedFailure(message = "milliseconds until an honest leader|milliseconds with late entries")
     void fourteenLeadersInARowThatTakeEscalationsLateCostAtMost10Seconds() {
-        assertRunCostsAtMost10Seconds(new Strategy(1, NEVER, 300, 0, 450, NEVER));
-        assertRunCostsAtMost10Seconds(new Strategy(1, NEVER, 620, 0, 0, NEVER));
+        assertRunCostsAtMost10Seconds(SlowLeaderRun.createSettings(45, 1), new Strategy(1, NEVER, 300, 0, 450, NEVER));
+        assertRunCostsAtMost10Seconds(SlowLeaderRun.createSettings(45, 1), new Strategy(1, NEVER, 620, 0, 0, NEVER));
     }
 
-    private static void assertRunCostsAtMost10Seconds(Strategy strategy) {
-        Result result = new SlowLeaderRun(SlowLeaderRun.createSettings(45, 1), strategy).runFor(11_000);
+    private static void assertRunCostsAtMost10Seconds(Settings settings, Strategy strategy) {
+        Result result = new SlowLeaderRun(settings, strategy).runFor(11_000);
 
         Scenario.printMeasurement("14 leaders in a row with " + strategy, result);
         assertThat(result.firstReplacementMillis()).isBetween(0L, 5000L);

@@ -100,6 +100,7 @@ class SplitScenarioTest {
         Settings settings = Scenario.createSettings(45);
         settings.producerCount = 45;
         settings.liars = Scenario.findCandidates(settings, 2, 14);
+        settings.dropsLotteryTickets = true;
         Scenario scenario = new Scenario(settings);
         List<SimulatedProducer> honestProducers = scenario.shard.getWorkload().getProducers().stream()
                 .filter(producer -> !settings.liars.contains(producer.getId().member()))
@@ -126,6 +127,7 @@ class SplitScenarioTest {
     @Test
     void quorumResumesWithin10SecondsPastLiarsThatEachHideFromAllButOneObserver() {
         Scenario scenario = Scenario.startWithLiars(45, 2);
+        scenario.settings.dropsLotteryTickets = true;
         int[] termByCandidate = new int[45];
         int[] liarTermByObserver = new int[45];
         for (int term = 2; term <= 15; term++) {
@@ -153,6 +155,7 @@ class SplitScenarioTest {
     void honestLeaderKeepsItsTermUnderTheShortenedTimeouts() {
         Settings settings = Scenario.createSettings(45);
         settings.liars = Scenario.findCandidates(settings, 1, 4).union(Scenario.findCandidates(settings, 30, 10));
+        settings.dropsLotteryTickets = true;
         Scenario scenario = new Scenario(settings);
 
         scenario.shard.setLies(Set.of(Lie.STALL_AFTER_TERM_START, Lie.FALSE_SUSPICIONS));
@@ -163,6 +166,7 @@ class SplitScenarioTest {
 
     private static long measureStall(Lie lie) {
         Scenario scenario = Scenario.startWithLiars(45, 2);
+        scenario.settings.dropsLotteryTickets = true;
         scenario.shard.setLies(Set.of(lie));
         scenario.handOver();
 

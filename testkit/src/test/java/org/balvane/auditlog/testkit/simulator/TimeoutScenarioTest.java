@@ -54,6 +54,7 @@ class TimeoutScenarioTest {
     void liarsThatHideUntilTheirTurnKeepTheShortenedTimeouts() {
         Settings settings = Scenario.createSettings(45);
         settings.liars = Scenario.findCandidates(settings, 1, 2).union(Scenario.findCandidates(settings, 5, 12));
+        settings.dropsLotteryTickets = true;
         Scenario scenario = new Scenario(settings);
         int observer = scenario.getFollower();
         long[] termByMember = new long[45];

@@ -6,6 +6,7 @@ import java.util.EnumSet;
 import org.balvane.auditlog.format.MemberSet;
 import org.balvane.auditlog.testkit.simulator.Property;
 import org.balvane.auditlog.testkit.simulator.Settings;
+import org.balvane.auditlog.testkit.simulator.SimulatedNode;
 import org.balvane.auditlog.testkit.simulator.SimulatedShard;
 import org.balvane.auditlog.testkit.simulator.Simulation;
 import org.balvane.auditlog.testkit.simulator.resources.ResourceProfile;
@@ -19,6 +20,17 @@ class SlowQuorumScenarioTest {
     @ParameterizedTest
     @ValueSource(ints = {0, 1, 2, 3, 4, 5, 8, 9, 16})
     void quorumThatNeedsADelayedLinkCarriesTheLoad(int seed) {
+        assertQuorumCarriesTheLoad(seed, 0);
+    }
+
+    /** As on a busy host, where a heartbeat's delay varies by more than the jitter of a network. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2, 3})
+    void quorumThatNeedsADelayedLinkCarriesTheLoadWhileNodesWaitForProcessors(int seed) {
+        assertQuorumCarriesTheLoad(seed, 60);
+    }
+
+    private static void assertQuorumCarriesTheLoad(int seed, int maxPauseMillis) {
         int slowIndex = seed % 6;
         Settings settings = new Settings(seed, 7);
         settings.resources = new ResourceProfile(1000, 100, 70, 0.02, 1);
@@ -32,6 +44,9 @@ class SlowQuorumScenarioTest {
         OfferedLoad load = new OfferedLoad(simulation, 0.92, ENTRIES_PER_SECOND);
         shard.addObserver(new Recorder(simulation.getShards(), load, crashed));
         load.setEntriesPerSecond(ENTRIES_PER_SECOND, MemberSet.ofAll(7).subtract(crashed));
+        if (maxPauseMillis > 0) {
+            shard.getNodes().forEach(node -> pauseRepeatedly(simulation, node, maxPauseMillis));
+        }
         simulation.runFor(7000);
 
         simulation.getResources().setLinkDelayMillis(followers[slowIndex], 400);
@@ -49,5 +64,15 @@ class SlowQuorumScenarioTest {
         assertThat(load.countPendingEntries(healedMillis))
                 .as("pending entries of the fault, 2 s after its end")
                 .isZero();
+    }
+
+    private static void pauseRepeatedly(Simulation simulation, SimulatedNode node, int maxPauseMillis) {
+        simulation.getLoop().repeat(2 * maxPauseMillis, () -> {
+            long startMillis = simulation.getRandom().nextInt(maxPauseMillis);
+            simulation.getLoop().schedule(startMillis, node::pause);
+            simulation
+                    .getLoop()
+                    .schedule(startMillis + simulation.getRandom().nextInt(1, maxPauseMillis), node::resume);
+        });
     }
 }

@@ -1,0 +1,170 @@
+package org.balvane.auditlog.consensus.pacemaker;
+
+import java.util.Comparator;
+import java.util.NavigableSet;
+import java.util.Objects;
+import java.util.TreeSet;
+import org.balvane.auditlog.consensus.message.LotteryTicket;
+import org.balvane.auditlog.consensus.runtime.Context;
+import org.balvane.auditlog.consensus.safety.CertifiedHead;
+import org.balvane.auditlog.consensus.safety.Convictions;
+import org.balvane.auditlog.consensus.safety.VoteJournal;
+import org.balvane.auditlog.format.BlockHeader;
+import org.balvane.auditlog.format.Bytes;
+import org.balvane.auditlog.format.Domain;
+import org.balvane.auditlog.format.MemberSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Selects the next candidate at random while terms fail, because f faulty members can be neighbors in any order that
+ * is known in advance (journal/fourteen-stalling-leaders-miss-p8.md). The lowest output of a verifiable random function
+ * wins. The tickets for a term travel during the one before, so they delay no election.
+ *
+ * <p>Nodes that disagree on the winner lose one term. Safety does not depend on who is a candidate.
+ */
+public final class CandidateLottery {
+    /** The ring passes this many faulty candidates within P8's time for certain, which a lottery does not. */
+    private static final int MAX_RING_FAULT_LIMIT = 4;
+
+    private static final Comparator<LotteryTicket> TICKET_ORDER = Comparator.<LotteryTicket>comparingLong(
+                    ticket -> ticket.output().value())
+            .thenComparingInt(LotteryTicket::member);
+
+    private final Context context;
+    private final VoteJournal votes;
+    private final CertifiedHead head;
+    private final Convictions convictions;
+    private final Timeouts timeouts;
+
+    /** The verified tickets for the term after {@link #term} that were the lowest when they came, and this node's own. */
+    private final NavigableSet<LotteryTicket> tickets = new TreeSet<>(TICKET_ORDER);
+
+    private MemberSet participants = MemberSet.EMPTY;
+    private int epoch = -1;
+    private long term;
+    private boolean isCancelled;
+    private int winner = -1;
+    private @Nullable LotteryTicket sentTicket;
+    private long sentMillis = Context.NEVER;
+
+    public CandidateLottery(
+            Context context, VoteJournal votes, CertifiedHead head, Convictions convictions, Timeouts timeouts) {
+        this.context = context;
+        this.votes = votes;
+        this.head = head;
+        this.convictions = convictions;
+        this.timeouts = timeouts;
+    }
+
+    /** Returns the candidate of the current term, or -1 if the ring decides. */
+    public int getWinner() {
+        return winner;
+    }
+
+    public void onTermChange() {
+        boolean isDecided = votes.isCurrent(epoch, term + 1) && hasHonestParticipant();
+        LotteryTicket lowest = isDecided ? findLowestTicket() : null;
+        winner = lowest == null ? -1 : lowest.member();
+        epoch = context.getEpoch();
+        term = votes.getTerm();
+        isCancelled = false;
+        clearTickets();
+    }
+
+    /** Leaves the next candidate to the ring, because the current term has lasted. */
+    void cancel() {
+        isCancelled = true;
+        clearTickets();
+    }
+
+    public void onTicket(int sender, LotteryTicket ticket) {
+        if (!isOpen() || ticket.epoch() != epoch || ticket.term() != term + 1) {
+            return;
+        }
+        participants = participants.with(sender);
+        LotteryTicket lowest = findLowestTicket();
+        if (!isEligible(ticket.member()) || (lowest != null && TICKET_ORDER.compare(ticket, lowest) >= 0)) {
+            return;
+        }
+        if (context.getCommittee().isVrfOutputOf(ticket.member(), createInput(), ticket.output())) {
+            tickets.add(ticket);
+        } else {
+            context.reject(sender, "invalid lottery ticket of member " + ticket.member() + " for term " + (term + 1));
+        }
+    }
+
+    /** Joins the lottery once failed terms have wasted a slack, as seen by this node or by some honest peer. */
+    public void advance() {
+        FailedRun run = timeouts.getRun();
+        boolean isFailing = run.stalledMillis() >= TimeoutFunction.FULL_SLACK_MILLIS
+                // The ring also reaches members that are not eligible, which may be the only honest ones left.
+                && run.termCount() <= context.getCommittee().getFaultLimit();
+        if ((isFailing || hasHonestParticipant())
+                && isOpen()
+                && context.canVote()
+                && !participants.contains(context.self)) {
+            participants = participants.with(context.self);
+            tickets.add(new LotteryTicket(
+                    epoch, term + 1, context.self, context.getSigner().evaluateVrf(createInput())));
+            broadcastLowestTicket();
+        }
+    }
+
+    /** Relays a lower ticket, so that neither a lost message nor a ticket that only some peers got splits the votes. */
+    public void tick() {
+        if (participants.contains(context.self)
+                && (!Objects.equals(findLowestTicket(), sentTicket)
+                        || context.getTimeMillis() - sentMillis >= timeouts.getRetransmissionMillis())) {
+            broadcastLowestTicket();
+        }
+    }
+
+    /** Also precedes each suspicion, so that a node that leaves the term knows the lowest tickets of a quorum. */
+    void broadcastLowestTicket() {
+        sentTicket = participants.contains(context.self) ? findLowestTicket() : null;
+        sentMillis = context.getTimeMillis();
+        if (sentTicket != null) {
+            context.broadcast(sentTicket);
+        }
+    }
+
+    private boolean isOpen() {
+        return !isCancelled
+                && votes.isCurrent(epoch, term)
+                && context.getCommittee().getFaultLimit() > MAX_RING_FAULT_LIMIT;
+    }
+
+    private boolean hasHonestParticipant() {
+        return participants.size() > context.getCommittee().getFaultLimit();
+    }
+
+    private @Nullable LotteryTicket findLowestTicket() {
+        return tickets.stream()
+                .filter(ticket -> isEligible(ticket.member()))
+                .findFirst()
+                .orElse(null);
+    }
+
+    private boolean isEligible(int member) {
+        BlockHeader newest = head.getHeader();
+        return context.getCommittee().hasMember(member)
+                && member != newest.leader()
+                && newest.summary().eligible().contains(member)
+                && !convictions.isConvicted(member);
+    }
+
+    /** The configuration's hash covers all keys, so a member cannot choose one for its tickets alone. */
+    private Bytes createInput() {
+        return Domain.LOTTERY_TICKET
+                .createEncoder(context.getOrigin())
+                .write(context.getCommittee().configuration().computeHash())
+                .writeI64(term + 1)
+                .toBytes();
+    }
+
+    private void clearTickets() {
+        tickets.clear();
+        participants = MemberSet.EMPTY;
+        sentTicket = null;
+    }
+}
