@@ -22,7 +22,7 @@ final class ProposedChanges {
     @Option(
             names = "--member",
             paramLabel = "M=DESCRIPTOR",
-            description = "Rotate member M's keys or, under another name, replace it.")
+            description = "Rotate member M's keys, which keeps its addresses, or, under another name, replace it.")
     private Map<Integer, Path> memberDescriptors = Map.of();
 
     @Option(names = "--move", paramLabel = "M:S=HOST:PORT", description = "Move member M's node of shard S.")
@@ -52,17 +52,17 @@ final class ProposedChanges {
                 current.epoch() + 1,
                 chain.getNewestHash(),
                 current.shardCount(),
-                updateMembers(current),
+                updateMembers(chain),
                 updateAuditors(current),
                 List.copyOf(revoked)));
     }
 
-    private List<Member> updateMembers(Configuration current) throws IOException {
+    private List<Member> updateMembers(ConfigurationChain chain) throws IOException {
+Configuration current = chain.getNewest();
         List<Member> members = new ArrayList<>(current.members());
         for (Map.Entry<Integer, Path> entry : memberDescriptors.entrySet()) {
-            members.set(
-                    FormatException.checkRange("--member number", entry.getKey(), 0, members.size() - 1),
-                    Descriptors.readMember(entry.getValue()));
+            int number = FormatException.checkRange("--member number", entry.getKey(), 0, members.size() - 1);
+members.set(number, applyDescriptor(chain, number, entry.getValue()));
         }
         addressesByNode.forEach((node, address) -> {
             MemberItem item = parseItem("--move", node, current, current.shardCount() - 1);
@@ -75,6 +75,22 @@ final class ProposedChanges {
                             member.name(), member.adminKey(), member.signingKey(), member.tlsAuthority(), addresses));
         });
         return members;
+    }
+
+    /** A rotation's descriptor may come from an older chain, so it must undo neither a move nor another rotation. */
+    private static Member applyDescriptor(ConfigurationChain chain, int number, Path file) throws IOException {
+        Member described = Descriptors.readMember(file);
+        Member current = chain.getNewest().members().get(number);
+        if (described.isReplacementOf(current)) {
+            return described;
+        }
+        for (int epoch = chain.getEpoch(); epoch > 0 && !described.adminKey().equals(current.adminKey()); epoch--) {
+            if (chain.getConfiguration(epoch - 1).members().get(number).adminKey().equals(described.adminKey())) {
+                throw new FormatException(file + " names an admin key that was retired in epoch " + epoch
+                        + "; its member must run 'configuration fetch' and then 'member rotate' again");
+            }
+        }
+        return new Member(current.name(), described.adminKey(), described.signingKey(), current.tlsAuthority(), current.addresses());
     }
 
     private List<Auditor> updateAuditors(Configuration current) throws IOException {

@@ -1,5 +1,15 @@
 package org.balvane.auditlog.cli.membership;
 
+import org.balvane.auditlog.launcher.MemberDirectory;
+import org.balvane.auditlog.format.MemberSignatures;
+import org.balvane.auditlog.format.SignedConfiguration;
+import org.balvane.auditlog.format.Signature;
+import org.balvane.auditlog.format.ConfigurationChain;
+import org.balvane.auditlog.format.Configuration;
+import org.balvane.auditlog.format.Member;
+import java.util.Map;
+import java.util.HashMap;
+import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.balvane.auditlog.cli.membership.RivalProposalsTest.runCommand;
 
@@ -54,6 +64,26 @@ class MemberCommandsTest {
         runCommand(0, arguments);
 
         assertThat(runCommand(2, arguments, "--member", "2=" + createMember(5))).contains("replaces 2 members");
+    }
+
+    @Test
+    void rotationFromAStaleChainKeepsAMovedAddress() throws Exception {
+        Member first = GenesisFile.read(genesis).getNewest().members().getFirst();
+        Path current = writeChain(new Member(first.name(), first.adminKey(), first.signingKey(), first.tlsAuthority(), List.of("127.0.0.1:9000")));
+
+        runMemberCommand(0, "rotate");
+
+        assertThat(proposeDescriptor(0, current)).contains("new signing key").doesNotContain("moves to");
+    }
+
+    @Test
+    void rotationFromAStaleChainRestoresNoRetiredAdminKey() throws Exception {
+        runMemberCommand(0, "rotate", "--admin-key");
+        Path current = writeChain(Descriptors.readMember(home.resolve("descriptor.json")));
+
+        runMemberCommand(0, "rotate");
+
+        assertThat(proposeDescriptor(2, current)).contains("retired in epoch 1");
     }
 
     @Test
@@ -197,6 +227,25 @@ class MemberCommandsTest {
                         directory.resolve("ward/client.toml"),
                         files))
                 .contains("expected another credential");
+    }
+
+    /** Returns a second genesis file, whose epoch 1 has {@code changed} as member 0. */
+    private Path writeChain(Member changed) throws Exception {
+        ConfigurationChain chain = GenesisFile.read(genesis);
+        List<Member> members = new ArrayList<>(chain.getNewest().members());
+        members.set(0, changed);
+        Configuration successor = new Configuration(1, chain.getNewestHash(), 1, members, List.of(), List.of());
+        Map<Integer, Signature> signatures = new HashMap<>();
+        for (int member = 1; member < 4; member++) {
+            signatures.put(member, new MemberDirectory(directory.resolve("m" + member)).readAdminKey().sign(successor.getSignedMessage()));
+        }
+        Path file = Files.copy(genesis, Files.createDirectory(directory.resolve("current")).resolve("genesis.json"));
+        GenesisFile.writeSuccessors(file, chain.extendAll(List.of(new SignedConfiguration(successor, MemberSignatures.of(signatures)))));
+        return file;
+    }
+
+    private String proposeDescriptor(int expectedExitCode, Path genesisFile) {
+        return runCommand(expectedExitCode, "configuration", "propose", "--genesis", genesisFile, "--output", directory.resolve("p.json"), "--member=0=" + home.resolve("descriptor.json"));
     }
 
     private String issueClient(int expectedExitCode, String name) {
