@@ -1,5 +1,6 @@
 package org.balvane.auditlog.client;
 
+import org.balvane.auditlog.transport.api.HistoryCoverage;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -71,7 +72,7 @@ final class StatusQuery {
                 .thenCompose(status -> connection
                         .call(new Request.GetHistoryStatus(), Response.HistoryStatus.class)
                         // A node of an older release does not know the request.
-                        .exceptionally(_ -> new Response.HistoryStatus(0, 0, false))
+                        .exceptionally(_ -> Response.HistoryStatus.COMPLETE)
                         .thenApply(history -> new Answer(status, history)));
     }
 
@@ -111,6 +112,7 @@ final class StatusQuery {
             return;
         }
         BlockHeader newest = findNewestVerifiedHeader();
+HistoryCoverage coverage = new HistoryCoverage(histories.values(), configuration);
         long term =
                 findMostCommon(answers.values().stream().map(NodeStatus::term)).orElse(0L);
         Integer leader = findMostCommon(answers.values().stream()
@@ -130,15 +132,15 @@ final class StatusQuery {
                 newest == null ? 0 : newest.summary().timeMillis(),
                 isAvailable,
                 configuration.getQuorum(),
-                countToleratedFailures(isAvailable),
+                countToleratedFailures(isAvailable, coverage),
                 IntStream.range(0, shard.getMemberCount())
-                        .mapToObj(member -> describeNode(member, leader, newest))
+                        .mapToObj(member -> describeNode(member, leader, newest, coverage))
                         .toList(),
                 mergeTermEnds(term)));
     }
 
     /** A node that lacks history votes, but the next failure could take the last copy of what it lacks. */
-    private int countToleratedFailures(boolean isAvailable) {
+    private int countToleratedFailures(boolean isAvailable, HistoryCoverage coverage) {
         List<Integer> voters = answers.entrySet().stream()
                 .filter(answer ->
                         answer.getValue().recovered() && answer.getValue().votingProblem() == null)
@@ -147,34 +149,30 @@ final class StatusQuery {
                 .toList();
         int spareCount = voters.size() - configuration.getQuorum();
         int incompleteCount = (int) voters.stream()
-                .filter(member -> findHistoryProblem(member) != null && !isGapBeyondRepair(member))
+                .filter(member -> findMissingHeight(member, coverage, HistoryCoverage.State.FETCHABLE) > 0)
                 .count();
         return spareCount < 0 ? spareCount : Math.max(0, spareCount - incompleteCount);
     }
 
-    /** Ignores the heights that f + 1 members have pruned: an honest member has archived them. Replaced disks forget their pruning, so one member suffices if no node is left to fetch them from. */
-    private @Nullable String findHistoryProblem(int member) {
-        long missingHeight = Objects.requireNonNull(histories.get(member)).missingHeight();
-        long prunedCount = histories.values().stream()
-                // A node that prunes during its backfill has not archived its gap.
-                .filter(history -> history.prunedHeight() >= missingHeight && history.missingHeight() < missingHeight)
-                .count();
-        boolean hasHolder = histories.values().stream()
-                .anyMatch(history -> Math.max(history.prunedHeight(), history.missingHeight()) < missingHeight);
-        if (missingHeight == 0 || prunedCount > (hasHolder ? configuration.getFaultLimit() : 0)) {
-            return null;
+    private @Nullable String findHistoryProblem(int member, HistoryCoverage coverage) {
+        long fetchableHeight = findMissingHeight(member, coverage, HistoryCoverage.State.FETCHABLE);
+        if (fetchableHeight > 0) {
+            return "it counts as failed until it has fetched its history up to height " + fetchableHeight;
         }
-        return isGapBeyondRepair(member)
-                ? "no node holds the block at height " + missingHeight + "; only an archive can supply it"
-                : "it counts as failed until it has fetched its history up to height " + missingHeight;
+        long unavailableHeight = findMissingHeight(member, coverage, HistoryCoverage.State.UNAVAILABLE);
+        return unavailableHeight == 0
+                ? null
+                : "no node holds the block at height " + unavailableHeight + "; only an archive can supply it";
     }
 
-    /** If every node has this gap and no part of its content, no further failure can take a copy. */
-    private boolean isGapBeyondRepair(int member) {
-        long missingHeight = Objects.requireNonNull(histories.get(member)).missingHeight();
-        return histories.size() == shard.getMemberCount()
-                && histories.values().stream()
-                        .allMatch(history -> history.missingHeight() >= missingHeight && !history.hasPartialCopies());
+    /** Returns the highest height of {@code state} that the node of {@code member} lacks, or 0. */
+    private long findMissingHeight(int member, HistoryCoverage coverage, HistoryCoverage.State state) {
+        return Objects.requireNonNull(histories.get(member)).gaps().stream()
+                .flatMap(gap -> coverage.listRuns(gap.firstHeight(), gap.lastHeight()).stream())
+                .filter(run -> run.state() == state)
+                .mapToLong(HistoryCoverage.Run::lastHeight)
+                .max()
+                .orElse(0);
     }
 
     /** Without a quorum no term ends, so nodes go on naming a leader that has died or restarted. */
@@ -214,7 +212,7 @@ final class StatusQuery {
         return null;
     }
 
-    private ShardStatus.Node describeNode(int member, @Nullable Integer leader, @Nullable BlockHeader newest) {
+    private ShardStatus.Node describeNode(int member, @Nullable Integer leader, @Nullable BlockHeader newest, HistoryCoverage coverage) {
         NodeStatus own = answers.get(member);
         NodeStatus.Standing standing = findMostCommon(answers.values().stream()
                         .map(status -> status.standings().get(member)))
@@ -241,7 +239,7 @@ final class StatusQuery {
                 header == null || newest == null ? null : newest.height() - header.height(),
                 header == null || newest == null ? null : newest.treeSize() - header.treeSize(),
                 own != null
-                        ? (own.votingProblem() != null ? own.votingProblem() : findHistoryProblem(member))
+                        ? (own.votingProblem() != null ? own.votingProblem() : findHistoryProblem(member, coverage))
                         : errors.getOrDefault(member, "no answer in time"));
     }
 

@@ -1,5 +1,6 @@
 package org.balvane.auditlog.client;
 
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.balvane.auditlog.transport.api.Response;
@@ -13,9 +14,8 @@ final class HistoryStatusTest extends ClientTestBase {
     void nodeWithoutHistoryIsAFailureUnlessAnHonestMemberPrunedIt(int pruningMemberCount, int expectedCount)
             throws Exception {
         shard.addEntries(OTHER_PRODUCER, createEntries("a"));
-        setLie(0, Response.HistoryStatus.class, _ -> new Response.HistoryStatus(40, 0, false));
-        for (int member = 1; member <= pruningMemberCount; member++) {
-            setLie(member, Response.HistoryStatus.class, _ -> new Response.HistoryStatus(0, 40, false));
+        setLie(0, Response.HistoryStatus.class, _ -> createStatus(1, 40, 0, false)); for (int member = 1; member <= pruningMemberCount; member++) {
+            setLie(member, Response.HistoryStatus.class, _ -> createStatus(1, 0, 40, false));
         }
 
         ShardStatus status = client.fetchStatus(0).get();
@@ -28,8 +28,8 @@ final class HistoryStatusTest extends ClientTestBase {
     @Test
     void pruningAboveAGapDoesNotExcuseIt() throws Exception {
         shard.addEntries(OTHER_PRODUCER, createEntries("a"));
-        setLie(0, Response.HistoryStatus.class, _ -> new Response.HistoryStatus(40, 60, false));
-        setLie(1, Response.HistoryStatus.class, _ -> new Response.HistoryStatus(40, 60, false));
+        setLie(0, Response.HistoryStatus.class, _ -> createStatus(1, 40, 60, false));
+        setLie(1, Response.HistoryStatus.class, _ -> createStatus(1, 40, 60, false));
 
         assertThat(client.fetchStatus(0).get().toleratedFailures()).isZero();
     }
@@ -42,14 +42,49 @@ final class HistoryStatusTest extends ClientTestBase {
         setLie(
                 0,
                 Response.HistoryStatus.class,
-                _ -> new Response.HistoryStatus(40 - prunedHeight, prunedHeight, hasPartialCopies));
+                _ -> createStatus(1, 40 - prunedHeight, prunedHeight, hasPartialCopies));
         for (int member = 1; member <= 3; member++) {
-            setLie(member, Response.HistoryStatus.class, _ -> new Response.HistoryStatus(40, 0, false));
+            setLie(member, Response.HistoryStatus.class, _ -> createStatus(1, 40, 0, false));
         }
 
         ShardStatus status = client.fetchStatus(0).get();
 
         assertThat(status.toleratedFailures()).isEqualTo(expectedCount);
         assertThat(status.nodes().getLast().error() == null).isEqualTo(prunedHeight > 0);
+    }
+
+    /** Nodes 1 to 3 lack only later heights, which node 0 holds. */
+    @Test
+    void aBlockBelowTheOtherNodesGapsIsStillHeld() throws Exception {
+        shard.addEntries(OTHER_PRODUCER, createEntries("a"));
+        setLie(0, Response.HistoryStatus.class, _ -> createStatus(1, 40, 0, false));
+        for (int member = 1; member <= 3; member++) {
+            setLie(member, Response.HistoryStatus.class, _ -> createStatus(50, 60, 0, false));
+        }
+
+        ShardStatus status = client.fetchStatus(0).get();
+
+        assertThat(status.nodes().getFirst().error()).contains("until it has fetched its history up to height 40");
+    }
+
+    /** Only node 3 holds the heights up to 49, so its failure would lose them. */
+    @Test
+    void aGapThatNoNodeCanFillDoesNotExcuseALowerOne() throws Exception {
+        shard.addEntries(OTHER_PRODUCER, createEntries("a"));
+        for (int member = 0; member <= 3; member++) {
+            long firstHeight = member == 3 ? 50 : 1;
+            setLie(member, Response.HistoryStatus.class, _ -> createStatus(firstHeight, 60, 0, false));
+        }
+
+        ShardStatus status = client.fetchStatus(0).get();
+
+        assertThat(status.toleratedFailures()).isZero();
+        assertThat(status.nodes().getLast().error()).contains("no node holds the block at height 60");
+    }
+
+    private static Response.HistoryStatus createStatus(long firstHeight, long lastHeight, long prunedHeight, boolean hasPartialCopy) {
+        return new Response.HistoryStatus(
+                lastHeight < firstHeight ? List.of() : List.of(new Response.HistoryStatus.Gap(firstHeight, lastHeight, hasPartialCopy)),
+                prunedHeight);
     }
 }

@@ -288,7 +288,7 @@ final class MockShard implements AutoCloseable {
             case Request.GetHeaders(long firstHeight) ->
                 List.of(new Response.TimeBoundary(new CertifiedRange(
                         List.of(), certify(headers.get((int) Math.min(firstHeight, headers.size()) - 1)))));
-            case Request.GetHistoryStatus _ -> List.of(new Response.HistoryStatus(0, 0, false));
+            case Request.GetHistoryStatus _ -> List.of(Response.HistoryStatus.COMPLETE);
             case Request.GetStatus _ ->
                 List.of(new NodeStatus(
                         true,

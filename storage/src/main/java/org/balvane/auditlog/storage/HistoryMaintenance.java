@@ -1,5 +1,6 @@
 package org.balvane.auditlog.storage;
 
+import java.util.Comparator;
 import java.io.IOException;
 import java.nio.channels.ClosedByInterruptException;
 import java.nio.file.Files;
@@ -42,10 +43,13 @@ public final class HistoryMaintenance {
     /** The height of the newest installed snapshot, or the start of the open segment at start-up. */
     private volatile long snapshotHeight;
 
-    private volatile Survey survey = new Survey(0, 0, 0);
+    private volatile Survey survey = new Survey(0, List.of());
 
     /** The gaps up to {@code endHeight}, as {@link #findGaps} last saw them. */
-    private record Survey(long endHeight, long missingHeight, long missingBlockCount) {}
+    private record Survey(long endHeight, List<MissingRange> gaps) {}
+
+    /** Heights that the log lacks. Unless {@code isAbsent}, they are in a damaged segment or have not been surveyed yet. */
+    public record MissingRange(long firstHeight, long lastHeight, boolean isAbsent) {}
 
     /** Missing blocks, from {@code firstHeight} to the block of {@code last}, which this node's own chain names. */
     public record Gap(long firstHeight, CertifiedHeader last) {}
@@ -67,22 +71,17 @@ public final class HistoryMaintenance {
         snapshotHeight = newest == null ? 0 : newest.getRange().firstHeight() - 1;
     }
 
-    /** Returns the highest height that is, or may be, in a gap or a damaged segment, or 0. Does not block. */
-    public long getMissingHeight() {
+    /** Lists the heights that are, or may be, in gaps and damaged segments, oldest first. Does not block. */
+    public List<MissingRange> listMissingRanges() {
         Survey current = survey;
-        return suspects.values().stream()
-                .mapToLong(SegmentRange::lastHeight)
-                .reduce(snapshotHeight > current.endHeight() ? snapshotHeight : current.missingHeight(), Math::max);
-    }
-
-    /** Counts the blocks that are, or may be, in gaps and damaged segments. Does not block. */
-    public long countMissingBlocks() {
-        Survey current = survey;
-        return current.missingBlockCount()
-                + Math.max(0, snapshotHeight - current.endHeight())
-                + suspects.values().stream()
-                        .mapToLong(range -> range.lastHeight() - range.firstHeight() + 1)
-                        .sum();
+        List<MissingRange> ranges = new ArrayList<>(current.gaps());
+        long unsurveyedHeight = snapshotHeight;
+        if (unsurveyedHeight > current.endHeight()) {
+            ranges.add(new MissingRange(current.endHeight() + 1, unsurveyedHeight, false));
+        }
+        suspects.values().forEach(range -> ranges.add(new MissingRange(range.firstHeight(), range.lastHeight(), false)));
+        ranges.sort(Comparator.comparingLong(MissingRange::firstHeight));
+        return ranges;
     }
 
     /** Returns the height up to which this node's member has pruned or expired the log, which it does oldest first. */
@@ -102,9 +101,9 @@ public final class HistoryMaintenance {
         return low;
     }
 
-    /** Returns whether a retained or damaged file may hold blocks that the log lacks. */
-    public boolean hasPartialCopies() throws IOException {
-        return !suspects.isEmpty() || !salvageFiles.listFiles().isEmpty();
+    /** Returns whether a retained or damaged file may hold a block of {@code range}. */
+    public boolean hasPartialCopy(MissingRange range) throws IOException {
+        return salvageFiles.hasBlockBetween(range.firstHeight(), range.lastHeight());
     }
 
     /** Returns whether a gap may have appeared since the last call. */
@@ -115,20 +114,18 @@ public final class HistoryMaintenance {
     /** Lists the gaps, oldest first. Pruned and expired segments are not gaps. Reads the name of every segment. */
     public synchronized List<Gap> findGaps() throws IOException {
         List<Gap> gaps = new ArrayList<>();
-        long missingHeight = 0;
-        long missingBlockCount = 0;
+        List<MissingRange> ranges = new ArrayList<>();
         catalog.reloadListing();
         for (long next = catalog.getExpiredHeight() + 1; ; ) {
             long height = next;
             SegmentCatalog.Segment segment = catalog.query(() -> Optional.ofNullable(catalog.findCeiling(height)))
                     .orElse(null);
             if (segment == null) {
-                survey = new Survey(height - 1, missingHeight, missingBlockCount);
+                survey = new Survey(height - 1, ranges);
                 return gaps;
             }
             if (segment.range().firstHeight() > height) {
-                missingHeight = segment.range().firstHeight() - 1;
-                missingBlockCount += missingHeight - height + 1;
+                ranges.add(new MissingRange(height, segment.range().firstHeight() - 1, true));
                 try {
                     gaps.add(new Gap(
                             height, Objects.requireNonNull(openIndex(segment).start())));

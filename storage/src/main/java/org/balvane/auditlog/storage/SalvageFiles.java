@@ -16,7 +16,11 @@ import org.jspecify.annotations.Nullable;
 /** Finds the retained and damaged files by the heights of their intact blocks. Thread-safe. */
 final class SalvageFiles {
     /** {@code snapshot} is the height of the last SNAPSHOT record, or 0. */
-    private record Heights(FileTime modifiedTime, long first, long snapshot, long last) {}
+    private record Heights(FileTime modifiedTime, long first, long snapshot, long last) {
+        boolean overlaps(long firstHeight, long lastHeight) {
+            return first <= lastHeight && firstHeight <= last;
+        }
+    }
 
     interface CoverageCheck {
         boolean isCovered(long firstHeight, long lastHeight) throws IOException, InterruptedException;
@@ -26,15 +30,31 @@ final class SalvageFiles {
     private final DataLayout layout;
     private final Map<Path, Heights> heightsByFile = new ConcurrentHashMap<>();
 
+    /** The files that had an unreadable part when they were last scanned. */
+    private final Set<Path> unreadableFiles = ConcurrentHashMap.newKeySet();
+
     SalvageFiles(Disk disk, DataLayout layout) {
         this.disk = disk;
         this.layout = layout;
     }
 
-    List<Path> listFiles() throws IOException {
+    private List<Path> listFiles() throws IOException {
         List<Path> files = new ArrayList<>(Disk.list(layout.getRetainedDirectory()));
         files.addAll(Disk.list(layout.getDamagedDirectory()));
         return files;
+    }
+
+    /** Returns whether a file may hold one of the heights. Does not scan a file with an unreadable part again. */
+    boolean hasBlockBetween(long firstHeight, long lastHeight) throws IOException {
+        List<Path> files = listFiles();
+        unreadableFiles.retainAll(Set.copyOf(files));
+        for (Path file : files) {
+            Heights heights = unreadableFiles.contains(file) ? null : findHeights(file);
+            if (heights == null || heights.overlaps(firstHeight, lastHeight)) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** Scans {@code segments} and the files that may hold one of the heights. A file that cannot be read is left out. */
@@ -46,7 +66,7 @@ final class SalvageFiles {
         for (Path file : files) {
             try {
                 Heights heights = findHeights(file);
-                if (heights == null || (heights.first() <= lastHeight && firstHeight <= heights.last())) {
+                if (heights == null || heights.overlaps(firstHeight, lastHeight)) {
                     scans.add(new SalvageScan(disk, file));
                 }
             } catch (IOException _) {
@@ -107,9 +127,8 @@ final class SalvageFiles {
         Heights heights = heightsByFile.get(file);
         if (heights == null || !heights.modifiedTime().equals(modifiedTime)) {
             SalvageScan scan = new SalvageScan(disk, file);
-            if (scan.hasUnreadablePages()) {
-                return null;
-            }
+            if (scan.hasUnreadablePages()) { unreadableFiles.add(file); return null; }
+unreadableFiles.remove(file);
             LongSummaryStatistics range = scan.getBlocks().stream()
                     .mapToLong(SalvageScan.BlockLocation::height)
                     .summaryStatistics();

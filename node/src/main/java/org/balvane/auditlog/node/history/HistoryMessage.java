@@ -1,5 +1,6 @@
 package org.balvane.auditlog.node.history;
 
+import org.balvane.auditlog.transport.api.Response;
 import java.util.List;
 import org.balvane.auditlog.format.Block;
 import org.balvane.auditlog.format.Bytes;
@@ -18,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The messages with which nodes fetch old history from each other. A response repeats its request's id. */
 sealed interface HistoryMessage extends Encodable {
-    /** Covers every type but {@link Start}, {@link Blocks} and {@link Proof}. */
+    /** Covers every type but {@link Start}, {@link Blocks}, {@link Proof} and {@link Status}. */
     int BASE_LENGTH = 64;
 
     /** A full batch, one more block, and their headers and checkpoints. */
@@ -40,7 +41,10 @@ sealed interface HistoryMessage extends Encodable {
                     decoder -> new GetBlocks(decoder.readI64(), decoder.readU64(), decoder.readU64()))
             .register(3, Blocks.class, Blocks::readFrom, MAX_BLOCKS_LENGTH)
             .register(4, Unavailable.class, decoder -> new Unavailable(decoder.readI64()))
-            .register(5, Proof.class, Proof::readFrom, BASE_LENGTH + MerkleProofs.MAX_PROOF_LENGTH * Hash.LENGTH);
+            .register(5, Proof.class, Proof::readFrom, BASE_LENGTH + MerkleProofs.MAX_PROOF_LENGTH * Hash.LENGTH)
+            .register(6, GetStatus.class, decoder -> new GetStatus(decoder.readI64()))
+            .register(7, Status.class, decoder -> new Status(decoder.readI64(), Response.HistoryStatus.readFrom(decoder)),
+                    BASE_LENGTH + Response.HistoryStatus.MAX_GAP_COUNT * (2 * Long.BYTES + 1));
 
     int MAX_BLOCK_COUNT = 1024;
     int CHECKPOINT_SPACING_BLOCKS = 32;
@@ -110,6 +114,20 @@ sealed interface HistoryMessage extends Encodable {
         @Override
         public void writeTo(Encoder encoder) {
             encoder.writeI64(id).writeList(blocks).writeList(checkpoints);
+        }
+    }
+
+    record GetStatus(long id) implements Request {
+        @Override
+        public void writeTo(Encoder encoder) {
+            encoder.writeI64(id);
+        }
+    }
+
+    record Status(long id, Response.HistoryStatus status) implements HistoryMessage {
+        @Override
+        public void writeTo(Encoder encoder) {
+            encoder.writeI64(id).write(status);
         }
     }
 

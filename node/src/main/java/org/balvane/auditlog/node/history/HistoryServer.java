@@ -1,5 +1,7 @@
 package org.balvane.auditlog.node.history;
 
+import java.util.function.Supplier;
+import org.balvane.auditlog.transport.api.Response;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -25,6 +27,7 @@ final class HistoryServer {
 
     private final LogHistory history;
     private final HistoryNetwork network;
+private final Supplier<Response.HistoryStatus> status;
     private final Set<Integer> waitingPeers = ConcurrentHashMap.newKeySet();
     private final Pacer pacer = new Pacer(BYTES_PER_SECOND);
 
@@ -42,7 +45,8 @@ final class HistoryServer {
                     .factory(),
             new ThreadPoolExecutor.DiscardPolicy());
 
-    HistoryServer(LogHistory history, HistoryNetwork network) {
+    HistoryServer(LogHistory history, Supplier<Response.HistoryStatus> status, HistoryNetwork network) {
+this.status = status;
         this.history = history;
         this.network = network;
     }
@@ -74,6 +78,7 @@ final class HistoryServer {
             return switch (request) {
                 case HistoryMessage.GetStart get -> readStart(get);
                 case HistoryMessage.GetBlocks get -> readBlocks(get);
+case HistoryMessage.GetStatus get -> new HistoryMessage.Status(get.id(), status.get());
             };
         } catch (HistoryUnavailableException e) {
             return new HistoryMessage.Unavailable(request.id());

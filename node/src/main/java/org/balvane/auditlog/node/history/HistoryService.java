@@ -25,10 +25,7 @@ public final class HistoryService implements AutoCloseable {
     private final HistoryClient client;
     private final HistoryMaintenance maintenance;
     private final List<Thread> threads;
-    private volatile long prunedHeight;
-
-    /** The missing height at the last poll if that found no partial copy, and otherwise -1. */
-    private volatile long heightWithoutCopies = -1;
+    private final HistoryStatusTracker tracker;
 
     private interface Step {
         void run() throws IOException, InterruptedException;
@@ -45,12 +42,14 @@ public final class HistoryService implements AutoCloseable {
             Supplier<ConfigurationChain> configurations,
             HistoryNetwork network,
             long scrubBytesPerSecond) {
-        server = new HistoryServer(store.getHistory(), network);
+        
         client = new HistoryClient(network, HistoryClient.MIN_TIMEOUT);
         maintenance = store.getMaintenance();
+tracker = new HistoryStatusTracker(maintenance, client, configurations);
+server = new HistoryServer(store.getHistory(), tracker::getStatus, network);
         PeerScheduler scheduler = new PeerScheduler(System::nanoTime);
         Repairer repairer = new Repairer(
-                maintenance, new SegmentFetcher(store, shard, configurations, client, scheduler), client, scheduler);
+                maintenance, new SegmentFetcher(store, shard, configurations, client, scheduler), client, scheduler, tracker);
         threads = List.of(
                 startLoop("history-poller", this::pollOperatorActions),
                 startLoop("history-repairer", repairer::runRound),
@@ -72,14 +71,13 @@ public final class HistoryService implements AutoCloseable {
         }
     }
 
-    /** Returns the number of blocks in gaps and damaged segments, which excludes pruned ones. */
+    /** Returns the number of blocks in gaps and damaged segments, without those that this node or its peers have pruned. */
     public long countMissingBlocks() {
-        return maintenance.countMissingBlocks();
+        return tracker.countMissingBlocks();
     }
 
     public Response.HistoryStatus getStatus() {
-        long missingHeight = maintenance.getMissingHeight();
-        return new Response.HistoryStatus(missingHeight, prunedHeight, missingHeight != heightWithoutCopies);
+        return tracker.getStatus();
     }
 
     @Override
@@ -98,9 +96,7 @@ public final class HistoryService implements AutoCloseable {
     /** Has its own thread, because the repairer waits for peers. */
     private void pollOperatorActions() throws IOException, InterruptedException {
         maintenance.pollSealRequest();
-        prunedHeight = maintenance.findPrunedHeight();
-        long missingHeight = maintenance.getMissingHeight();
-        heightWithoutCopies = maintenance.hasPartialCopies() ? -1 : missingHeight;
+        tracker.pollDisk();
         Thread.sleep(POLL_INTERVAL);
     }
 

@@ -22,6 +22,7 @@ final class Repairer {
     private final SegmentFetcher fetcher;
     private final HistoryClient client;
     private final PeerScheduler scheduler;
+private final HistoryStatusTracker tracker;
 
     /** By the last height of the damaged segment or gap. */
     private final Map<Long, Retry> retries = new HashMap<>();
@@ -29,13 +30,17 @@ final class Repairer {
     private List<HistoryMaintenance.Gap> gaps = List.of();
     private boolean hadPeers;
 
+/** Whether an attempt has failed since the peers were last asked what they have pruned. */
+private boolean hasNewFailure;
+
     private record Retry(long dueNanos, long intervalNanos) {}
 
     private interface Task {
         boolean run() throws IOException, InterruptedException;
     }
 
-    Repairer(HistoryMaintenance maintenance, SegmentFetcher fetcher, HistoryClient client, PeerScheduler scheduler) {
+    Repairer(HistoryMaintenance maintenance, SegmentFetcher fetcher, HistoryClient client, PeerScheduler scheduler, HistoryStatusTracker tracker) {
+this.tracker = tracker;
         this.maintenance = maintenance;
         this.fetcher = fetcher;
         this.client = client;
@@ -70,7 +75,8 @@ final class Repairer {
                 return;
             }
         }
-        Thread.sleep(POLL_INTERVAL);
+        if (hasNewFailure) { hasNewFailure = false; tracker.pollPeers(); }
+Thread.sleep(POLL_INTERVAL);
     }
 
     private boolean repair(SegmentRange range) throws IOException, InterruptedException {
@@ -95,7 +101,8 @@ final class Repairer {
         } catch (IOException | FormatException | HistoryUnavailableException e) {
             problem = e.toString();
         }
-        // The operator may fill the gap with segments from an archive.
+        hasNewFailure = true;
+// The operator may fill the gap with segments from an archive.
         maintenance.noteGap();
         if (retry == null && hadPeers && !Thread.currentThread().isInterrupted()) {
             LOG.warn("Cannot fetch heights {} to {} yet: {}", firstHeight, lastHeight, problem);

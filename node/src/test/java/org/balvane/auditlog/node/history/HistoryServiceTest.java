@@ -1,5 +1,6 @@
 package org.balvane.auditlog.node.history;
 
+import org.balvane.auditlog.transport.api.Response;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -157,6 +158,36 @@ class HistoryServiceTest {
     }
 
     @Test
+    void blocksThatAnHonestMemberHasPrunedAreNotMissing() throws Exception {
+        startPeers(1, 2);
+        long prunedHeight = Long.MAX_VALUE;
+        for (int member = 1; member <= 2; member++) {
+            HistoryMaintenance maintenance = stores.get(member).getMaintenance();
+            waitUntil(() -> maintenance.findSealed(60) != null);
+            SegmentRange pruned = maintenance.findSealed(1);
+            DataDirectory.open(getDirectory(member)).prune(pruned, "archive");
+            prunedHeight = Math.min(prunedHeight, pruned.lastHeight());
+        }
+        LogStore store = openWithGap(0, 110);
+        startService(0);
+
+        waitUntil(() -> services.get(0).countMissingBlocks() == 0);
+
+        assertThat(store.getMaintenance().findGaps()).containsExactly(new HistoryMaintenance.Gap(1, chain.certify(prunedHeight)));
+    }
+
+    @Test
+    void aDamagedFileOfOtherHeightsIsNoCopyOfAGap() throws Exception {
+        LogStore store = openWithGap(0, 60);
+        waitUntil(() -> store.getMaintenance().findSealed(61) != null);
+        Files.copy(SegmentFiles.list(getDirectory(0)).getFirst().path(), Files.createDirectories(getDirectory(0).resolve("damaged")).resolve("leftover"));
+
+        startService(0);
+
+        waitUntil(() -> services.get(0).getStatus().gaps().equals(List.of(new Response.HistoryStatus.Gap(1, 60, false))));
+    }
+
+    @Test
     void fillsAGapFromBlocksThatWereUncommittedAtTheSnapshot() throws Exception {
         LogStore store = openStore(0);
         commitBlocks(store, 1, 100);
@@ -174,17 +205,18 @@ class HistoryServiceTest {
         LogStore peer = openStore(1);
         peer.installSnapshot(chain.createSnapshot(106), () -> {});
         commitBlocks(peer, 107, chain.getHeight());
-        assertThat(reopened.getMaintenance().getMissingHeight()).isGreaterThanOrEqualTo(110);
-        assertThat(reopened.getMaintenance().hasPartialCopies()).isTrue();
+        HistoryMaintenance.MissingRange missing = reopened.getMaintenance().listMissingRanges().getLast();
+        assertThat(missing.lastHeight()).isGreaterThanOrEqualTo(110);
+        assertThat(reopened.getMaintenance().hasPartialCopy(missing)).isTrue();
 
         startService(0);
         startService(1);
 
         waitUntil(() -> peer.getMaintenance().findGaps().isEmpty());
         assertCompleteHistory(reopened);
-        waitUntil(() -> services.get(0).getStatus().missingHeight() == 0);
+        waitUntil(() -> services.get(0).getStatus().gaps().isEmpty());
         waitUntil(() -> getDirectory(0).resolve("retained").toFile().list().length == 0);
-        waitUntil(() -> !services.get(0).getStatus().hasPartialCopies());
+        assertThat(reopened.getMaintenance().hasPartialCopy(missing)).isFalse();
     }
 
     @Test
@@ -217,8 +249,7 @@ class HistoryServiceTest {
         List<Integer> askedPeers = new ArrayList<>();
         AtomicReference<HistoryClient> client = new AtomicReference<>();
         HistoryServer server = new HistoryServer(
-                stores.get(1).getHistory(),
-                createNetwork((peer, response) -> client.get().onResponse(peer, response)));
+                stores.get(1).getHistory(), () -> Response.HistoryStatus.COMPLETE, createNetwork((peer, response) -> client.get().onResponse(peer, response)));
         client.set(new HistoryClient(
                 createNetwork((peer, request) -> {
                     askedPeers.add(peer);
@@ -247,7 +278,7 @@ class HistoryServiceTest {
         byte[] damagedContent = Files.readAllBytes(segment);
         assertThat(store.getMaintenance().scrub(range, _ -> {})).isFalse();
         assertThat(store.getMaintenance().findGaps()).isEmpty();
-        assertThat(store.getMaintenance().countMissingBlocks()).isEqualTo(range.lastHeight() - range.firstHeight() + 1);
+        assertThat(store.getMaintenance().listMissingRanges()).containsExactly(new HistoryMaintenance.MissingRange(range.firstHeight(), range.lastHeight(), false));
         LogStore peer = openStore(1);
         peer.installSnapshot(chain.createSnapshot(range.firstHeight()), () -> {});
         commitBlocks(peer, range.firstHeight() + 1, range.lastHeight() - 1);
@@ -319,8 +350,7 @@ class HistoryServiceTest {
         }
         AtomicReference<HistoryClient> client = new AtomicReference<>();
         HistoryServer server = new HistoryServer(
-                openStore(1).getHistory(),
-                createNetwork((peer, response) -> client.get().onResponse(peer, response)));
+                openStore(1).getHistory(), () -> Response.HistoryStatus.COMPLETE, createNetwork((peer, response) -> client.get().onResponse(peer, response)));
         client.set(new HistoryClient(
                 createNetwork((peer, request) ->
                         server.onRequest(peer, (HistoryMessage.Request) HistoryMessage.CODEC.decode(request))),

@@ -73,7 +73,7 @@ public sealed interface Response extends Encodable
             .register(
                     16,
                     HistoryStatus.class,
-                    decoder -> new HistoryStatus(decoder.readU64(), decoder.readU64(), decoder.readBoolean()))
+                    HistoryStatus::readFrom)
             .register(
                     17,
                     ProducerList.class,
@@ -242,14 +242,34 @@ public sealed interface Response extends Encodable
     /**
      * Which old blocks a node lacks.
      *
-     * @param missingHeight the highest height that is in a gap or a damaged segment of the node, or 0
-     * @param prunedHeight the height up to which the node's member has archived and pruned the log, or expired it
-     * @param hasPartialCopies whether retained or damaged files may hold some of the missing blocks
+     * @param gaps the heights that are, or may be, in the node's gaps and damaged segments
+     * @param prunedHeight the node's member has archived and pruned, or expired, the heights up to this one that are in no gap
      */
-    record HistoryStatus(long missingHeight, long prunedHeight, boolean hasPartialCopies) implements Response {
+    record HistoryStatus(List<Gap> gaps, long prunedHeight) implements Response {
+        public static final int MAX_GAP_COUNT = 16;
+        public static final HistoryStatus COMPLETE = new HistoryStatus(List.of(), 0);
+
+        /** {@code hasPartialCopy} says that the node may hold some of the heights all the same, as in a retained or damaged file. */
+        public record Gap(long firstHeight, long lastHeight, boolean hasPartialCopy) implements Encodable {
+            public boolean contains(long height) {
+                return firstHeight <= height && height <= lastHeight;
+            }
+
+            @Override
+            public void writeTo(Encoder encoder) {
+                encoder.writeI64(firstHeight).writeI64(lastHeight).writeBoolean(hasPartialCopy);
+            }
+        }
+
+        public static HistoryStatus readFrom(Decoder decoder) {
+            return new HistoryStatus(
+                    decoder.readList("gap", MAX_GAP_COUNT, input -> new Gap(input.readU64(), input.readU64(), input.readBoolean())),
+                    decoder.readU64());
+        }
+
         @Override
         public void writeTo(Encoder encoder) {
-            encoder.writeI64(missingHeight).writeI64(prunedHeight).writeBoolean(hasPartialCopies);
+            encoder.writeList(gaps).writeI64(prunedHeight);
         }
     }
 }
