@@ -1,5 +1,9 @@
 package org.balvane.auditlog.node.service;
 
+import java.util.Collections;
+import java.util.TreeMap;
+import java.util.SequencedMap;
+import java.util.NavigableMap;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -51,7 +55,7 @@ public final class ClientService implements Acceptor, AutoCloseable {
     private final RecordAdmission records;
     private final ResponseBudget responseBudget = new ResponseBudget();
     private final Set<ClientSession> sessions = new HashSet<>();
-    private final Map<ClientSession, BundleAdmission> producers = new LinkedHashMap<>();
+    private final SequencedMap<ClientSession, BundleAdmission> producers = new LinkedHashMap<>();
     private final Future<?> ticker;
 
     public ClientService(ServedReplica replica, LogHistory history, ServiceHost host) {
@@ -105,21 +109,21 @@ public final class ClientService implements Acceptor, AutoCloseable {
     }
 
     private void sendReceipts(List<Block> blocks, CertifiedHeader certified) {
-        Map<ProducerId, List<LoggedBundle>> bundlesByProducer = new HashMap<>();
+        Map<ProducerId, NavigableMap<Long, LoggedBundle>> bundlesByProducer = new HashMap<>();
         for (Block block : blocks) {
             long index = block.getFirstIndex();
             for (Bundle bundle : block.payload().bundles()) {
                 bundlesByProducer
-                        .computeIfAbsent(bundle.getProducer(), _ -> new ArrayList<>())
-                        .add(new LoggedBundle(bundle, index));
+                        .computeIfAbsent(bundle.getProducer(), _ -> new TreeMap<>()).put(bundle.getFirstSequence(), new LoggedBundle(bundle, index));
                 index += bundle.getEntries().size();
             }
         }
         CertifiedCheckpoint checkpoint = certified.toCertifiedCheckpoint();
-        producers.forEach((session, admission) -> {
+        // A producer's older sessions may be dead, so the newest gets the proofs that need no lookup.
+producers.reversed().forEach((session, admission) -> {
             ReceiptTracker tracker = admission.getReceiptTracker();
             try {
-                tracker.onCheckpoint(bundlesByProducer.getOrDefault(tracker.getProducer(), List.of()), checkpoint);
+                tracker.onCheckpoint(bundlesByProducer.getOrDefault(tracker.getProducer(), Collections.emptyNavigableMap()), checkpoint);
             } catch (HistoryUnavailableException e) {
                 session.close("the node cannot build receipts: " + e.getMessage());
             }

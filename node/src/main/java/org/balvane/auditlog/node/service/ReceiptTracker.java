@@ -1,5 +1,6 @@
 package org.balvane.auditlog.node.service;
 
+import java.util.Map;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
@@ -81,16 +82,23 @@ final class ReceiptTracker {
         }
     }
 
-    /** Answers from the producer's bundles in the newly checkpointed blocks, whose subtrees are still in memory. */
-    void onCheckpoint(List<LoggedBundle> loggedBundles, CertifiedCheckpoint certified) {
-        List<Match> matches = new ArrayList<>();
-        for (LoggedBundle logged : loggedBundles) {
-            for (Waiter waiter : List.copyOf(waitersByFirstSequence
-                    .headMap(logged.bundle().getEndSequence())
-                    .values())) {
-                matchWaiter(waiter, logged, matches);
+    /**
+     * Answers from the producer's bundles in the newly checkpointed blocks, whose subtrees are still in memory. It builds at most one
+     * proof for each, and removes that bundle from {@code unprovenBundles}, which is keyed by first sequence number. Any other answer
+     * takes a lookup off the event loop, where members take turns.
+     */
+    void onCheckpoint(NavigableMap<Long, LoggedBundle> unprovenBundles, CertifiedCheckpoint certified) {
+        NavigableMap<Long, Match> matchesByBundle = new TreeMap<>();
+        long endSequence = unprovenBundles.isEmpty() ? 0 : unprovenBundles.lastEntry().getValue().bundle().getEndSequence();
+        for (Waiter waiter : List.copyOf(waitersByFirstSequence.headMap(endSequence).values())) {
+            Map.Entry<Long, LoggedBundle> logged = unprovenBundles.floorEntry(waiter.nextSequence);
+            while (logged != null && matchWaiter(waiter, logged.getValue(), matchesByBundle)) {
+                logged = unprovenBundles.higherEntry(logged.getKey());
             }
         }
+        matchesByBundle.keySet().forEach(unprovenBundles::remove);
+
+        List<Match> matches = List.copyOf(matchesByBundle.values());
         for (int start = 0; start < matches.size() && session.isOpen(); start += MAX_RUNS_PER_MESSAGE) {
             long treeSize = certified.checkpoint().treeSize();
             List<IncludedRun> runs = new ArrayList<>();
@@ -137,27 +145,23 @@ final class ReceiptTracker {
         List.copyOf(waitersByFirstSequence.keySet()).forEach(this::remove);
     }
 
-    private void matchWaiter(Waiter waiter, LoggedBundle logged, List<Match> matches) {
+    /** Returns whether {@code waiter} has advanced. */
+private boolean matchWaiter(Waiter waiter, LoggedBundle logged, Map<Long, Match> matchesByBundle) {
         Bundle bundle = logged.bundle();
         long first = waiter.nextSequence;
         long end = Math.min(waiter.leaves.getEndSequence(), bundle.getEndSequence());
         if (first < bundle.getFirstSequence()
                 || first >= end
                 || !waiter.leaves.getLeafHash(end - 1).equals(bundle.getLeafHash((int)
-                        (end - 1 - bundle.getFirstSequence())))) {
-            return;
+                        (end - 1 - bundle.getFirstSequence())))) { return false; }
+        Match run = matchesByBundle.getOrDefault(
+                bundle.getFirstSequence(), new Match(first, logged.firstIndex() + first - bundle.getFirstSequence(), 0));
+        if (run.firstSequence() + run.entryCount() != first) {
+            return false;
         }
-        long firstIndex = logged.firstIndex() + first - bundle.getFirstSequence();
-        Match last = matches.isEmpty() ? null : matches.getLast();
-        if (last != null
-                && last.firstIndex() >= logged.firstIndex()
-                && last.firstSequence() + last.entryCount() == first) {
-            matches.set(matches.size() - 1, new Match(last.firstSequence(), last.firstIndex(), (int)
-                    (end - last.firstSequence())));
-        } else {
-            matches.add(new Match(first, firstIndex, (int) (end - first)));
-        }
+        matchesByBundle.put(bundle.getFirstSequence(), new Match(run.firstSequence(), run.firstIndex(), (int) (end - run.firstSequence())));
         advanceWaiter(waiter, end);
+        return true;
     }
 
     private void startLookup(Waiter waiter, long firstSequence, long endSequence, CertifiedHeader checkpoint) {

@@ -1,5 +1,10 @@
 package org.balvane.auditlog.node.service;
 
+import org.balvane.auditlog.transport.api.IncludedRun;
+import org.balvane.auditlog.format.Snapshot;
+import org.balvane.auditlog.format.Handover;
+import org.balvane.auditlog.format.Block;
+import java.util.concurrent.atomic.AtomicInteger;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
@@ -50,8 +55,10 @@ final class ClientServiceTest implements ConnectionHandler {
     private final TestChain chain = new TestChain(network.keys, 0);
     private final StubReplica replica = new StubReplica(chain);
     private final BlockingQueue<Runnable> computeTasks = new LinkedBlockingQueue<>();
-    private final BlockingQueue<Envelope<Response>> responses = new LinkedBlockingQueue<>();
+    private final AtomicInteger blockingTaskCount = new AtomicInteger();
+private final BlockingQueue<Envelope<Response>> responses = new LinkedBlockingQueue<>();
     private LogStore store;
+private ClientService service;
     private Connection connection;
     private long lastRequestId;
 
@@ -59,11 +66,11 @@ final class ClientServiceTest implements ConnectionHandler {
     void connectToService(@TempDir Path directory) throws Exception {
         chain.appendEntries(256, ENTRY_BYTES);
         store = StoredChain.createStore(directory, chain);
-        ClientService service = new ClientService(
+        service = new ClientService(
                 replica,
                 store.getHistory(),
                 new ServiceHost(
-                        0, network.getEventLoop(), computeTasks::add, Runnable::run, () -> network.chain, _ -> {}));
+                        0, network.getEventLoop(), computeTasks::add, task -> { blockingTaskCount.incrementAndGet(); task.run(); }, () -> network.chain, _ -> {}));
         Identity.Node node = new Identity.Node(0, 0);
         Endpoint server = network.createEndpoint(network.authorities.getFirst().issueNode(0));
         server.listen(node, Sockets.resolveAddress(server.getAddress(node)), service, service);
@@ -104,6 +111,35 @@ final class ClientServiceTest implements ConnectionHandler {
                 .extracting(Bundle::getEnd)
                 .containsExactly(first.getEnd(), second.getEnd(), third.getEnd());
     }
+
+    @Test
+    void eventLoopBuildsOneProofPerLoggedBundle() throws Exception {
+        Signer key = chain.getClientKey(PRODUCER.getClientId());
+        Bundle bundle = signBundle(chain.getState().getProducerState(PRODUCER), key);
+        int sessionCount = 5;
+        for (int session = 0; session < sessionCount; session++) {
+            connection = network.createEndpoint(network.authorities.getFirst().issueClient(0)).connect(0, 0, this).get();
+            sendAppend(bundle);
+            TestNetwork.takeNext(computeTasks).run();
+            TestNetwork.takeNext(replica.submittedBundles);
+        }
+
+        network.runOnLoop(() -> {
+            Block block = chain.append(List.of(), List.of(bundle), Handover.NONE);
+            Snapshot snapshot = chain.createSnapshot(chain.getHeight());
+            store.writeBlock(block, () -> {});
+            store.commit(snapshot.certified(), () -> snapshot);
+            service.onCheckpoint(List.of(block), snapshot.certified());
+        });
+
+        for (int session = 0; session < sessionCount; session++) {
+            assertThat(((Response.Receipts) TestNetwork.takeNext(responses).message()).runs()).singleElement()
+                    .extracting(IncludedRun::firstSequence).isEqualTo(bundle.getFirstSequence());
+        }
+        assertThat(blockingTaskCount).hasValue(sessionCount - 1);
+    }
+
+    
 
     @Test
     void onlyVerifiedRecordsReachTheReplica() throws Exception {
