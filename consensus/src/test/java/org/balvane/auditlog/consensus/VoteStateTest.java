@@ -24,6 +24,6 @@ class VoteStateTest {
                 .writeList(List.of());
 
         assertThat(VoteState.decode(encoder.toBytes()))
-                .isEqualTo(new VoteState(2, 9, null, null, earlyTip, List.of(), List.of(), List.of()));
+                .isEqualTo(new VoteState(2, 9, null, null, earlyTip, List.of(), List.of(), List.of(), null));
     }
 }

@@ -33,6 +33,16 @@ public final class UpgradeTally {
         this.message = announcement.getSignedMessage(committee.origin());
     }
 
+    /** Returns the window from which this node signs without the other members, or {@link Long#MAX_VALUE} until a quorum has announced. */
+    public long getGraceEndWindow() {
+        return graceEndWindow;
+    }
+
+    /** Continues a grace period that began before a restart or in an earlier epoch. */
+    public void resumeGracePeriod(long endWindow) {
+        graceEndWindow = Math.min(graceEndWindow, endWindow);
+    }
+
     public boolean isFor(int epoch, int version) {
         return epoch == announcement.epoch() && version == announcement.version();
     }

@@ -1,5 +1,7 @@
 package org.balvane.auditlog.consensus.mempool;
 
+import org.balvane.auditlog.consensus.safety.VoteState;
+import org.balvane.auditlog.consensus.safety.VoteJournal;
 import org.balvane.auditlog.consensus.message.RecordOffer;
 import org.balvane.auditlog.consensus.runtime.Context;
 import org.balvane.auditlog.consensus.safety.BlockTree;
@@ -12,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 final class UpgradeVoter {
     private final Context context;
     private final BlockTree tree;
+private final VoteJournal votes;
 
     /** Null if there is no next version. */
     private @Nullable UpgradeTally tally;
@@ -19,9 +22,10 @@ final class UpgradeVoter {
     private @Nullable LedgerUpgrade sentOffer;
     private long offeredWindow = -1;
 
-    UpgradeVoter(Context context, BlockTree tree) {
+    UpgradeVoter(Context context, BlockTree tree, VoteJournal votes) {
         this.context = context;
         this.tree = tree;
+this.votes = votes;
     }
 
     void onOffer(int sender, LedgerUpgrade offer) {
@@ -41,7 +45,15 @@ final class UpgradeVoter {
         if (tally == null || !tally.isFor(context.getEpoch(), nextVersion)) {
             tally = new UpgradeTally(context.getCommittee(), nextVersion);
         }
+        VoteState.UpgradeGrace stored = votes.get().upgradeGrace();
+        if (stored != null && stored.ledgerVersion() == nextVersion) {
+            tally.resumeGracePeriod(stored.endWindow());
+        }
         LedgerUpgrade offer = tally.createOffer(context.self, context.getSigner(), getWindow());
+        VoteState.UpgradeGrace grace = new VoteState.UpgradeGrace(nextVersion, tally.getGraceEndWindow());
+        if (grace.endWindow() != Long.MAX_VALUE && !grace.equals(stored)) {
+            votes.update(votes.get().withUpgradeGrace(grace));
+        }
         if (getWindow() > offeredWindow || !offer.equals(sentOffer)) {
             offeredWindow = getWindow();
             sentOffer = offer;

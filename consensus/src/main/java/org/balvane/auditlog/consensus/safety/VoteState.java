@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  * @param earlyTip the highest block that this node may have prepared early, in any term; null once a stored block has reached it
  * @param earlyHeaders the headers of the blocks that this node prepared early and had not stored, kept as possible evidence
  * @param epochEnds the checkpoints that closed the latest epochs; the store need not have synced them
+ * @param upgradeGrace null until a quorum has announced a ledger upgrade
  */
 public record VoteState(
         int epoch,
@@ -34,17 +35,25 @@ public record VoteState(
         @Nullable BlockId earlyTip,
         List<SignedHeader> earlyHeaders,
         List<Evidence> evidence,
-        List<CertifiedHeader> epochEnds)
+        List<CertifiedHeader> epochEnds, @Nullable UpgradeGrace upgradeGrace)
         implements Encodable {
-    static final VoteState INITIAL = new VoteState(0, 0, null, null, null, List.of(), List.of(), List.of());
+    static final VoteState INITIAL = new VoteState(0, 0, null, null, null, List.of(), List.of(), List.of(), null);
 
-    /** Version 1 has no {@code earlyTip}, and version 2 always has one. Version 4 adds {@code earlyHeaders}. */
-    private static final int VERSION = 4;
+    /** Version 1 has no {@code earlyTip}, and version 2 always has one. Version 4 adds {@code earlyHeaders}, and version 5 {@code upgradeGrace}. */
+    private static final int VERSION = 5;
 
     /** This many blocks take about as long as a header needs to reach the header file. */
     static final int MAX_EARLY_HEADER_COUNT = 32;
 
     private static final int MAX_EPOCH_END_COUNT = 2;
+
+    /** From {@code endWindow} on, the node signs {@code ledgerVersion} without waiting for the remaining members. */
+    public record UpgradeGrace(int ledgerVersion, long endWindow) implements Encodable {
+        @Override
+        public void writeTo(Encoder encoder) {
+            encoder.writeU32(ledgerVersion).writeI64(endWindow);
+        }
+    }
 
     public static VoteState decode(Bytes encoded) {
         return encoded.length() == 0 ? INITIAL : Decoder.decode(encoded, VoteState::readFrom);
@@ -66,23 +75,28 @@ public record VoteState(
                         ? List.of()
                         : decoder.readList("early header", MAX_EARLY_HEADER_COUNT, SignedHeader::readFrom),
                 decoder.readList("evidence", Limits.MAX_MEMBER_COUNT, Evidence::readFrom),
-                decoder.readList("epoch end", MAX_EPOCH_END_COUNT, CertifiedHeader::readFrom));
+                decoder.readList("epoch end", MAX_EPOCH_END_COUNT, CertifiedHeader::readFrom),
+version < 5 ? null : decoder.readNullable(input -> new UpgradeGrace(input.readU32(), input.readU64())));
     }
 
     VoteState withProof(TermProof newProof) {
-        return new VoteState(epoch, newProof.getTerm(), newProof, lock, earlyTip, earlyHeaders, evidence, epochEnds);
+        return new VoteState(epoch, newProof.getTerm(), newProof, lock, earlyTip, earlyHeaders, evidence, epochEnds, upgradeGrace);
     }
 
     public VoteState withLock(@Nullable PrepareCertificate newLock) {
-        return new VoteState(epoch, term, proof, newLock, earlyTip, earlyHeaders, evidence, epochEnds);
+        return new VoteState(epoch, term, proof, newLock, earlyTip, earlyHeaders, evidence, epochEnds, upgradeGrace);
     }
 
     VoteState withEarlyTip(@Nullable BlockId newTip, List<SignedHeader> newHeaders) {
-        return new VoteState(epoch, term, proof, lock, newTip, newHeaders, evidence, epochEnds);
+        return new VoteState(epoch, term, proof, lock, newTip, newHeaders, evidence, epochEnds, upgradeGrace);
+    }
+
+    public VoteState withUpgradeGrace(UpgradeGrace newGrace) {
+        return new VoteState(epoch, term, proof, lock, earlyTip, earlyHeaders, evidence, epochEnds, newGrace);
     }
 
     VoteState withEvidence(List<Evidence> newEvidence) {
-        return new VoteState(epoch, term, proof, lock, earlyTip, earlyHeaders, newEvidence, epochEnds);
+        return new VoteState(epoch, term, proof, lock, earlyTip, earlyHeaders, newEvidence, epochEnds, upgradeGrace);
     }
 
     /** Returns the state in {@code newEpoch}, which {@code checkpoint} either opens or belongs to. */
@@ -101,7 +115,7 @@ public record VoteState(
                 earlyTip,
                 earlyHeaders,
                 evidence,
-                isEpochEnd ? ends : List.of());
+                isEpochEnd ? ends : List.of(), upgradeGrace);
     }
 
     @Override
@@ -114,6 +128,6 @@ public record VoteState(
                 .writeNullable(earlyTip)
                 .writeList(earlyHeaders)
                 .writeList(evidence)
-                .writeList(epochEnds);
+                .writeList(epochEnds).writeNullable(upgradeGrace);
     }
 }

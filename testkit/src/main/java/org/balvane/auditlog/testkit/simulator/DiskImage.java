@@ -1,5 +1,8 @@
 package org.balvane.auditlog.testkit.simulator;
 
+import java.util.HashMap;
+import java.util.Map;
+import org.balvane.auditlog.format.SignedHeader;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -37,7 +40,8 @@ public final class DiskImage {
 
     private final Settings settings;
     private final NavigableMap<Long, Block> committedBlocks = new TreeMap<>();
-    private final NavigableMap<Long, CertifiedHeader> checkpoints = new TreeMap<>();
+    private final Map<Long, SignedHeader> prunedHeaders = new HashMap<>();
+private final NavigableMap<Long, CertifiedHeader> checkpoints = new TreeMap<>();
     private final Deque<Commit> unsyncedCommits = new ArrayDeque<>();
 
     /** Every durable block above {@link #snapshotCommit}, in write order. */
@@ -65,7 +69,8 @@ public final class DiskImage {
     public DiskImage copy() {
         DiskImage copy = new DiskImage(settings, intact);
         copy.committedBlocks.putAll(committedBlocks);
-        copy.checkpoints.putAll(checkpoints);
+        copy.prunedHeaders.putAll(prunedHeaders);
+copy.checkpoints.putAll(checkpoints);
         copy.unsyncedCommits.addAll(unsyncedCommits);
         copy.tailBlocks.addAll(tailBlocks);
         copy.installedSnapshotHeights.addAll(installedSnapshotHeights);
@@ -95,7 +100,11 @@ public final class DiskImage {
         return intact;
     }
 
-    public RetainedHeaders getRetainedHeaders() {
+    Bytes getVoteState() {
+return voteState;
+}
+
+public RetainedHeaders getRetainedHeaders() {
         return retainedHeaders;
     }
 
@@ -191,6 +200,12 @@ public final class DiskImage {
     }
 
     @Nullable
+    SignedHeader readSignedHeader(long height) {
+        Block block = readBlock(height);
+        return block != null ? block.signedHeader() : prunedHeaders.get(height);
+    }
+
+    @Nullable
     CertifiedRange readHeaders(long firstHeight, int blockCount) {
         List<BlockHeader> headers = new ArrayList<>();
         CertifiedHeader last = null;
@@ -233,7 +248,8 @@ public final class DiskImage {
         snapshotCommit = commit;
         tailBlocks.removeIf(block -> block.header().height() <= commit.getHeight());
         long firstRetainedHeight = commit.getHeight() - settings.retainedBlockCount;
-        committedBlocks.headMap(firstRetainedHeight).clear();
+        committedBlocks.headMap(firstRetainedHeight).forEach((height, block) -> prunedHeaders.put(height, block.signedHeader()));
+committedBlocks.headMap(firstRetainedHeight).clear();
         checkpoints.headMap(firstRetainedHeight).clear();
     }
 

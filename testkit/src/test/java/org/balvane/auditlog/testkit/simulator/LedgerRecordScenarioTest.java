@@ -1,5 +1,6 @@
 package org.balvane.auditlog.testkit.simulator;
 
+import org.balvane.auditlog.consensus.safety.VoteState;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -32,6 +33,32 @@ final class LedgerRecordScenarioTest {
         scenario.restartAll();
         scenario.simulation.healAndVerify();
         assertThat(listVersions(scenario)).containsOnly(LedgerVersion.NEWEST);
+    }
+
+    /** A day cannot be simulated, so the stored period is shortened to 10 windows. */
+    @Test
+    void gracePeriodOutlastsRestartsAndEpochs() {
+        Scenario scenario = startScenario(LedgerVersion.NEWEST - 1, 2);
+        int oldMember = scenario.getFollower();
+        dropUpgradeOffers(scenario, (sender, _) -> sender == oldMember);
+        scenario.runFor(5000);
+        long endWindow = scenario.shard.getNewestHeader().summary().window() + 10;
+        for (int member : MemberSet.ofAll(7)) {
+            scenario.shard.crash(member);
+            DiskImage disk = scenario.shard.getDisk(member);
+            VoteState state = VoteState.decode(disk.getVoteState());
+            assertThat(state.upgradeGrace().endWindow()).isGreaterThan(endWindow);
+            disk.writeVoteState(state.withUpgradeGrace(new VoteState.UpgradeGrace(LedgerVersion.NEWEST, endWindow)).encode());
+        }
+        MemberSet.ofAll(7).forEach(scenario.shard::start);
+        scenario.runFor(2000);
+        scenario.simulation.rotateKeys(MemberSet.ofAll(7));
+        scenario.waitUntil(() -> scenario.shard.getNewestHeader().epoch() == 1);
+        assertThat(listVersions(scenario)).containsOnly(LedgerVersion.NEWEST - 1);
+
+        scenario.waitUntil(() -> listVersions(scenario).contains(LedgerVersion.NEWEST));
+
+        assertThat(scenario.shard.getNewestHeader().summary().window()).isGreaterThanOrEqualTo(endWindow);
     }
 
     @Test
