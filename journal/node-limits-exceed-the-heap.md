@@ -22,3 +22,19 @@ member. With 45 members all limits then add up to 1,796 MiB, and the heap may gr
 |---|---|---|
 | Offered 60,000 entries/s | 366 to 540 | 500 to 709 |
 | 40,000 entries/s, and one node catches up | 360 to 610 | 441 to 577 |
+
+## What the sum omitted
+
+An independent tester (a model) listed these.
+
+| Omitted | MiB | Change |
+|---|---|---|
+| Forwards, and snapshot, payload and history replies. A queue below its limit takes one more message of any length, so 44 peers could hold 44 times 33 MiB | 256, and 99 while they are encoded or imported | A total for all peers, over which the longest queue's connection is closed |
+| 39,424 connections of 45 members and 100 auditors. Both ends of one took 9,199 bytes in a run with 500 | 462 | Counted at 12 KiB |
+| One submitted configuration per owner | 145 | Counted |
+| `RecentBlocks` | 12 | Counted |
+| `ChunkCache` | 0 | Only the commands that read S3 have one |
+
+The heap may therefore grow to 3 GiB. Fewer connections would have fitted 2 GiB, but would let members lock out each other's clients. The effect on RSS was not measured.
+The ledger state and the indexes are no queues, and use what the sum leaves. The systemd units set no memory limit.
+The test of the new total is `MeshTest.closesTheLongestQueuesIfLongMessagesToAllPeersExceedTheTotal`.

@@ -1,5 +1,7 @@
 package org.balvane.auditlog.node;
 
+import org.balvane.auditlog.format.Limits;
+import org.balvane.auditlog.transport.Connection;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.lang.reflect.Field;
@@ -15,10 +17,17 @@ import org.junit.jupiter.api.Test;
 final class HeapLimitTest {
     private static final int PEER_COUNT = 44;
 
+    /** Both ends of an idle connection were measured at 9 KiB together. The rest is for its open requests. */
+    private static final long CONNECTION_BYTES = 12 << 10;
+
     @Test
     void queueLimitsOf45MembersFitTheHeap() throws Exception {
         long windowBytes = readLimit("consensus.congestion.DeliveryWindow", "MAX_BYTES");
         long escalationBytes = readLimit("consensus.mempool.Forwarder", "OTHER_MEMBER_BYTES");
+        long foreignOwnerCount = PEER_COUNT + readLimit("format.Configuration", "MAX_AUDITOR_COUNT");
+        long connectionCount = readLimit("transport.Server", "MAX_HANDSHAKE_COUNT")
+                + readLimit("transport.Server", "MAX_OWN_CLIENT_COUNT")
+                + foreignOwnerCount * readLimit("transport.Server", "MAX_FOREIGN_CLIENT_COUNT");
         long sharedBytes = readLimit("transport.Server", "OWN_REASSEMBLY_BYTES")
                 + readLimit("transport.Server", "TOTAL_FOREIGN_REASSEMBLY_BYTES")
                 + readLimit("transport.Endpoint", "NODE_REASSEMBLY_BYTES")
@@ -26,7 +35,15 @@ final class HeapLimitTest {
                 + readLimit("node.service.AppendBudget", "SHARED_BYTES")
                 + readLimit("node.service.ResponseBudget", "MAX_BYTES")
                 + readLimit("node.service.PageServer", "BUDGET_BYTES")
-                + TrafficPolicy.getMaxQueuedBytes(TrafficClass.FORWARD, PEER_COUNT)
+                // Forwards, and replies with snapshots, payloads or history.
+                + readLimit("transport.mesh.Mesh", "MAX_EXCESS_BULK_BYTES")
+                // The snapshot or history reply that is being encoded, and the history reply that is being imported.
+                + 3L * Connection.MAX_MESSAGE_BYTES
+                + readLimit("storage.RecentBlocks", "MAX_BYTES")
+                + Limits.MAX_PAYLOAD_BYTES
+                + connectionCount * CONNECTION_BYTES
+                // The one configuration or proof that each owner may be submitting.
+                + (foreignOwnerCount + 1) * Connection.MAX_REQUEST_BYTES
                 + 2 * readLimit("consensus.mempool.BundlePool", "SHARED_BYTES")
                 + readLimit("consensus.dissemination.BlockReceiver", "MAX_PROPOSED_BYTES")
                 + readLimit("consensus.sync.MemoryBudget", "MAX_RANGE_BYTES")

@@ -1,5 +1,6 @@
 package org.balvane.auditlog.transport.mesh;
 
+import org.balvane.auditlog.transport.Counters.Counter;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.security.cert.CertificateException;
@@ -38,6 +39,9 @@ public final class Mesh {
 
     private static final Logger LOGGER = LoggerFactory.getLogger(Mesh.class);
     private static final long SIBLING_QUEUE_BYTES = 256 * 1024;
+
+    /** Bounds what all bulk connections hold beyond their limit for {@link TrafficClass#BULK}: forwards, and one long message each. */
+    private static final long MAX_EXCESS_BULK_BYTES = 256 << 20;
 
     private final Endpoint endpoint;
     private final Identity.Node self;
@@ -117,6 +121,9 @@ public final class Mesh {
                 peers[member].send(trafficClass, datagramMessage);
             }
         }
+        if (datagramMessage == null && (trafficClass == TrafficClass.BULK || trafficClass == TrafficClass.FORWARD)) {
+            limitBulkBacklog();
+        }
     }
 
     /** Sends a small message to this member's node in {@code shard}. */
@@ -159,7 +166,29 @@ public final class Mesh {
         return peers[member].findPath();
     }
 
+    /** Closes the connections that hold the most, since a message that is partly written cannot be dropped. */
+    private void limitBulkBacklog() {
+        long reservedBytes = TrafficPolicy.getMaxQueuedBytes(TrafficClass.BULK, peers.length - 1);
+        while (true) {
+            long excessBytes = 0;
+            Connection largest = null;
+            for (Peer peer : peers) {
+                Connection connection = peer.getLink(Purpose.BULK).getConnection();
+                if (connection != null && connection.getHeldBytes() > reservedBytes) {
+                    excessBytes += connection.getHeldBytes() - reservedBytes;
+                    largest = largest == null || connection.getHeldBytes() > largest.getHeldBytes() ? connection : largest;
+                }
+            }
+            if (largest == null || excessBytes <= MAX_EXCESS_BULK_BYTES) {
+                return;
+            }
+            endpoint.getCounters().add(Counter.DROPPED_BYTES, largest.getQueuedBytes());
+            largest.close("the queues to all peers exceed their limits by " + excessBytes + " bytes, and this one holds the most");
+        }
+    }
+
     private void maintainLinks() {
+        limitBulkBacklog();
         livePeerCount = getConnectedPeers().intersect(votingPeers).size();
         for (int member = 0; member < peers.length; member++) {
             if (member != self.member()) {

@@ -66,6 +66,29 @@ class MeshTest {
     }
 
     @Test
+    void closesTheLongestQueuesIfLongMessagesToAllPeersExceedTheTotal() throws Exception {
+        int peerCount = 10;
+        try (TestNetwork large = new TestNetwork(peerCount + 1, 1)) {
+            List<TestNode> nodes = new ArrayList<>();
+            for (int member = 0; member <= peerCount; member++) {
+                nodes.add(new TestNode(large, member, 0, new MeshSettings(null, false)));
+            }
+            TestNode sender = nodes.getFirst();
+            sender.waitForPeers(IntStream.rangeClosed(1, peerCount).toArray());
+            Bytes longest = Bytes.wrap(new byte[Connection.MAX_MESSAGE_BYTES]);
+            Bytes filler = longest.slice(0, (int) TrafficPolicy.getMaxQueuedBytes(TrafficClass.BULK, peerCount) - 1024);
+
+            // No socket is written before the task ends.
+            large.runOnLoop(() -> {
+                sender.mesh.send(MemberSet.ofAll(peerCount + 1), TrafficClass.BULK, 0, filler);
+                sender.mesh.send(MemberSet.ofAll(peerCount + 1), TrafficClass.BULK, 0, longest);
+            });
+
+            assertThat(sender.getCount(Counter.DROPPED_BYTES) / (filler.length() + longest.length())).isEqualTo(3);
+        }
+    }
+
+    @Test
     void deliversToSiblings() throws Exception {
         TestNode first = startNode(2);
         TestNode second = new TestNode(network, 2, 1, new MeshSettings(null, false));
