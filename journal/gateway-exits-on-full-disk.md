@@ -10,6 +10,6 @@ and idempotency keys still never expire, since the documents promise that.
 At first every write waited. An independent tester (a model) showed that a backlog which had filled the disk then never drained. Receipts may now use most of the reserve, and an
 emptied spool is compacted. So may cursors and gap entries, without which a restarted gateway would not listen.
 
-**Test.** `GatewayStoreIT.waitsForFreeSpaceOnAFullDisk`, which also drains such a backlog.
+**Test.** `GatewayStoreIT.waitsForFreeSpaceOnAFullDisk`, which also drains such a backlog. It takes the last 8 MiB only after the gateway has refused an entry, since a write that has passed its check would otherwise race with it.
 
 **Cost.** One `statvfs` for each write. If another program takes the reserve during a write or a compaction, the gateway still exits, without a loss.

@@ -4,7 +4,8 @@
 
 **Cause.** A node signed a checkpoint with its commit vote, so a block that a later term replaced kept up to 14 honest signatures.
 
-**Fix.** A node signs only a block that it knows to be committed. Signatures that earlier releases sent cannot be recalled.
+**Fix.** A node signs only a block that it knows to be committed. Signatures that earlier releases sent cannot be recalled. They equal those in real receipts of that time, which must stay valid
+(`ReceiptVerifierTest.rejectsAReplacedBlockThatAnEarlierReleaseAnd17StolenKeysSigned`, an expected failure).
 
 **Test.** `CheckpointScenarioTest.lockedBlockThatIsReplacedHasNoHonestCheckpointSignature`. The simulator also checks in every run that no two honest signatures conflict.
 

@@ -1,5 +1,7 @@
 package org.balvane.auditlog.audit;
 
+import org.balvane.auditlog.format.VerificationException;
+import org.balvane.auditlog.format.ExpectedFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -58,6 +60,24 @@ class ReceiptVerifierTest {
         Files.writeString(file, Files.readString(file).replace("\n", "\r\n\r\n").strip());
 
         assertThat(verifyFile(cluster.chain, file)).isEqualTo(3);
+    }
+
+    /** An earlier release signed a checkpoint with its commit vote, so a block that a later term replaced kept up to 14 honest signatures. */
+    @Test
+    @ExpectedFailure(message = "Expecting code to raise a throwable")
+    void rejectsAReplacedBlockThatAnEarlierReleaseAnd17StolenKeysSigned() throws Exception {
+        TestCluster large = new TestCluster(45, 1);
+        TestChain replaced = new TestChain(large, 0);
+        replaced.appendEntries(1, 1);
+        Receipt entry = TestLogs.createReceipts(replaced).getFirst();
+        Checkpoint checkpoint = entry.certified().checkpoint();
+        int tentativeCount = 14;
+        int stolenCount = 17;
+        Receipt forged = new Receipt(entry.index(), entry.leaf(), entry.proof(),
+                new CertifiedCheckpoint(checkpoint, large.sign(checkpoint.getSignedMessage(), tentativeCount + stolenCount)));
+        Path file = TestLogs.writeReceipts(directory.resolve("forged.jsonl"), List.of(forged), large.chain);
+
+        assertThatThrownBy(() -> verifyFile(large.chain, file)).isInstanceOf(VerificationException.class);
     }
 
     @Test

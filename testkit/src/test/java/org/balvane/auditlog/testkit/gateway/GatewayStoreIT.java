@@ -74,17 +74,20 @@ final class GatewayStoreIT {
                 waitUntil(
                         "the batch is spooled",
                         () -> postBatch(gateway, "backlog").body().contains("stay spooled"));
+                gateway.kill();
                 // Less than the reserve stays free, but enough for receipts.
                 Path placeholder = Files.write(disk.mountPoint().resolve("placeholder"), new byte[60 << 20]);
                 disk.fill();
                 Files.delete(placeholder);
-                gateway.kill();
                 gateway.start();
             } finally {
                 cluster.resume(half);
                 cluster.waitUntilReady(cluster.getNodes(), Duration.ofMinutes(2));
             }
             waitUntil("the backlog is saved", () -> gateway.readMetric("spool_bytes{spool=\"http\"}") == 0);
+            // With 8 MiB free no write starts, and one that has passed its check of the free space still has room.
+            Files.write(disk.mountPoint().resolve("placeholder"), new byte[Math.toIntExact(Files.getFileStore(data).getUsableSpace() - (8 << 20))]);
+            assertThat(sendEntry.call()).isEqualTo(503);
             disk.fill();
 
             assertThat(sendEntry.call()).isEqualTo(503);
