@@ -1,9 +1,11 @@
 # Open: an archive's indexes and markers are trusted
 
-The project's own documents listed it; an independent reviewer (a model) collected it as a bug. The second part is not fixed, and has an expected failure.
+The project's own documents listed it; an independent reviewer (a model) collected it as a bug.
 
 - **A default `lookup` omitted the entries that a forged index leaves out.** [It now verifies every entry](one-index-omits-matches.md).
-- **`archive` confirms a segment that decayed without a change of its size, change time or ETag**
-  (`ArchiveVerdictIT.aCopyThatDecaysWithoutANewVersionIsNotConfirmed`). Only reading it again can show that. Doing so in every run would take
-  time in proportion to the whole archive, and is impossible in cold storage. `prune` does read each copy again before it deletes the
-  original, and `audit` reads everything.
+- **`archive` confirmed a segment that decayed without a change of its size, change time or ETag.** Each run now streams a random sample of the older segments
+  and checks their checksums: 256 MiB, or as much as it copied. A failure revokes the segment's marker, so later runs fail without luck. The marker is
+  overwritten, since a bucket may forbid deletions. The verdict says how many segments were not read
+  (`ArchiveVerdictIT.aCopyThatDecaysWithoutANewVersionIsNotConfirmed`). The cost is that read in every run.
+  **Open** for the segments that a run does not read. Only a read can show decay; reading all would take a day per run once the archive has a few terabytes,
+  and cold storage refuses it (`aCopyThatDecaysInColdStorageIsNotConfirmed`, an expected failure). `prune` reads each copy before it deletes the original, and `audit` reads everything.

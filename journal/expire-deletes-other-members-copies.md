@@ -15,8 +15,8 @@ An independent tester (a model) then tried the fix.
   `expire` now deletes nothing in such an archive until the operator has created `members/complete`
   (`RetentionIT.anEarlierReleasesArchiveOfSeveralNodesIsKeptUntilItsMembersAreKnown`). The cost is that step for one member's archive that
   has outlived a lost disk, which overlaps too.
-- **Open:** if all nodes sealed at the same heights, the second member's `archive` stored nothing. The archive is then byte for byte that of
-  one member, where `expire` must work, so no rule can tell them apart (`RetentionIT.anArchiveOfAnEarlierReleaseKeepsOtherMembersSegments`,
-  an expected failure).
+- If all nodes sealed at the same heights, the second member's `archive` stored nothing. The archive is then byte for byte that of one member, so no rule can
+  tell them apart. `expire` therefore needs `members/complete` in every archive of an earlier release (`RetentionIT.anArchiveOfAnEarlierReleaseKeepsOtherMembersSegments`).
+  The cost is that upgrade step for every such archive.
 - A third tester (a model) found that `download` copied `members/complete` into such an archive. It now does so only into an empty one
   (`RetentionIT.aDownloadDoesNotCompleteTheMemberListOfAnotherArchive`).

@@ -1,5 +1,6 @@
 package org.balvane.auditlog.consensus;
 
+import org.balvane.auditlog.format.SignedHeader;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -38,6 +39,9 @@ public interface ReplicaStore {
 
     /** Reads a committed block, or yields null if it is missing or damaged. */
     void readBlock(long height, Consumer<@Nullable Block> callback);
+
+    /** Reads the header of a committed block, even a pruned one, or yields null if it is missing or damaged. */
+    void readSignedHeader(long height, Consumer<@Nullable SignedHeader> callback);
 
     /**
      * Reads committed headers from {@code firstHeight} to the first stored checkpoint that covers a few MiB of payload or

@@ -1,5 +1,6 @@
 package org.balvane.auditlog.consensus;
 
+import org.balvane.auditlog.format.SignedHeader;
 import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
@@ -108,7 +109,12 @@ public final class ManualHost implements ReplicaHost, ReplicaStore, ReplicaListe
     }
 
     @Override
-    public void readHeaders(long firstHeight, int blockCount, Consumer<@Nullable CertifiedRange> callback) {
+    public void readSignedHeader(long height, Consumer<@Nullable SignedHeader> callback) {
+schedule(0, () -> callback.accept(null));
+}
+
+@Override
+public void readHeaders(long firstHeight, int blockCount, Consumer<@Nullable CertifiedRange> callback) {
         schedule(0, () -> callback.accept(null));
     }
 

@@ -65,9 +65,18 @@ public interface Archive extends Closeable {
         return listFiles(prefix).stream().map(StoredFile::key).toList();
     }
 
-    /** Deletes the temporary files below {@code prefix} that a killed writer has left. Returns why any had to stay. */
-    default List<String> deleteAbandonedFiles(String prefix) throws IOException {
+    /**
+     * Deletes the temporary files below {@code prefix} that a killed writer has left. Returns why any had to stay.
+     *
+     * @param includeUnlocked whether to delete those of earlier releases too, whose writers take no lock and may still run
+     */
+    default List<String> deleteAbandonedFiles(String prefix, boolean includeUnlocked) throws IOException {
         return List.of();
+    }
+
+    /** Returns whether an earlier release has an unfinished upload below {@code prefix}. */
+    default boolean hasUnlockedUpload(String prefix) throws IOException {
+        return false;
     }
 
     /** Deletes every stored version of a file. */

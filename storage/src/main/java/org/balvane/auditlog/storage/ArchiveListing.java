@@ -1,5 +1,7 @@
 package org.balvane.auditlog.storage;
 
+import java.nio.charset.StandardCharsets;
+import java.util.Objects;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -104,6 +106,14 @@ public final class ArchiveListing {
         return segment == null ? null : markersByPrefix.get(getMarkerPrefix(segment));
     }
 
+    /** Makes later runs verify a segment again. It fills the marker, because a deletion may not be permitted. */
+    public void revokeMarker(SegmentRange range) throws IOException {
+        Marker marker = findMarker(range);
+        if (marker != null) {
+            archive.writeFile(marker.getKey(Objects.requireNonNull(segments.get(range))), "revoked\n".getBytes(StandardCharsets.UTF_8));
+        }
+    }
+
     /** Returns the ranges that have an index and no segment. */
     List<SegmentRange> listLostSegments() {
         return indexes.keySet().stream()
@@ -159,20 +169,15 @@ public final class ArchiveListing {
         return getMemberPrefix(shard) + "complete";
     }
 
+    /** Does nothing unless the archive is new: earlier releases use it without registering. */
     public void markMemberListComplete() throws IOException {
-        if (!hasCompleteMemberList) {
+        if (!hasCompleteMemberList && segments.isEmpty() && !archive.hasUnlockedUpload(Archive.getPrefix(shard))) {
             archive.writeFile(getCompleteMemberListKey(), new byte[0]);
             hasCompleteMemberList = true;
         }
     }
 
-    /** Returns whether two segments hold one height, as those of two nodes do. */
-    public boolean hasOverlappingSegments() {
-        List<SegmentRange> ranges = listSegments();
-        return IntStream.range(1, ranges.size())
-                .anyMatch(index ->
-                        ranges.get(index).firstHeight() <= ranges.get(index - 1).lastHeight());
-    }
+    
 
     /** Adds the members that have registered since the listing was read. */
     public void reloadMembers() throws IOException {
@@ -248,7 +253,7 @@ public final class ArchiveListing {
             memberNames.add(key.substring(getMemberPrefix(shard).length(), key.length() - MEMBER_SUFFIX.length()));
         } else if (key.equals(getCompleteMemberListKey())) {
             hasCompleteMemberList = true;
-        } else if (marker.matches()) {
+        } else if (marker.matches() && file.size() == 0) {
             markersByPrefix.put(
                     marker.group(1),
                     new Marker(

@@ -1,5 +1,6 @@
 package org.balvane.auditlog.storage;
 
+import java.util.LinkedHashMap;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.AccessDeniedException;
@@ -108,13 +109,10 @@ public final class DataDirectory {
         return newest == null ? Successors.EMPTY : newest.configurations();
     }
 
-    /** Returns the header of a sealed segment's last block, from its index. */
+    /** Returns the header of a sealed segment's last block. A segment that was copied in has no index yet, and never gets one if another contains it. */
     public BlockHeader readLastHeader(SegmentRange range) throws IOException {
         BlockHeader header = findLastHeader(range);
-        if (header == null) {
-            throw createIndexException(range);
-        }
-        return header;
+        return header != null ? header : deriveIndex(range).end().header();
     }
 
     /** Like {@link #readLastHeader}, but returns null if the index is missing or damaged. */
@@ -149,30 +147,37 @@ public final class DataDirectory {
         return true;
     }
 
-    /**
-     * Deletes a sealed segment and keeps its index, from which proofs are built. The caller has verified a copy.
-     *
-     * @param archiveLocation recorded for the operator
-     */
+    /** Prunes a segment whose archived copy is identical. */
     public void prune(SegmentRange range, String archiveLocation) throws IOException {
-        if (!IndexFile.isIntact(layout.getIndex(range), origin, range)) {
-            throw createIndexException(range);
-        }
-        deleteWithRecord(List.of(layout.getSegment(range)), () -> writePruneMarker(range, archiveLocation));
+        prune(range, layout.getSegment(range), archiveLocation);
     }
 
-    private void writePruneMarker(SegmentRange range, String archiveLocation) throws IOException {
-        Path marker = layout.getPruneMarker(range);
-        try (FileChannel channel = disk.open(
-                marker, StandardOpenOption.CREATE, StandardOpenOption.WRITE, StandardOpenOption.TRUNCATE_EXISTING)) {
-            disk.write(
-                    channel,
-                    Bytes.fromUtf8("auditlog-pruned-v1 " + archiveLocation + "\n")
-                            .asByteBuffer(),
-                    0);
+    /**
+     * Deletes a sealed segment. Its index stays, from which proofs are built, and so do its signed headers.
+     *
+     * @param copy a local file with the archived content, which the caller has verified
+     * @param archiveLocation recorded for the operator
+     */
+    public void prune(SegmentRange range, Path copy, String archiveLocation) throws IOException {
+        Map<Path, Bytes> records = new LinkedHashMap<>();
+        if (!IndexFile.isIntact(layout.getIndex(range), origin, range)) {
+            records.put(layout.getIndex(range), Bytes.wrap(SegmentFiles.buildIndex(copy, range)));
+        }
+        records.put(layout.getPruneMarker(range), Bytes.fromUtf8("auditlog-pruned-v1 " + archiveLocation + "\n"));
+        records.put(layout.getPrunedHeaders(range), PrunedHeaderFile.encodeHeaders(copy, range));
+        deleteWithRecord(List.of(layout.getSegment(range)), () -> {
+            for (Map.Entry<Path, Bytes> record : records.entrySet()) {
+                writeFile(record.getKey(), record.getValue());
+            }
+        });
+    }
+
+    private void writeFile(Path file, Bytes content) throws IOException {
+        try (FileChannel channel = disk.open(file, StandardOpenOption.CREATE, StandardOpenOption.WRITE, StandardOpenOption.TRUNCATE_EXISTING)) {
+            disk.write(channel, content.asByteBuffer(), 0);
             disk.sync(channel);
         }
-        disk.syncDirectory(Disk.getParent(marker));
+        disk.syncDirectory(Disk.getParent(file));
     }
 
     /** Keeps the record of {@code expiry}, and deletes the segments, indexes and prune markers that it covers. Returns the freed bytes. */
@@ -241,11 +246,21 @@ public final class DataDirectory {
                         new VerificationException(problem + "no sealed segment reaches height " + header.height()));
         try {
             if (range.firstHeight() <= header.height()) {
-                IndexFile.open(layout.getIndex(range), origin, range).checkHeader(header.height(), header);
+                Path file = layout.getIndex(range);
+SegmentIndex index = IndexFile.isIntact(file, origin, range) ? IndexFile.open(file, origin, range) : deriveIndex(range);
+index.checkHeader(header.height(), header);
             }
         } catch (FormatException e) {
             throw new VerificationException(problem + e.getMessage(), e);
         } catch (IndexFile.DamagedIndexException e) {
+            throw createIndexException(range);
+        }
+    }
+
+    private SegmentIndex deriveIndex(SegmentRange range) throws IOException {
+        try (ReadableFile input = ReadableFile.open(layout.getSegment(range))) {
+            return new SegmentScan(input, Long.MAX_VALUE).buildSealedIndex(range);
+        } catch (FormatException | NoSuchFileException _) {
             throw createIndexException(range);
         }
     }

@@ -88,6 +88,10 @@ record DataLayout(Path directory) {
                 .orElse(0);
     }
 
+    Path getPrunedHeaders(SegmentRange range) {
+        return getSegmentDirectory().resolve(range.getRelativePath("headers"));
+    }
+
     Path getPruneMarker(SegmentRange range) {
         return getSegmentDirectory().resolve(range.getRelativePath("pruned"));
     }

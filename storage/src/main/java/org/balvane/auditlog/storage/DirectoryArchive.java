@@ -23,7 +23,8 @@ import java.util.regex.Pattern;
 
 /** An archive in a local or mounted directory. */
 public final class DirectoryArchive implements Archive {
-    private static final Pattern TEMPORARY_NAME = Pattern.compile("[0-9a-f-]{36}\\.tmp");
+    private static final String LOCKED_SUFFIX = ".locked.tmp";
+    private static final Pattern TEMPORARY_NAME = Pattern.compile("[0-9a-f-]{36}(\\.locked)?\\.tmp");
 
     private final Disk disk;
     private final Path root;
@@ -142,14 +143,10 @@ public final class DirectoryArchive implements Archive {
     }
 
     @Override
-    public List<String> deleteAbandonedFiles(String prefix) throws IOException {
+    public List<String> deleteAbandonedFiles(String prefix, boolean includeUnlocked) throws IOException {
         List<String> problems = new ArrayList<>();
-        for (Path path : Disk.list(root.resolve(prefix))) {
-            if (Files.isDirectory(path)) {
-                problems.addAll(deleteAbandonedFiles(prefix + path.getFileName() + "/"));
-            } else if (TEMPORARY_NAME
-                    .matcher(String.valueOf(path.getFileName()))
-                    .matches()) {
+        for (Path path : listTemporaryFiles(root.resolve(prefix))) {
+            if (includeUnlocked || path.toString().endsWith(LOCKED_SUFFIX)) {
                 // A writer takes its lock before the first byte.
                 try (FileChannel channel = disk.open(path, StandardOpenOption.READ)) {
                     if (channel.size() > 0 && channel.tryLock(0, Long.MAX_VALUE, true) != null) {
@@ -166,6 +163,11 @@ public final class DirectoryArchive implements Archive {
     }
 
     @Override
+    public boolean hasUnlockedUpload(String prefix) throws IOException {
+        return listTemporaryFiles(root.resolve(prefix)).stream().anyMatch(path -> !path.toString().endsWith(LOCKED_SUFFIX));
+    }
+
+    @Override
     public void close() {}
 
     @Override
@@ -177,7 +179,7 @@ public final class DirectoryArchive implements Archive {
     private boolean storeFile(Path target, InputStream content, FileUser<Boolean, IOException> publisher)
             throws IOException {
         disk.createDirectories(Disk.getParent(target));
-        Path temporary = target.resolveSibling(UUID.randomUUID() + ".tmp");
+        Path temporary = target.resolveSibling(UUID.randomUUID() + LOCKED_SUFFIX);
         boolean isPublished;
         try (FileChannel channel = disk.open(temporary, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE)) {
             channel.lock();
@@ -189,6 +191,18 @@ public final class DirectoryArchive implements Archive {
         }
         disk.syncDirectory(Disk.getParent(target));
         return isPublished;
+    }
+
+    private static List<Path> listTemporaryFiles(Path directory) throws IOException {
+        List<Path> files = new ArrayList<>();
+        for (Path path : Disk.list(directory)) {
+            if (Files.isDirectory(path)) {
+                files.addAll(listTemporaryFiles(path));
+            } else if (TEMPORARY_NAME.matcher(String.valueOf(path.getFileName())).matches()) {
+                files.add(path);
+            }
+        }
+        return files;
     }
 
     private static boolean publishIfAbsent(Path temporary, Path target) throws IOException {

@@ -1,5 +1,6 @@
 package org.balvane.auditlog.storage;
 
+import org.balvane.auditlog.format.SignedHeader;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.InterruptedIOException;
@@ -25,7 +26,7 @@ import org.balvane.auditlog.format.Snapshot;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One node's data directory: its blocks, checkpoints and vote state. Thread-safe. No method but {@link #close} waits
+ * One node's data directory: its blocks, checkpoints and vote state. Thread-safe. No method but {@link #close} and {@link #readSignedHeader} waits
  * for the disk. Callbacks run on the store's threads and must not block; none runs after a failure.
  */
 public final class LogStore implements Closeable {
@@ -164,6 +165,23 @@ public final class LogStore implements Closeable {
 
     public HistoryMaintenance getMaintenance() {
         return maintenance;
+    }
+
+    /** Reads the header of a committed block, even a pruned one. Blocks on the disk, and throws as {@link LogHistory} does. */
+    public SignedHeader readSignedHeader(long height) {
+        try {
+            return history.readBlock(height).signedHeader();
+        } catch (HistoryUnavailableException e) {
+            try {
+                SegmentRange range = catalog.findSealedCeiling(height);
+                if (range != null && range.firstHeight() <= height) {
+                    return PrunedHeaderFile.readHeader(catalog.getLayout().getPrunedHeaders(range), range, height);
+                }
+            } catch (IOException | FormatException cause) {
+                e.addSuppressed(cause);
+            }
+            throw e;
+        }
     }
 
     /** Stores a block whose parent was written or is committed. Callbacks run in call order. */

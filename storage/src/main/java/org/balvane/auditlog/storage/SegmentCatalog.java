@@ -274,6 +274,7 @@ final class SegmentCatalog {
                 disk.delete(layout.getSegment(other));
                 disk.delete(layout.getIndex(other));
                 disk.delete(layout.getPruneMarker(other));
+disk.delete(layout.getPrunedHeaders(other));
             });
         }
     }
@@ -297,6 +298,7 @@ final class SegmentCatalog {
                 new DamagedFiles(disk, layout).moveFile(path);
             }
             disk.delete(layout.getIndex(range));
+disk.delete(layout.getPrunedHeaders(range));
         });
     }
 

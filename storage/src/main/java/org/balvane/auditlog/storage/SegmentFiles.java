@@ -1,5 +1,7 @@
 package org.balvane.auditlog.storage;
 
+import java.io.BufferedInputStream;
+import java.io.InputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.FileSystemException;
@@ -19,7 +21,9 @@ import org.balvane.auditlog.format.FormatException;
 
 /** Finds segment files without locking or modifying anything. */
 public final class SegmentFiles {
-    private SegmentFiles() {}
+    private static final int SCAN_BUFFER_BYTES = 64 * 1024;
+
+private SegmentFiles() {}
 
     /**
      * Lists the segments of one shard by first height. They may overlap or leave gaps.
@@ -62,6 +66,17 @@ public final class SegmentFiles {
                     scan.getStart(),
                     scan.buildSealedIndex(range));
             return output.toByteArray();
+        }
+    }
+
+    /** Reads a sealed segment of {@code size} bytes; throws {@link FormatException} at the first record with a wrong checksum. */
+    public static void checkChecksums(InputStream content, long size) throws IOException {
+        ReadableFile input = new SequentialFile(new BufferedInputStream(content), size);
+        byte[] buffer = new byte[SCAN_BUFFER_BYTES];
+        for (long offset = 0; offset < size; ) {
+            DiskRecord.Frame frame = DiskRecord.Frame.read(input, offset);
+            frame.scanBody(input, buffer);
+            offset = frame.getEndOffset();
         }
     }
 

@@ -20,7 +20,7 @@ public record SegmentRange(long firstHeight, long lastHeight, long firstIndex, l
     public static final SegmentRange EMPTY = new SegmentRange(1, 0, 0, 0);
 
     private static final Pattern FILE_NAME = Pattern.compile(
-            "([0-9]{12,18})-([0-9]{12,18})-([0-9]{15,18})-([0-9]{15,18})\\.(segment|index|pruned|expired)");
+            "([0-9]{12,18})-([0-9]{12,18})-([0-9]{15,18})-([0-9]{15,18})\\.(segment|index|pruned|headers|expired)");
 
     /** Bounds the size of a directory listing. */
     private static final int BUCKET_HEIGHT_BITS = 18;

@@ -59,14 +59,14 @@ class ArchivingTest {
 
     @Test
     void anAbandonedUploadOfAnotherAccountIsOnlyReported() throws IOException {
-        Path file = Files.writeString(directory.resolve(UUID.randomUUID() + ".tmp"), "content");
+        Path file = Files.writeString(directory.resolve(UUID.randomUUID() + ".locked.tmp"), "content");
         Disk disk = new Disk() {
             @Override
             void delete(Path path) throws IOException {
                 throw new AccessDeniedException(path.toString());
             }
         };
-        assertThat(new DirectoryArchive(disk, directory).deleteAbandonedFiles(""))
+        assertThat(new DirectoryArchive(disk, directory).deleteAbandonedFiles("", false))
                 .singleElement()
                 .asString()
                 .contains(file.toString());
@@ -86,6 +86,18 @@ class ArchivingTest {
         };
         DataDirectory.open(fullDisk, directory).prune(segment.range(), "archive");
         assertThat(new DataLayout(directory).getPruneMarker(segment.range())).hasContent("auditlog-pruned-v1 archive");
+    }
+
+    @Test
+    void pruningKeepsTheSignedHeaders() throws Exception {
+        SegmentRange range = TestStore.writeAll(directory, chain).getFirst().range();
+        try (TestStore test = new TestStore(new CachedDisk(), directory, chain, LogStore.DEFAULT_SEGMENT_BYTES)) {
+            DataDirectory.open(directory).prune(range, "archive");
+
+            for (long height = range.firstHeight(); height <= range.lastHeight(); height++) {
+                assertThat(test.store.readSignedHeader(height)).isEqualTo(chain.getBlock(height).signedHeader());
+            }
+        }
     }
 
     @Test

@@ -75,11 +75,9 @@ public final class ArchiveCommand implements Callable<Integer> {
                 archive.getGenesis(),
                 spec.commandLine().getErr());
         transfer.getListing().registerMember(expiries.memberName());
-        if (transfer.getListing().listSegments().isEmpty()) {
-            transfer.getListing().markMemberListComplete();
-        }
+        transfer.getListing().markMemberListComplete();
         // In a shared archive, such a file may belong to another account.
-        archive.deleteAbandonedFiles(shard)
+        archive.deleteAbandonedFiles(shard, false)
                 .forEach(problem -> spec.commandLine().getErr().println("shard " + shard + ": " + problem));
         Expiry ownExpiry = expiries.own();
         for (SegmentFile file : files) {

@@ -53,6 +53,7 @@ public final class DownloadCommand implements Callable<Integer> {
                 ArchiveListing listing = source.readListing(shard);
                 List<SegmentRange> ranges = listing.listSegments();
                 if (ranges.isEmpty()) {
+listing.getExpectedRange().findGaps(target.readListing(shard).listSegments()).forEach(gap -> failures.add(createGapFailure(shard, gap)));
                     spec.commandLine().getOut().println("shard " + shard + ": " + source + " holds no segment");
                     continue;
                 }
@@ -67,8 +68,7 @@ public final class DownloadCommand implements Callable<Integer> {
                 for (String name : listing.getMemberNames()) {
                     transfer.getListing().registerMember(name);
                 }
-                if (listing.hasCompleteMemberList()
-                        && transfer.getListing().listSegments().isEmpty()) {
+                if (listing.hasCompleteMemberList()) {
                     transfer.getListing().markMemberListComplete();
                 }
                 for (Expiry expiry : expiries) {
@@ -81,12 +81,13 @@ public final class DownloadCommand implements Callable<Integer> {
                 if (end != null) {
                     transfer.checkHeader(end);
                 }
-                transfer.printVerdict(
+                List<SegmentRange> gaps = transfer.printVerdict(
                         "downloaded",
                         listing.getExpectedRange(),
                         expiries.isEmpty() ? null : expiries.getLast(),
                         spec.commandLine().getOut());
                 failures.addAll(transfer.listFailures());
+if (!gaps.isEmpty()) { failures.add(createGapFailure(shard, gaps.getFirst())); }
             }
             if (!foundSegment) {
                 throw new FormatException("--archive is '" + source + "', which holds no segment to download");
@@ -94,5 +95,10 @@ public final class DownloadCommand implements Callable<Integer> {
         }
         CommandException.throwMostSevere(failures);
         return ExitCode.SUCCESS;
+    }
+
+    private CommandException createGapFailure(int shard, SegmentRange gap) {
+        return new CommandException(ExitCode.UNAVAILABLE, "shard " + shard + ": " + outputDirectory + " lacks " + gap
+                + "; download another member's archive into the same directory");
     }
 }

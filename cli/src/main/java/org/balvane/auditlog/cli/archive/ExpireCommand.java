@@ -1,5 +1,7 @@
 package org.balvane.auditlog.cli.archive;
 
+import java.util.stream.IntStream;
+import java.util.function.IntPredicate;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -113,9 +115,7 @@ public final class ExpireCommand implements Callable<Integer> {
             Ed25519 adminKey = member.getDirectory().readAdminKeys().get(signer.adminKey());
             expiry = Expiry.sign(last, chain, number, Objects.requireNonNull(adminKey), Instant.now());
             if (!delete) {
-                return "--delete would delete the entries before index "
-                        + last.header().treeSize() + ", up to log time "
-                        + Instant.ofEpochMilli(last.header().summary().timeMillis());
+                return describeDeletion(archive, source, expiry);
             }
             archive.uploadExpiry(expiry);
         }
@@ -123,42 +123,50 @@ public final class ExpireCommand implements Callable<Integer> {
             return "no segment lies before the cutoff";
         }
         // An earlier run may have stopped between the record and the last deletion.
-        if (delete && cutoff.isAfter(expiry.header())) {
+        if (!cutoff.isAfter(expiry.header())) {
+            return expiry.toString();
+        }
+        if (delete) {
             return deleteExpiredFiles(archive, source, expiry);
         }
-        return expiry.toString();
+        return archive.readListing(expiry.header().origin().shard()).listExpiredKeys(expiry).isEmpty()
+                ? expiry.toString()
+                : describeDeletion(archive, source, expiry);
+    }
+
+    /** Returns what {@link #deleteExpiredFiles} would do. */
+    private static String describeDeletion(VerifiedArchive archive, ArchivedShard source, Expiry expiry) throws IOException {
+        ArchiveListing listing = archive.readListing(expiry.header().origin().shard());
+        String entries = "the entries before index " + expiry.header().treeSize() + ", up to log time "
+                + Instant.ofEpochMilli(expiry.header().summary().timeMillis());
+        if (!listing.hasCompleteMemberList()) {
+            return "--delete would keep " + entries + ", " + describeUnknownMembers(archive, listing);
+        }
+        Set<String> dependentNames = new TreeSet<>();
+        for (SegmentRange range : listing.listExpiredKeys(expiry).values()) {
+            dependentNames.addAll(listDependentNames(source, listing, expiry, range));
+        }
+        return "--delete would delete " + entries
+                + (dependentNames.isEmpty() ? "" : ", but keep segments " + describeDependents(archive, dependentNames));
     }
 
     /** Deletes the files that {@code expiry} covers and no other member relies on, and returns the result as text. */
     private String deleteExpiredFiles(VerifiedArchive archive, ArchivedShard source, Expiry expiry) throws IOException {
         int shard = expiry.header().origin().shard();
-        for (String problem : archive.deleteAbandonedFiles(shard)) {
+        ArchiveListing listing = archive.readListing(shard);
+for (String problem : archive.deleteAbandonedFiles(shard, listing.hasCompleteMemberList())) {
             failures.add(new CommandException(
                     ExitCode.UNAVAILABLE, "shard " + shard + ": " + problem + "; it may hold expired entries"));
         }
-        ArchiveListing listing = archive.readListing(shard);
-        if (!listing.hasCompleteMemberList() && listing.hasOverlappingSegments()) {
-            return recordKeptSegments(
-                    expiry,
-                    "since " + archive
-                            + " holds the copies of several nodes, and an earlier release did not record their members;"
-                            + " once every member that uses it has run 'auditlog archive', create the empty file "
-                            + listing.getCompleteMemberListKey() + " there and repeat the command");
+        if (!listing.hasCompleteMemberList() && !listing.listExpiredKeys(expiry).isEmpty()) {
+            return recordKeptSegments(expiry, describeUnknownMembers(archive, listing));
         }
-        Set<String> ignoredNames = listFormerMembers(source.getConfigurations());
-        ignoredNames.add(expiry.signer().name());
         Set<String> dependentNames = new TreeSet<>();
         for (Map.Entry<String, SegmentRange> file :
                 listing.listExpiredKeys(expiry).entrySet()) {
             // A member may begin to use the archive during a long run.
             listing.reloadMembers();
-            List<String> names = listing.getMemberNames().stream()
-                    .filter(name -> !ignoredNames.contains(name))
-                    .filter(name -> {
-                        Expiry other = findCurrentExpiry(source, name);
-                        return other == null || !other.covers(file.getValue());
-                    })
-                    .toList();
+            List<String> names = listDependentNames(source, listing, expiry, file.getValue());
             if (names.isEmpty()) {
                 archive.deleteFile(file.getKey());
             }
@@ -167,10 +175,29 @@ public final class ExpireCommand implements Callable<Integer> {
         if (dependentNames.isEmpty()) {
             return expiry.toString();
         }
-        return recordKeptSegments(
-                expiry,
-                "for the members that also use " + archive + " and have not expired them: "
-                        + String.join(", ", dependentNames));
+        return recordKeptSegments(expiry, describeDependents(archive, dependentNames));
+    }
+
+    /** Returns the other current members that use the archive and have not expired {@code range}. */
+    private static List<String> listDependentNames(ArchivedShard source, ArchiveListing listing, Expiry expiry, SegmentRange range) {
+        return listing.getMemberNames().stream()
+                .filter(name -> !name.equals(expiry.signer().name()))
+                .filter(name -> {
+                    Expiry other = findCurrentExpiry(source, name);
+                    return (other == null || !other.covers(range)) && !isFormerMember(source.getConfigurations(), name);
+                })
+                .toList();
+    }
+
+    private static String describeDependents(VerifiedArchive archive, Set<String> names) {
+        return "for the members that also use " + archive + " and have not expired them: " + String.join(", ", names);
+    }
+
+    /** Nodes that seal at the same heights leave one file for all, so even an archive without overlaps may be shared. */
+    private static String describeUnknownMembers(VerifiedArchive archive, ArchiveListing listing) {
+        return "since an earlier release did not record which members use " + archive
+                + "; once each of them has run 'auditlog archive', create the empty file "
+                + listing.getCompleteMemberListKey() + " there and repeat the command";
     }
 
     private String recordKeptSegments(Expiry expiry, String cause) {
@@ -190,13 +217,9 @@ public final class ExpireCommand implements Callable<Integer> {
                 .orElse(null);
     }
 
-    private static Set<String> listFormerMembers(ConfigurationChain chain) {
-        Set<String> names = new HashSet<>();
-        for (int epoch = 0; epoch < chain.getEpoch(); epoch++) {
-            chain.getConfiguration(epoch).members().forEach(former -> names.add(former.name()));
-        }
-        chain.getNewest().members().forEach(current -> names.remove(current.name()));
-        return names;
+    private static boolean isFormerMember(ConfigurationChain chain, String name) {
+        IntPredicate isMemberInEpoch = epoch -> chain.getConfiguration(epoch).members().stream().anyMatch(member -> member.name().equals(name));
+        return !isMemberInEpoch.test(chain.getEpoch()) && IntStream.range(0, chain.getEpoch()).anyMatch(isMemberInEpoch);
     }
 
     /** Returns the end of the last segment before the cutoff. The newest segment always stays, since the audit starts from one. */

@@ -1,5 +1,6 @@
 package org.balvane.auditlog.cli.archive;
 
+import org.balvane.auditlog.format.BlockHeader;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -64,23 +65,23 @@ public final class PruneCommand implements Callable<Integer> {
         }
         for (SegmentFile file : directory.listSealedSegments()) {
             SegmentRange range = Objects.requireNonNull(file.range());
-            if (!cutoff.isAfter(directory.readLastHeader(range))) {
+            BlockHeader end = directory.readLastHeader(range);
+if (!cutoff.isAfter(end)) {
                 break;
             }
             if (listing.findSegment(range) == null) {
                 throw new VerificationException("shard " + shard + ": " + archive + " lacks " + range
                         + ", so that segment and later ones were kept; run 'auditlog archive' first");
             }
-            archive.useVerifiedCopy(shard, range, file.path(), (_, content) -> {
-                if (!content.end().equals(directory.readLastHeader(range))) {
+            archive.useVerifiedCopy(shard, range, file.path(), (copy, content) -> {
+                if (!content.end().equals(end)) {
                     throw new VerificationException(
                             "shard " + shard + ": the copy of " + range + " in " + archive
-                                    + " certifies other blocks than the node's segment, so that segment and later ones were kept; run 'auditlog verify log' on both");
-                }
-            });
-            listing.registerMember(expiries.memberName());
-            archive.syncCopy(shard, file);
-            directory.prune(range, archive.toString());
+                                    + " certifies other blocks than the node's segment, so that segment and later ones were kept; run 'auditlog verify log' on both"); }
+listing.registerMember(expiries.memberName());
+archive.syncCopy(shard, file);
+directory.prune(range, copy.path(), archive.toString());
+});
             spec.commandLine().getErr().println("shard " + shard + ": pruned " + range);
             prunedCount++;
             byteCount += file.syncedLength();

@@ -1,5 +1,7 @@
 package org.balvane.auditlog.cli.archive;
 
+import java.util.Objects;
+import java.util.Collections;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
@@ -29,6 +31,9 @@ import org.jspecify.annotations.Nullable;
  * segment that fails does not stop the others.
  */
 final class ShardTransfer {
+    /** A run scrubs this many bytes of the segments that earlier runs verified, or as many as it copies if that is more. */
+    private static final long MIN_SCRUBBED_BYTES = 256 << 20;
+
     private final VerifiedArchive target;
     private final int shard;
     private final PrintWriter progress;
@@ -38,6 +43,10 @@ final class ShardTransfer {
     private final Map<Long, Long> digestsByHeight = new HashMap<>();
     private final List<Exception> failures = new ArrayList<>();
     private int copiedCount;
+    private long copiedBytes;
+
+    /** The verified ranges that rest on a marker, and that this run has not read. */
+    private final Set<SegmentRange> unreadRanges = new HashSet<>();
 
     /** Returns the header that ends the source's own segment of {@code range}, or null if it is not known. */
     interface SourceIndex {
@@ -69,8 +78,7 @@ final class ShardTransfer {
                             || isMarkedEnd(sourceIndex.findLastHeader(range), marker)
                             || isMarkedEnd(listing.readIndexedEnd(origin, range), marker))) {
                 addVerified(range, marker);
-            }
-        }
+unreadRanges.add(range); } }
         if (verifiedRanges.isEmpty() && listing.isForeignTo(origin)) {
             throw new CommandException(
                     ExitCode.BAD_INPUT,
@@ -106,6 +114,7 @@ final class ShardTransfer {
                 if (isCopied) {
                     progress.println("shard " + shard + ": copied " + range);
                     copiedCount++;
+copiedBytes += file.syncedLength();
                 }
             });
         } catch (VerificationException | ColdStorageException e) {
@@ -113,7 +122,7 @@ final class ShardTransfer {
         }
     }
 
-    /** Verifies the segments that were in the archive already, unless their present version has been verified before. */
+    /** Verifies the segments that were in the archive already, and scrubs a random sample of those whose present version has been verified before. */
     void verifyExistingSegments() throws IOException {
         for (SegmentRange range : listing.listSegments()) {
             try {
@@ -124,6 +133,14 @@ final class ShardTransfer {
             } catch (VerificationException | ColdStorageException e) {
                 addFailure(e);
             }
+        }
+        List<SegmentRange> sample = new ArrayList<>(unreadRanges);
+        Collections.shuffle(sample);
+        long remainingBytes = Math.max(MIN_SCRUBBED_BYTES, copiedBytes);
+        for (int index = 0; index < sample.size() && remainingBytes > 0; index++) {
+            Archive.StoredFile segment = Objects.requireNonNull(listing.findSegment(sample.get(index)));
+            remainingBytes -= segment.size();
+            scrubSegment(sample.get(index), segment);
         }
     }
 
@@ -156,6 +173,10 @@ final class ShardTransfer {
                             + "; " + expiry;
         }
         output.println("shard " + shard + ": " + verb + " " + copiedCount + " segments; " + target + " " + verdict);
+        if (!unreadRanges.isEmpty()) {
+            output.println("shard " + shard + ": earlier runs verified its other segments, and " + unreadRanges.size()
+                    + " of them were not read again; 'auditlog audit' reads all");
+        }
         return gaps;
     }
 
@@ -168,6 +189,19 @@ final class ShardTransfer {
                                         + "; an invalid archived copy is never replaced, so move it away and run the command again")
                         : new CommandException(ExitCode.UNAVAILABLE, String.valueOf(failure.getMessage())))
                 .toList();
+    }
+
+    private void scrubSegment(SegmentRange range, Archive.StoredFile segment) throws IOException {
+        try {
+            if (target.scrubCopy(segment)) {
+                unreadRanges.remove(range);
+            }
+        } catch (VerificationException e) {
+            addFailure(e);
+            unreadRanges.remove(range);
+            verifiedRanges.remove(range);
+            listing.revokeMarker(range);
+        }
     }
 
     private void addFailure(Exception failure) {

@@ -1,5 +1,6 @@
 package org.balvane.auditlog.cli.archive;
 
+import java.nio.file.AccessDeniedException;
 import java.io.ByteArrayInputStream;
 import java.io.Closeable;
 import java.io.IOException;
@@ -93,8 +94,29 @@ final class VerifiedArchive implements Closeable {
         archive.deleteFile(key);
     }
 
-    List<String> deleteAbandonedFiles(int shard) throws IOException {
-        return archive.deleteAbandonedFiles(Archive.getPrefix(shard));
+    List<String> deleteAbandonedFiles(int shard, boolean includeUnlocked) throws IOException {
+        return archive.deleteAbandonedFiles(Archive.getPrefix(shard), includeUnlocked);
+    }
+
+    /**
+     * Reads a segment that an earlier run has verified, and checks its checksums. That needs no free space. Returns false if the
+     * segment is in cold storage, is readable only by another account, or has been deleted since the listing.
+     */
+    boolean scrubCopy(Archive.StoredFile segment) throws IOException, VerificationException {
+        try (InputStream content = archive.openStream(segment.key())) {
+            SegmentFiles.checkChecksums(content, segment.size());
+            return true;
+        } catch (FormatException e) {
+            throw new VerificationException(segment.key() + " in " + archive + " has decayed: " + e.getMessage(), e);
+        } catch (ColdStorageException | AccessDeniedException _) {
+            return false;
+        } catch (IOException | CommandException e) {
+            String bucket = segment.key().substring(0, segment.key().lastIndexOf('/') + 1);
+            if (archive.listFiles(bucket).contains(segment)) {
+                throw e;
+            }
+            return false;
+        }
     }
 
     /** Returns false if the archive has a file of that name, which stays. */

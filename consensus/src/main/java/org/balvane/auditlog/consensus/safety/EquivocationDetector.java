@@ -120,9 +120,8 @@ public final class EquivocationDetector {
     public void onCheckpoint(List<Block> blocks) {
         BlockHeader root = tree.getRoot().getHeader();
         for (Block block : blocks) {
-            recordCommitted(block);
-        }
-        if (blocks.isEmpty()) {
+            recordCommitted(block.signedHeader()); }
+if (blocks.isEmpty()) {
             terms.add(root, null);
             removeChain(root);
         }
@@ -201,10 +200,10 @@ public final class EquivocationDetector {
         }
     }
 
-    private void recordCommitted(Block block) {
-        terms.add(block.header(), block.signedHeader());
-        removeHeader(block.header());
-        reportConflict(context.self, block.signedHeader());
+    private void recordCommitted(SignedHeader committed) {
+        terms.add(committed.header(), committed);
+        removeHeader(committed.header());
+        reportConflict(context.self, committed);
     }
 
     private boolean isPassed(BlockHeader header) {
@@ -302,33 +301,31 @@ public final class EquivocationDetector {
         for (ComparisonQueue.Entry entry = queue.selectNextRead(); entry != null; entry = queue.selectNextRead()) {
             Verdict verdict = terms.compareWithLog(entry.held());
             if (verdict instanceof Verdict.Read read) {
-                readBlock(entry, read.height());
+                readHeader(entry, read.height());
                 return;
             }
             applyVerdict(entry, verdict);
         }
     }
 
-    private void readBlock(ComparisonQueue.Entry entry, long height) {
+    private void readHeader(ComparisonQueue.Entry entry, long height) {
         long startMillis = context.getTimeMillis();
         isReading = true;
-        context.store.readBlock(
-                height,
-                block -> context.asEvent(() -> {
+        context.store.readSignedHeader(height, committed -> context.asEvent(() -> {
                             context.schedule(
                                     computeDiskPauseMillis(context.getTimeMillis() - startMillis), this::startNextRead);
-                            onBlockRead(entry, height, block);
+                            onHeaderRead(entry, height, committed);
                         })
                         .run());
     }
 
-    private void onBlockRead(ComparisonQueue.Entry entry, long height, @Nullable Block block) {
+    private void onHeaderRead(ComparisonQueue.Entry entry, long height, @Nullable SignedHeader committed) {
         HeldHeader held = entry.held();
-        if (block != null) {
+        if (committed != null) {
             held.readCount++;
-            recordCommitted(block);
-            if (Evidence.isConflict(block.header(), held.getHeader())) {
-                applyVerdict(entry, new Verdict.Conflict(block.signedHeader()));
+            recordCommitted(committed);
+            if (Evidence.isConflict(committed.header(), held.getHeader())) {
+                applyVerdict(entry, new Verdict.Conflict(committed));
             }
         } else if (entry.equals(queue.findInSlot(held.getHeader()))) {
             held.readCount = 0;

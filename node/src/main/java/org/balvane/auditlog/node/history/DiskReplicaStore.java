@@ -1,5 +1,6 @@
 package org.balvane.auditlog.node.history;
 
+import org.balvane.auditlog.format.SignedHeader;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
@@ -72,7 +73,12 @@ public final class DiskReplicaStore implements ReplicaStore {
     }
 
     @Override
-    public void readHeaders(long firstHeight, int blockCount, Consumer<@Nullable CertifiedRange> callback) {
+    public void readSignedHeader(long height, Consumer<@Nullable SignedHeader> callback) {
+read(() -> store.readSignedHeader(height), callback);
+}
+
+@Override
+public void readHeaders(long firstHeight, int blockCount, Consumer<@Nullable CertifiedRange> callback) {
         read(() -> store.getHistory().readHeaders(firstHeight, blockCount), callback);
     }
 

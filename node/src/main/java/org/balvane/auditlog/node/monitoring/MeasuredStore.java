@@ -1,5 +1,6 @@
 package org.balvane.auditlog.node.monitoring;
 
+import org.balvane.auditlog.format.SignedHeader;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -45,7 +46,12 @@ public record MeasuredStore(ReplicaStore delegate, NodeMetrics metrics) implemen
     }
 
     @Override
-    public void readHeaders(long firstHeight, int blockCount, Consumer<@Nullable CertifiedRange> callback) {
+    public void readSignedHeader(long height, Consumer<@Nullable SignedHeader> callback) {
+delegate.readSignedHeader(height, callback);
+}
+
+@Override
+public void readHeaders(long firstHeight, int blockCount, Consumer<@Nullable CertifiedRange> callback) {
         delegate.readHeaders(firstHeight, blockCount, callback);
     }
 }

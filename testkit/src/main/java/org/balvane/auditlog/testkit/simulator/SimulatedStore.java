@@ -1,5 +1,6 @@
 package org.balvane.auditlog.testkit.simulator;
 
+import org.balvane.auditlog.format.SignedHeader;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -120,7 +121,12 @@ final class SimulatedStore implements ReplicaStore {
     }
 
     @Override
-    public void readHeaders(long firstHeight, int blockCount, Consumer<@Nullable CertifiedRange> callback) {
+    public void readSignedHeader(long height, Consumer<@Nullable SignedHeader> callback) {
+scheduleCompletion(drawSyncMillis(), () -> callback.accept(image.readSignedHeader(height)));
+}
+
+@Override
+public void readHeaders(long firstHeight, int blockCount, Consumer<@Nullable CertifiedRange> callback) {
         scheduleCompletion(drawSyncMillis(), () -> callback.accept(image.readHeaders(firstHeight, blockCount)));
     }
 

@@ -1,5 +1,6 @@
 package org.balvane.auditlog.testkit.archive;
 
+import java.nio.file.DirectoryStream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -47,7 +48,7 @@ final class ArchiveVerdictIT extends OfflineTestBase {
             server.readKeys.clear();
             assertThat(runOnS3(server, "archive", oneSegment).expectExitCode(0).output())
                     .contains(COMPLETE + " before index 20");
-            assertThat(server.readKeys).isEmpty();
+            assertThat(server.readKeys).singleElement().asString().endsWith(".segment");
         }
     }
 
@@ -109,6 +110,45 @@ final class ArchiveVerdictIT extends OfflineTestBase {
         flipBit(findSegment(copy, 1));
 
         assertThat(runOnArchive("download", copy).expectExitCode(1).errors()).contains(copy + " is invalid");
+    }
+
+    @Test
+    void segmentsThatWereCopiedInWithoutAnIndexArePruned() throws Exception {
+        SegmentFile whole = SegmentFiles.list(writeOneSegment("whole", chain)).getFirst();
+        Files.copy(whole.path(), data.resolve("segments/0000000").resolve(whole.path().getFileName()));
+        try (DirectoryStream<Path> indexes = Files.newDirectoryStream(data.resolve("segments/0000000"), "*.index")) {
+            for (Path index : indexes) {
+                Files.delete(index);
+            }
+        }
+
+        runOnArchive("archive", data).expectExitCode(0);
+        runOnArchive("prune", "--before-index", 1000, data).expectExitCode(0);
+
+        assertThat(DataDirectory.open(data).listSealedSegments()).isEmpty();
+        try (LogStore store = TestLogs.reopenStore(data, chain.getOrigin(), LogStore.MIN_SEGMENT_BYTES)) {
+            assertThat(store.getHistory().getSubtreeRoot(0, 5)).isEqualTo(chain.getBlock(2).getLeaf(5).computeHash());
+        }
+    }
+
+    @Test
+    void downloadFailsIfTheArchiveHasAGap() throws Exception {
+        runOnArchive("archive", data).expectExitCode(0);
+        SegmentFile lost = SegmentFiles.list(archive).get(1);
+        Files.delete(lost.path());
+
+        assertThat(runOnArchive("download", root.resolve("copy")).expectExitCode(3).errors()).contains(lost.range().toString());
+    }
+
+    @Test
+    void downloadFailsIfOnlyTheIndexesOfAShardRemain() throws Exception {
+        runOnArchive("archive", data).expectExitCode(0);
+        for (SegmentFile segment : SegmentFiles.list(archive)) {
+            Files.delete(segment.path());
+        }
+        runOnArchive("archive", writeLog("other", appendBlocks(new TestChain(cluster, 1), 1))).expectExitCode(0);
+
+        runOnArchive("download", root.resolve("copy")).expectExitCode(3);
     }
 
     @Test
@@ -186,13 +226,30 @@ final class ArchiveVerdictIT extends OfflineTestBase {
     }
 
     @Test
-    @ExpectedFailure(message = "the verdict on a decayed copy")
     void aCopyThatDecaysWithoutANewVersionIsNotConfirmed() throws Exception {
         try (MockS3 server = new MockS3()) {
-            server.keepTags = true;
+            String decayedKey = archiveAndDecay(server);
+
+            assertThat(runOnS3(server, "archive", data).expectExitCode(1).output()).doesNotContain(COMPLETE);
+
+            // A later run remembers the damage without reading the copy.
+            server.coldKeys.add(decayedKey);
+            assertThat(runOnS3(server, "archive", data).expectExitCode(3).output()).doesNotContain(COMPLETE);
+
+            server.coldKeys.clear();
+            server.objects.remove(decayedKey);
             runOnS3(server, "archive", data).expectExitCode(0);
-            server.objects
-                    .get(Archive.getKey(0, SegmentFiles.list(data).getFirst().range()))[1000] ^= 1;
+            server.coldKeys.add(decayedKey);
+            assertThat(runOnS3(server, "archive", data).expectExitCode(0).output()).contains(COMPLETE, "1 of them were not read");
+        }
+    }
+
+    @Test
+    @ExpectedFailure(message = "the verdict on a decayed copy")
+    void aCopyThatDecaysInColdStorageIsNotConfirmed() throws Exception {
+        try (MockS3 server = new MockS3()) {
+            server.coldKeys.add(archiveAndDecay(server));
+
             assertThat(runOnS3(server, "archive", data).output())
                     .as("the verdict on a decayed copy")
                     .doesNotContain(COMPLETE);
@@ -210,5 +267,14 @@ final class ArchiveVerdictIT extends OfflineTestBase {
             assertThat(runOnS3(server, "archive", data).expectExitCode(0).output())
                     .contains(COMPLETE + " before index 121");
         }
+    }
+
+    /** Returns the key of the segment that has changed under its ETag. */
+    private String archiveAndDecay(MockS3 server) throws Exception {
+        server.keepTags = true;
+        runOnS3(server, "archive", data).expectExitCode(0);
+        String decayedKey = Archive.getKey(0, SegmentFiles.list(data).getFirst().range());
+        server.objects.get(decayedKey)[1000] ^= 1;
+        return decayedKey;
     }
 }

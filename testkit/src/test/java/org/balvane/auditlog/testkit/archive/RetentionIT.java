@@ -257,7 +257,7 @@ final class RetentionIT extends OfflineTestBase {
     void aKilledUploadLeavesNoCopyOfExpiredEntries() throws Exception {
         Path segment = findSegment(archive, 0);
         Path abandoned = Files.copy(segment, segment.resolveSibling(UUID.randomUUID() + ".tmp"));
-        Path inProgress = Files.copy(segment, segment.resolveSibling(UUID.randomUUID() + ".tmp"));
+        Path inProgress = Files.copy(segment, segment.resolveSibling(UUID.randomUUID() + ".locked.tmp"));
         try (FileChannel writer = FileChannel.open(inProgress, StandardOpenOption.WRITE)) {
             writer.lock();
             runExpire("expire --delete --before-index=100");
@@ -266,6 +266,38 @@ final class RetentionIT extends OfflineTestBase {
         assertThat(inProgress).exists();
         runOnArchive("archive", data).expectExitCode(0);
         assertThat(inProgress).doesNotExist();
+    }
+
+    @Test
+    void anEarlierReleasesRunningUploadIsKeptAndShowsAnUnknownMember() throws Exception {
+        Path segment = findSegment(archive, 0);
+        archive = root.resolve("shared");
+        Path upload = Files.copy(segment, Files.createDirectories(archive.resolve("shards/0/0000000")).resolve(UUID.randomUUID() + ".tmp"));
+
+        runOnArchive("archive", data).expectExitCode(0);
+        runOnArchive("expire --delete --before-index=100 --shard 0", "--directory", root.resolve("member")).expectExitCode(3);
+
+        assertThat(upload).exists();
+        assertThat(getFirstArchivedIndex()).isZero();
+    }
+
+    @Test
+    void aDryRunNamesTheFilesThatAnInterruptedExpiryLeft() throws Exception {
+        Path first = findSegment(archive, 0);
+        byte[] content = Files.readAllBytes(first);
+        runExpire("expire --delete --before-index=100");
+        assertThat(runExpire("expire --before-index=100")).contains("were expired").doesNotContain("would delete");
+        Files.write(first, content);
+
+        assertThat(runExpire("expire --before-index=100")).contains("--delete would delete").doesNotContain("were expired");
+        assertThat(first).exists();
+    }
+
+    @Test
+    void aDryRunNamesTheMembersThatPreventTheDeletion() throws Exception {
+        writeAdminKey(cluster.adminKeys.get(1));
+
+        assertThat(runExpire("expire --before-index=100")).contains("have not expired them: member-0");
     }
 
     @Test
@@ -304,7 +336,7 @@ final class RetentionIT extends OfflineTestBase {
     }
 
     @Test
-    @ExpectedFailure(message = "the first index after another member's expiry")
+    
     void anArchiveOfAnEarlierReleaseKeepsOtherMembersSegments() throws Exception {
         Files.delete(archive.resolve("shards/0/members/member-0.member"));
         Files.delete(archive.resolve("shards/0/members/complete"));

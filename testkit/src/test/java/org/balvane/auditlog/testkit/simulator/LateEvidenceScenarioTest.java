@@ -412,7 +412,6 @@ class LateEvidenceScenarioTest {
     }
 
     @Test
-    @ExpectedFailure(message = "the liar is banned")
     void headerThatConflictsWithABlockThatAllNodesHavePrunedConvictsTheLeader() {
         scenario.settings.retainedBlockCount = 8;
         BlockHeader fork = forkHeader(scenario.shard.getNewestHeader(), 0);
