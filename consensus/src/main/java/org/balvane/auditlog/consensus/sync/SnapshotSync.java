@@ -100,7 +100,8 @@ final class SnapshotSync {
             if (verdict.state() == null) {
                 context.reject(sender, verdict.error());
             } else if (context.getEpoch() == activated.getEpoch() && isUsable(snapshot)) {
-                install(snapshot, verdict.state());
+                // The sender's encoding of the configurations may be padded.
+install(verdict.state().toSnapshot(snapshot.certified().signatures()), verdict.state());
             }
         });
     }

@@ -1,5 +1,7 @@
 package org.balvane.auditlog.node.history;
 
+import org.balvane.auditlog.format.Successors;
+import org.balvane.auditlog.format.Encoder;
 import org.balvane.auditlog.transport.api.Response;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -110,6 +112,49 @@ class HistoryServiceTest {
         startPeers(2);
         waitUntil(() -> store.getMaintenance().findGaps().isEmpty());
         assertCompleteHistory(store);
+    }
+
+    @Test
+    void storesNoPaddingOfAPeersSnapshot() throws Exception {
+        lies.put(1, message -> message instanceof HistoryMessage.Start(long id, Snapshot start) && start != null && start.header().epoch() == 1
+                ? new HistoryMessage.Start(id, padSnapshot(start))
+                : message);
+        LogStore store = openWithGap(0, 110);
+        startPeers(1);
+        startService(0);
+
+        waitUntil(() -> store.getMaintenance().findGaps().isEmpty());
+
+        long height = store.getMaintenance().findSealed(100).firstHeight() - 1;
+        assertThat(store.getHistory().readSegmentStart(100).orElseThrow().encode().length())
+                .isEqualTo(chain.createSnapshot(height).encode().length());
+    }
+
+    @Test
+    void segmentsThatArriveBelowPrunedOnesDoNotCountAsPruned() throws Exception {
+        LogStore store = openWithGap(0, 10);
+        waitUntil(() -> store.getMaintenance().findSealed(100) != null);
+        DataDirectory directory = DataDirectory.open(getDirectory(0));
+        SegmentRange last = store.getMaintenance().findSealed(100);
+        for (SegmentFile file : directory.listSealedSegments()) {
+            if (file.firstHeight() <= last.firstHeight()) {
+                directory.prune(file.range(), "archive");
+            }
+        }
+        startService(0);
+        Response.HistoryStatus withGap = new Response.HistoryStatus(List.of(new Response.HistoryStatus.Gap(1, 10, false)), last.lastHeight());
+        waitUntil(() -> services.get(0).getStatus().equals(withGap));
+
+        startPeers(1);
+        waitUntil(() -> services.get(0).getStatus().gaps().isEmpty());
+
+        assertThat(services.get(0).getStatus().prunedHeight()).isZero();
+        for (SegmentFile file : directory.listSealedSegments()) {
+            if (file.firstHeight() <= 10) {
+                directory.prune(file.range(), "archive");
+            }
+        }
+        waitUntil(() -> services.get(0).getStatus().prunedHeight() == last.lastHeight());
     }
 
     @Test
@@ -455,6 +500,15 @@ class HistoryServiceTest {
                     .findCommittee(
                             chain.getOrigin(), chain.getBlock(height).header().epoch()));
         }
+    }
+
+    /** Encodes the one successor, which changes nothing, as a delta with 1,000 empty runs of revoked clients. */
+    private Snapshot padSnapshot(Snapshot snapshot) {
+        int emptyRunCount = 1000;
+        Encoder delta = new Encoder().writeU32(1).writeU32(0).writeU32(MEMBER_COUNT).writeU32(0).writeU32(0).writeU32(emptyRunCount);
+        delta.writeRaw(Bytes.wrap(new byte[emptyRunCount * 3 * Integer.BYTES]))
+                .write(chain.getState().getConfigurations().getSuccessors().getFirst().signatures());
+        return new Snapshot(snapshot.certified(), snapshot.frontier(), new Successors.Deltas(1, delta.toBytes()), snapshot.state());
     }
 
     private LogStore openWithGap(long heightBeforeGap, long snapshotHeight) throws IOException {
