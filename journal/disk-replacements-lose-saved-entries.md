@@ -28,3 +28,7 @@ height and counts no failure. That needs an answer from every node, and none may
 A node that prunes above its gap reports the gap as pruned too, so two such nodes of four excused each other. An independent tester (a model)
 lost saved entries that way with two more replacements.
 A node's pruning now counts only above its own gaps: `HistoryStatusTest.pruningAboveAGapDoesNotExcuseIt`.
+
+That fix was incomplete, as another tester (a model) showed with the same loss. Once the backfill had finished, the node had no gap, and its binary search still took one pruned
+segment as proof that all lower ones were pruned. It now checks each segment's marker, and starts again below a gap that has changed:
+`HistoryServiceTest.segmentsThatArriveBelowPrunedOnesDoNotCountAsPruned`.

@@ -27,6 +27,7 @@ import org.jspecify.annotations.Nullable;
 /** Finds damaged and missing history and accepts replacements. Thread-safe; the methods block on the disk. */
 public final class HistoryMaintenance {
     private static final int MAX_SUSPECT_COUNT = 4096;
+private static final int MAX_CHECKED_MARKER_COUNT = 4096;
     private static final int SCRUB_BUFFER_BYTES = 64 * 1024;
 
     private final SegmentCatalog catalog;
@@ -84,21 +85,22 @@ public final class HistoryMaintenance {
         return ranges;
     }
 
-    /** Returns the height up to which this node's member has pruned or expired the log, which it does oldest first. */
-    public long findPrunedHeight() throws IOException {
-        long low = catalog.reloadExpiredHeight();
-        SegmentIndex newest = catalog.getNewestIndex();
-        long high = newest == null ? 0 : newest.getRange().firstHeight() - 1;
-        while (low < high) {
-            long middle = (low + high + 1) >>> 1;
-            SegmentRange range = catalog.findSealedCeiling(middle);
-            if (range != null && catalog.isPruned(range)) {
-                low = range.lastHeight();
-            } else {
-                high = middle - 1;
+    /**
+     * Returns a height up to which this node's member has pruned or expired every segment that the node has had. A backfill can add
+     * segments below pruned ones, so each is checked. A long log takes several calls.
+     *
+     * @param knownHeight an earlier result, below which no gap has been filled since
+     */
+    public long findPrunedHeight(long knownHeight) throws IOException {
+        long height = Math.max(knownHeight, catalog.reloadExpiredHeight());
+        for (int count = 0; count < MAX_CHECKED_MARKER_COUNT; count++) {
+            SegmentRange range = catalog.findSealedCeiling(height + 1);
+            if (range == null || !Files.exists(catalog.getLayout().getPruneMarker(range))) {
+                break;
             }
+            height = range.lastHeight();
         }
-        return low;
+        return height;
     }
 
     /** Returns whether a retained or damaged file may hold a block of {@code range}. */

@@ -18,12 +18,20 @@ final class HistoryStatusTracker {
     private final HistoryClient client;
     private final Supplier<ConfigurationChain> configurations;
 
-    private volatile long prunedHeight;
-
-    /** The gaps of which the last poll found no partial copy. */
-    private volatile Set<MissingRange> gapsWithoutCopies = Set.of();
+    private volatile DiskPoll lastPoll = new DiskPoll(List.of(), Set.of(), 0);
 
     private volatile HistoryCoverage coverage;
+
+    /** The missing ranges at the start of a poll, those of them without a partial copy, and the pruned height. */
+    private record DiskPoll(List<MissingRange> ranges, Set<MissingRange> gapsWithoutCopies, long prunedHeight) {
+        /** Segments that have filled a gap since the poll are not pruned. */
+        long getPrunedHeight(List<MissingRange> currentRanges) {
+            return ranges.stream()
+                    .filter(range -> !currentRanges.contains(range))
+                    .mapToLong(range -> range.firstHeight() - 1)
+                    .reduce(prunedHeight, Math::min);
+        }
+    }
 
     HistoryStatusTracker(HistoryMaintenance maintenance, HistoryClient client, Supplier<ConfigurationChain> configurations) {
         this.maintenance = maintenance;
@@ -33,14 +41,14 @@ final class HistoryStatusTracker {
     }
 
     void pollDisk() throws IOException {
-        prunedHeight = maintenance.findPrunedHeight();
-        Set<MissingRange> gaps = new HashSet<>();
-        for (MissingRange range : maintenance.listMissingRanges()) {
+        List<MissingRange> ranges = maintenance.listMissingRanges();
+Set<MissingRange> gaps = new HashSet<>();
+for (MissingRange range : ranges) {
             if (range.isAbsent() && !maintenance.hasPartialCopy(range)) {
                 gaps.add(range);
             }
         }
-        gapsWithoutCopies = gaps;
+        lastPoll = new DiskPoll(ranges, gaps, maintenance.findPrunedHeight(lastPoll.getPrunedHeight(ranges)));
     }
 
     /** Runs on the thread that uses the client. */
@@ -56,16 +64,18 @@ final class HistoryStatusTracker {
 
     /** If the gaps are too many, the last one covers the rest, and the heights between them. */
     HistoryStatus getStatus() {
-        List<HistoryStatus.Gap> gaps = new ArrayList<>();
-        for (MissingRange range : maintenance.listMissingRanges()) {
+        DiskPoll poll = lastPoll;
+List<MissingRange> ranges = maintenance.listMissingRanges();
+List<HistoryStatus.Gap> gaps = new ArrayList<>();
+for (MissingRange range : ranges) {
             if (gaps.size() < HistoryStatus.MAX_GAP_COUNT) {
-                gaps.add(new HistoryStatus.Gap(range.firstHeight(), range.lastHeight(), !gapsWithoutCopies.contains(range)));
+                gaps.add(new HistoryStatus.Gap(range.firstHeight(), range.lastHeight(), !poll.gapsWithoutCopies().contains(range)));
             } else {
                 HistoryStatus.Gap last = gaps.removeLast();
                 gaps.add(new HistoryStatus.Gap(last.firstHeight(), Math.max(last.lastHeight(), range.lastHeight()), true));
             }
         }
-        return new HistoryStatus(gaps, prunedHeight);
+        return new HistoryStatus(gaps, poll.getPrunedHeight(ranges));
     }
 
     /** A damaged segment always counts, because this node's member may not have archived it. */
