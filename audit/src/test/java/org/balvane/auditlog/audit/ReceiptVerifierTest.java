@@ -1,7 +1,5 @@
 package org.balvane.auditlog.audit;
 
-import org.balvane.auditlog.format.VerificationException;
-import org.balvane.auditlog.format.ExpectedFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -14,7 +12,9 @@ import org.balvane.auditlog.format.CertifiedCheckpoint;
 import org.balvane.auditlog.format.Checkpoint;
 import org.balvane.auditlog.format.ConfigurationChain;
 import org.balvane.auditlog.format.Ed25519;
+import org.balvane.auditlog.format.ExpectedFailure;
 import org.balvane.auditlog.format.TestCluster;
+import org.balvane.auditlog.format.VerificationException;
 import org.balvane.auditlog.format.receipt.Receipt;
 import org.balvane.auditlog.ledger.TestChain;
 import org.junit.jupiter.api.Test;
@@ -73,8 +73,12 @@ class ReceiptVerifierTest {
         Checkpoint checkpoint = entry.certified().checkpoint();
         int tentativeCount = 14;
         int stolenCount = 17;
-        Receipt forged = new Receipt(entry.index(), entry.leaf(), entry.proof(),
-                new CertifiedCheckpoint(checkpoint, large.sign(checkpoint.getSignedMessage(), tentativeCount + stolenCount)));
+        Receipt forged = new Receipt(
+                entry.index(),
+                entry.leaf(),
+                entry.proof(),
+                new CertifiedCheckpoint(
+                        checkpoint, large.sign(checkpoint.getSignedMessage(), tentativeCount + stolenCount)));
         Path file = TestLogs.writeReceipts(directory.resolve("forged.jsonl"), List.of(forged), large.chain);
 
         assertThatThrownBy(() -> verifyFile(large.chain, file)).isInstanceOf(VerificationException.class);

@@ -1,6 +1,5 @@
 package org.balvane.auditlog.client;
 
-import org.balvane.auditlog.transport.api.HistoryCoverage;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -20,6 +19,7 @@ import org.balvane.auditlog.format.CertifiedHeader;
 import org.balvane.auditlog.format.Configuration;
 import org.balvane.auditlog.format.MemberSet;
 import org.balvane.auditlog.format.VerificationException;
+import org.balvane.auditlog.transport.api.HistoryCoverage;
 import org.balvane.auditlog.transport.api.NodeStatus;
 import org.balvane.auditlog.transport.api.Request;
 import org.balvane.auditlog.transport.api.Response;
@@ -112,7 +112,7 @@ final class StatusQuery {
             return;
         }
         BlockHeader newest = findNewestVerifiedHeader();
-HistoryCoverage coverage = new HistoryCoverage(histories.values(), configuration);
+        HistoryCoverage coverage = new HistoryCoverage(histories.values(), configuration);
         long term =
                 findMostCommon(answers.values().stream().map(NodeStatus::term)).orElse(0L);
         Integer leader = findMostCommon(answers.values().stream()
@@ -212,7 +212,8 @@ HistoryCoverage coverage = new HistoryCoverage(histories.values(), configuration
         return null;
     }
 
-    private ShardStatus.Node describeNode(int member, @Nullable Integer leader, @Nullable BlockHeader newest, HistoryCoverage coverage) {
+    private ShardStatus.Node describeNode(
+            int member, @Nullable Integer leader, @Nullable BlockHeader newest, HistoryCoverage coverage) {
         NodeStatus own = answers.get(member);
         NodeStatus.Standing standing = findMostCommon(answers.values().stream()
                         .map(status -> status.standings().get(member)))

@@ -1,8 +1,8 @@
 package org.balvane.auditlog.client;
 
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import org.balvane.auditlog.transport.api.Response;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -14,7 +14,8 @@ final class HistoryStatusTest extends ClientTestBase {
     void nodeWithoutHistoryIsAFailureUnlessAnHonestMemberPrunedIt(int pruningMemberCount, int expectedCount)
             throws Exception {
         shard.addEntries(OTHER_PRODUCER, createEntries("a"));
-        setLie(0, Response.HistoryStatus.class, _ -> createStatus(1, 40, 0, false)); for (int member = 1; member <= pruningMemberCount; member++) {
+        setLie(0, Response.HistoryStatus.class, _ -> createStatus(1, 40, 0, false));
+        for (int member = 1; member <= pruningMemberCount; member++) {
             setLie(member, Response.HistoryStatus.class, _ -> createStatus(1, 0, 40, false));
         }
 
@@ -82,9 +83,12 @@ final class HistoryStatusTest extends ClientTestBase {
         assertThat(status.nodes().getLast().error()).contains("no node holds the block at height 60");
     }
 
-    private static Response.HistoryStatus createStatus(long firstHeight, long lastHeight, long prunedHeight, boolean hasPartialCopy) {
+    private static Response.HistoryStatus createStatus(
+            long firstHeight, long lastHeight, long prunedHeight, boolean hasPartialCopy) {
         return new Response.HistoryStatus(
-                lastHeight < firstHeight ? List.of() : List.of(new Response.HistoryStatus.Gap(firstHeight, lastHeight, hasPartialCopy)),
+                lastHeight < firstHeight
+                        ? List.of()
+                        : List.of(new Response.HistoryStatus.Gap(firstHeight, lastHeight, hasPartialCopy)),
                 prunedHeight);
     }
 }

@@ -1,6 +1,5 @@
 package org.balvane.auditlog.consensus;
 
-import org.balvane.auditlog.format.SignedHeader;
 import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
@@ -16,6 +15,7 @@ import org.balvane.auditlog.format.ConfigurationChain;
 import org.balvane.auditlog.format.Evidence;
 import org.balvane.auditlog.format.MemberSet;
 import org.balvane.auditlog.format.RetainedHeaders;
+import org.balvane.auditlog.format.SignedHeader;
 import org.balvane.auditlog.format.Snapshot;
 import org.balvane.auditlog.ledger.LedgerState;
 import org.balvane.auditlog.ledger.TestReports;
@@ -110,11 +110,11 @@ public final class ManualHost implements ReplicaHost, ReplicaStore, ReplicaListe
 
     @Override
     public void readSignedHeader(long height, Consumer<@Nullable SignedHeader> callback) {
-schedule(0, () -> callback.accept(null));
-}
+        schedule(0, () -> callback.accept(null));
+    }
 
-@Override
-public void readHeaders(long firstHeight, int blockCount, Consumer<@Nullable CertifiedRange> callback) {
+    @Override
+    public void readHeaders(long firstHeight, int blockCount, Consumer<@Nullable CertifiedRange> callback) {
         schedule(0, () -> callback.accept(null));
     }
 

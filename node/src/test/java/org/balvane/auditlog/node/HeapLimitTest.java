@@ -1,7 +1,5 @@
 package org.balvane.auditlog.node;
 
-import org.balvane.auditlog.format.Limits;
-import org.balvane.auditlog.transport.Connection;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.lang.reflect.Field;
@@ -9,6 +7,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.balvane.auditlog.format.Limits;
+import org.balvane.auditlog.transport.Connection;
 import org.balvane.auditlog.transport.datagram.PeerLimits;
 import org.balvane.auditlog.transport.mesh.TrafficClass;
 import org.balvane.auditlog.transport.mesh.TrafficPolicy;

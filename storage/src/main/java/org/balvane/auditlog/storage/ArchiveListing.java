@@ -1,8 +1,7 @@
 package org.balvane.auditlog.storage;
 
-import java.nio.charset.StandardCharsets;
-import java.util.Objects;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -11,6 +10,7 @@ import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
@@ -19,7 +19,6 @@ import java.util.function.BinaryOperator;
 import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.IntStream;
 import org.balvane.auditlog.format.BlockHeader;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.ConfigurationChain;
@@ -110,7 +109,9 @@ public final class ArchiveListing {
     public void revokeMarker(SegmentRange range) throws IOException {
         Marker marker = findMarker(range);
         if (marker != null) {
-            archive.writeFile(marker.getKey(Objects.requireNonNull(segments.get(range))), "revoked\n".getBytes(StandardCharsets.UTF_8));
+            archive.writeFile(
+                    marker.getKey(Objects.requireNonNull(segments.get(range))),
+                    "revoked\n".getBytes(StandardCharsets.UTF_8));
         }
     }
 
@@ -176,8 +177,6 @@ public final class ArchiveListing {
             hasCompleteMemberList = true;
         }
     }
-
-    
 
     /** Adds the members that have registered since the listing was read. */
     public void reloadMembers() throws IOException {

@@ -1,6 +1,5 @@
 package org.balvane.auditlog.storage;
 
-import java.util.LinkedHashMap;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.AccessDeniedException;
@@ -12,6 +11,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -173,7 +173,8 @@ public final class DataDirectory {
     }
 
     private void writeFile(Path file, Bytes content) throws IOException {
-        try (FileChannel channel = disk.open(file, StandardOpenOption.CREATE, StandardOpenOption.WRITE, StandardOpenOption.TRUNCATE_EXISTING)) {
+        try (FileChannel channel = disk.open(
+                file, StandardOpenOption.CREATE, StandardOpenOption.WRITE, StandardOpenOption.TRUNCATE_EXISTING)) {
             disk.write(channel, content.asByteBuffer(), 0);
             disk.sync(channel);
         }
@@ -247,8 +248,10 @@ public final class DataDirectory {
         try {
             if (range.firstHeight() <= header.height()) {
                 Path file = layout.getIndex(range);
-SegmentIndex index = IndexFile.isIntact(file, origin, range) ? IndexFile.open(file, origin, range) : deriveIndex(range);
-index.checkHeader(header.height(), header);
+                SegmentIndex index = IndexFile.isIntact(file, origin, range)
+                        ? IndexFile.open(file, origin, range)
+                        : deriveIndex(range);
+                index.checkHeader(header.height(), header);
             }
         } catch (FormatException e) {
             throw new VerificationException(problem + e.getMessage(), e);

@@ -164,7 +164,8 @@ public final class DirectoryArchive implements Archive {
 
     @Override
     public boolean hasUnlockedUpload(String prefix) throws IOException {
-        return listTemporaryFiles(root.resolve(prefix)).stream().anyMatch(path -> !path.toString().endsWith(LOCKED_SUFFIX));
+        return listTemporaryFiles(root.resolve(prefix)).stream()
+                .anyMatch(path -> !path.toString().endsWith(LOCKED_SUFFIX));
     }
 
     @Override
@@ -198,7 +199,9 @@ public final class DirectoryArchive implements Archive {
         for (Path path : Disk.list(directory)) {
             if (Files.isDirectory(path)) {
                 files.addAll(listTemporaryFiles(path));
-            } else if (TEMPORARY_NAME.matcher(String.valueOf(path.getFileName())).matches()) {
+            } else if (TEMPORARY_NAME
+                    .matcher(String.valueOf(path.getFileName()))
+                    .matches()) {
                 files.add(path);
             }
         }

@@ -1,12 +1,12 @@
 package org.balvane.auditlog.storage;
 
-import java.util.Comparator;
 import java.io.IOException;
 import java.nio.channels.ClosedByInterruptException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Objects;
@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 /** Finds damaged and missing history and accepts replacements. Thread-safe; the methods block on the disk. */
 public final class HistoryMaintenance {
     private static final int MAX_SUSPECT_COUNT = 4096;
-private static final int MAX_CHECKED_MARKER_COUNT = 4096;
+    private static final int MAX_CHECKED_MARKER_COUNT = 4096;
     private static final int SCRUB_BUFFER_BYTES = 64 * 1024;
 
     private final SegmentCatalog catalog;
@@ -80,7 +80,8 @@ private static final int MAX_CHECKED_MARKER_COUNT = 4096;
         if (unsurveyedHeight > current.endHeight()) {
             ranges.add(new MissingRange(current.endHeight() + 1, unsurveyedHeight, false));
         }
-        suspects.values().forEach(range -> ranges.add(new MissingRange(range.firstHeight(), range.lastHeight(), false)));
+        suspects.values()
+                .forEach(range -> ranges.add(new MissingRange(range.firstHeight(), range.lastHeight(), false)));
         ranges.sort(Comparator.comparingLong(MissingRange::firstHeight));
         return ranges;
     }

@@ -27,11 +27,14 @@ final class PrunedHeaderFile {
             }
         }
 
-        int slotBytes = DiskRecord.FRAME_BYTES + headers.stream().mapToInt(Bytes::length).max().orElse(0);
+        int slotBytes = DiskRecord.FRAME_BYTES
+                + headers.stream().mapToInt(Bytes::length).max().orElse(0);
         ByteBuffer content = ByteBuffer.allocate(Math.multiplyExact(slotBytes, headers.size()));
         for (int slot = 0; slot < headers.size(); slot++) {
             content.position(slot * slotBytes)
-                    .put(new DiskRecord(DiskRecord.Type.HEADERS, List.of(headers.get(slot))).encodeFrame().asByteBuffer())
+                    .put(new DiskRecord(DiskRecord.Type.HEADERS, List.of(headers.get(slot)))
+                            .encodeFrame()
+                            .asByteBuffer())
                     .put(headers.get(slot).asByteBuffer());
         }
         return Bytes.wrap(content.array());
@@ -43,7 +46,10 @@ final class PrunedHeaderFile {
             long slotBytes = input.getSize() / (range.lastHeight() - range.firstHeight() + 1);
             SignedHeader signed = DiskRecord.Frame.read(input, (height - range.firstHeight()) * slotBytes)
                     .decodeBody(input, DiskRecord.Type.HEADERS, SignedHeader::readFrom);
-            if (signed.header().height() != height) { throw new FormatException(file + " has height " + signed.header().height() + " in the slot of " + height); }
+            if (signed.header().height() != height) {
+                throw new FormatException(
+                        file + " has height " + signed.header().height() + " in the slot of " + height);
+            }
             return signed;
         }
     }

@@ -127,8 +127,11 @@ final class SalvageFiles {
         Heights heights = heightsByFile.get(file);
         if (heights == null || !heights.modifiedTime().equals(modifiedTime)) {
             SalvageScan scan = new SalvageScan(disk, file);
-            if (scan.hasUnreadablePages()) { unreadableFiles.add(file); return null; }
-unreadableFiles.remove(file);
+            if (scan.hasUnreadablePages()) {
+                unreadableFiles.add(file);
+                return null;
+            }
+            unreadableFiles.remove(file);
             LongSummaryStatistics range = scan.getBlocks().stream()
                     .mapToLong(SalvageScan.BlockLocation::height)
                     .summaryStatistics();

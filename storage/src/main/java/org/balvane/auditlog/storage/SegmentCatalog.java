@@ -274,7 +274,7 @@ final class SegmentCatalog {
                 disk.delete(layout.getSegment(other));
                 disk.delete(layout.getIndex(other));
                 disk.delete(layout.getPruneMarker(other));
-disk.delete(layout.getPrunedHeaders(other));
+                disk.delete(layout.getPrunedHeaders(other));
             });
         }
     }
@@ -298,7 +298,7 @@ disk.delete(layout.getPrunedHeaders(other));
                 new DamagedFiles(disk, layout).moveFile(path);
             }
             disk.delete(layout.getIndex(range));
-disk.delete(layout.getPrunedHeaders(range));
+            disk.delete(layout.getPrunedHeaders(range));
         });
     }
 

@@ -1,9 +1,9 @@
 package org.balvane.auditlog.storage;
 
 import java.io.BufferedInputStream;
-import java.io.InputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.FileSystemException;
 import java.nio.file.FileVisitResult;
 import java.nio.file.Files;
@@ -23,7 +23,7 @@ import org.balvane.auditlog.format.FormatException;
 public final class SegmentFiles {
     private static final int SCAN_BUFFER_BYTES = 64 * 1024;
 
-private SegmentFiles() {}
+    private SegmentFiles() {}
 
     /**
      * Lists the segments of one shard by first height. They may overlap or leave gaps.

@@ -19,7 +19,8 @@ record SequentialFile(InputStream input, long size) implements ReadableFile {
             throw new FormatException("the file ends before offset " + (offset + length));
         }
         if (input.readNBytes(target, 0, length) < length) {
-            throw new EOFException("the transfer ended before offset " + (offset + length) + "; expected " + size + " bytes");
+            throw new EOFException(
+                    "the transfer ended before offset " + (offset + length) + "; expected " + size + " bytes");
         }
         return Bytes.wrap(target, 0, length);
     }

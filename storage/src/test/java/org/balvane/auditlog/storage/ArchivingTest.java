@@ -95,7 +95,8 @@ class ArchivingTest {
             DataDirectory.open(directory).prune(range, "archive");
 
             for (long height = range.firstHeight(); height <= range.lastHeight(); height++) {
-                assertThat(test.store.readSignedHeader(height)).isEqualTo(chain.getBlock(height).signedHeader());
+                assertThat(test.store.readSignedHeader(height))
+                        .isEqualTo(chain.getBlock(height).signedHeader());
             }
         }
     }

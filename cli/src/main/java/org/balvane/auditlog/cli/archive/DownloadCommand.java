@@ -53,7 +53,9 @@ public final class DownloadCommand implements Callable<Integer> {
                 ArchiveListing listing = source.readListing(shard);
                 List<SegmentRange> ranges = listing.listSegments();
                 if (ranges.isEmpty()) {
-listing.getExpectedRange().findGaps(target.readListing(shard).listSegments()).forEach(gap -> failures.add(createGapFailure(shard, gap)));
+                    listing.getExpectedRange()
+                            .findGaps(target.readListing(shard).listSegments())
+                            .forEach(gap -> failures.add(createGapFailure(shard, gap)));
                     spec.commandLine().getOut().println("shard " + shard + ": " + source + " holds no segment");
                     continue;
                 }
@@ -87,7 +89,9 @@ listing.getExpectedRange().findGaps(target.readListing(shard).listSegments()).fo
                         expiries.isEmpty() ? null : expiries.getLast(),
                         spec.commandLine().getOut());
                 failures.addAll(transfer.listFailures());
-if (!gaps.isEmpty()) { failures.add(createGapFailure(shard, gaps.getFirst())); }
+                if (!gaps.isEmpty()) {
+                    failures.add(createGapFailure(shard, gaps.getFirst()));
+                }
             }
             if (!foundSegment) {
                 throw new FormatException("--archive is '" + source + "', which holds no segment to download");
@@ -98,7 +102,9 @@ if (!gaps.isEmpty()) { failures.add(createGapFailure(shard, gaps.getFirst())); }
     }
 
     private CommandException createGapFailure(int shard, SegmentRange gap) {
-        return new CommandException(ExitCode.UNAVAILABLE, "shard " + shard + ": " + outputDirectory + " lacks " + gap
-                + "; download another member's archive into the same directory");
+        return new CommandException(
+                ExitCode.UNAVAILABLE,
+                "shard " + shard + ": " + outputDirectory + " lacks " + gap
+                        + "; download another member's archive into the same directory");
     }
 }

@@ -1,17 +1,16 @@
 package org.balvane.auditlog.cli.archive;
 
-import java.util.stream.IntStream;
-import java.util.function.IntPredicate;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.Callable;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 import org.balvane.auditlog.cli.CommandException;
 import org.balvane.auditlog.cli.ExitCode;
 import org.balvane.auditlog.cli.membership.MemberOption;
@@ -129,13 +128,16 @@ public final class ExpireCommand implements Callable<Integer> {
         if (delete) {
             return deleteExpiredFiles(archive, source, expiry);
         }
-        return archive.readListing(expiry.header().origin().shard()).listExpiredKeys(expiry).isEmpty()
+        return archive.readListing(expiry.header().origin().shard())
+                        .listExpiredKeys(expiry)
+                        .isEmpty()
                 ? expiry.toString()
                 : describeDeletion(archive, source, expiry);
     }
 
     /** Returns what {@link #deleteExpiredFiles} would do. */
-    private static String describeDeletion(VerifiedArchive archive, ArchivedShard source, Expiry expiry) throws IOException {
+    private static String describeDeletion(VerifiedArchive archive, ArchivedShard source, Expiry expiry)
+            throws IOException {
         ArchiveListing listing = archive.readListing(expiry.header().origin().shard());
         String entries = "the entries before index " + expiry.header().treeSize() + ", up to log time "
                 + Instant.ofEpochMilli(expiry.header().summary().timeMillis());
@@ -147,14 +149,16 @@ public final class ExpireCommand implements Callable<Integer> {
             dependentNames.addAll(listDependentNames(source, listing, expiry, range));
         }
         return "--delete would delete " + entries
-                + (dependentNames.isEmpty() ? "" : ", but keep segments " + describeDependents(archive, dependentNames));
+                + (dependentNames.isEmpty()
+                        ? ""
+                        : ", but keep segments " + describeDependents(archive, dependentNames));
     }
 
     /** Deletes the files that {@code expiry} covers and no other member relies on, and returns the result as text. */
     private String deleteExpiredFiles(VerifiedArchive archive, ArchivedShard source, Expiry expiry) throws IOException {
         int shard = expiry.header().origin().shard();
         ArchiveListing listing = archive.readListing(shard);
-for (String problem : archive.deleteAbandonedFiles(shard, listing.hasCompleteMemberList())) {
+        for (String problem : archive.deleteAbandonedFiles(shard, listing.hasCompleteMemberList())) {
             failures.add(new CommandException(
                     ExitCode.UNAVAILABLE, "shard " + shard + ": " + problem + "; it may hold expired entries"));
         }
@@ -179,7 +183,8 @@ for (String problem : archive.deleteAbandonedFiles(shard, listing.hasCompleteMem
     }
 
     /** Returns the other current members that use the archive and have not expired {@code range}. */
-    private static List<String> listDependentNames(ArchivedShard source, ArchiveListing listing, Expiry expiry, SegmentRange range) {
+    private static List<String> listDependentNames(
+            ArchivedShard source, ArchiveListing listing, Expiry expiry, SegmentRange range) {
         return listing.getMemberNames().stream()
                 .filter(name -> !name.equals(expiry.signer().name()))
                 .filter(name -> {
@@ -218,8 +223,10 @@ for (String problem : archive.deleteAbandonedFiles(shard, listing.hasCompleteMem
     }
 
     private static boolean isFormerMember(ConfigurationChain chain, String name) {
-        IntPredicate isMemberInEpoch = epoch -> chain.getConfiguration(epoch).members().stream().anyMatch(member -> member.name().equals(name));
-        return !isMemberInEpoch.test(chain.getEpoch()) && IntStream.range(0, chain.getEpoch()).anyMatch(isMemberInEpoch);
+        IntPredicate isMemberInEpoch = epoch -> chain.getConfiguration(epoch).members().stream()
+                .anyMatch(member -> member.name().equals(name));
+        return !isMemberInEpoch.test(chain.getEpoch())
+                && IntStream.range(0, chain.getEpoch()).anyMatch(isMemberInEpoch);
     }
 
     /** Returns the end of the last segment before the cutoff. The newest segment always stays, since the audit starts from one. */

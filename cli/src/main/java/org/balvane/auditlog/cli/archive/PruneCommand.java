@@ -1,12 +1,12 @@
 package org.balvane.auditlog.cli.archive;
 
-import org.balvane.auditlog.format.BlockHeader;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Callable;
 import org.balvane.auditlog.cli.ExitCode;
+import org.balvane.auditlog.format.BlockHeader;
 import org.balvane.auditlog.format.VerificationException;
 import org.balvane.auditlog.storage.ArchiveListing;
 import org.balvane.auditlog.storage.DataDirectory;
@@ -66,7 +66,7 @@ public final class PruneCommand implements Callable<Integer> {
         for (SegmentFile file : directory.listSealedSegments()) {
             SegmentRange range = Objects.requireNonNull(file.range());
             BlockHeader end = directory.readLastHeader(range);
-if (!cutoff.isAfter(end)) {
+            if (!cutoff.isAfter(end)) {
                 break;
             }
             if (listing.findSegment(range) == null) {
@@ -77,11 +77,12 @@ if (!cutoff.isAfter(end)) {
                 if (!content.end().equals(end)) {
                     throw new VerificationException(
                             "shard " + shard + ": the copy of " + range + " in " + archive
-                                    + " certifies other blocks than the node's segment, so that segment and later ones were kept; run 'auditlog verify log' on both"); }
-listing.registerMember(expiries.memberName());
-archive.syncCopy(shard, file);
-directory.prune(range, copy.path(), archive.toString());
-});
+                                    + " certifies other blocks than the node's segment, so that segment and later ones were kept; run 'auditlog verify log' on both");
+                }
+                listing.registerMember(expiries.memberName());
+                archive.syncCopy(shard, file);
+                directory.prune(range, copy.path(), archive.toString());
+            });
             spec.commandLine().getErr().println("shard " + shard + ": pruned " + range);
             prunedCount++;
             byteCount += file.syncedLength();

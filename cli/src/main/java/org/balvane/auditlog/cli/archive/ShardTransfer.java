@@ -1,15 +1,15 @@
 package org.balvane.auditlog.cli.archive;
 
-import java.util.Objects;
-import java.util.Collections;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.balvane.auditlog.audit.VerifiedSegment;
@@ -78,7 +78,9 @@ final class ShardTransfer {
                             || isMarkedEnd(sourceIndex.findLastHeader(range), marker)
                             || isMarkedEnd(listing.readIndexedEnd(origin, range), marker))) {
                 addVerified(range, marker);
-unreadRanges.add(range); } }
+                unreadRanges.add(range);
+            }
+        }
         if (verifiedRanges.isEmpty() && listing.isForeignTo(origin)) {
             throw new CommandException(
                     ExitCode.BAD_INPUT,
@@ -114,7 +116,7 @@ unreadRanges.add(range); } }
                 if (isCopied) {
                     progress.println("shard " + shard + ": copied " + range);
                     copiedCount++;
-copiedBytes += file.syncedLength();
+                    copiedBytes += file.syncedLength();
                 }
             });
         } catch (VerificationException | ColdStorageException e) {

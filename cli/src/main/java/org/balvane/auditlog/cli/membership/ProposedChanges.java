@@ -58,11 +58,11 @@ final class ProposedChanges {
     }
 
     private List<Member> updateMembers(ConfigurationChain chain) throws IOException {
-Configuration current = chain.getNewest();
+        Configuration current = chain.getNewest();
         List<Member> members = new ArrayList<>(current.members());
         for (Map.Entry<Integer, Path> entry : memberDescriptors.entrySet()) {
             int number = FormatException.checkRange("--member number", entry.getKey(), 0, members.size() - 1);
-members.set(number, applyDescriptor(chain, number, entry.getValue()));
+            members.set(number, applyDescriptor(chain, number, entry.getValue()));
         }
         addressesByNode.forEach((node, address) -> {
             MemberItem item = parseItem("--move", node, current, current.shardCount() - 1);
@@ -85,12 +85,21 @@ members.set(number, applyDescriptor(chain, number, entry.getValue()));
             return described;
         }
         for (int epoch = chain.getEpoch(); epoch > 0 && !described.adminKey().equals(current.adminKey()); epoch--) {
-            if (chain.getConfiguration(epoch - 1).members().get(number).adminKey().equals(described.adminKey())) {
+            if (chain.getConfiguration(epoch - 1)
+                    .members()
+                    .get(number)
+                    .adminKey()
+                    .equals(described.adminKey())) {
                 throw new FormatException(file + " names an admin key that was retired in epoch " + epoch
                         + "; its member must run 'configuration fetch' and then 'member rotate' again");
             }
         }
-        return new Member(current.name(), described.adminKey(), described.signingKey(), current.tlsAuthority(), current.addresses());
+        return new Member(
+                current.name(),
+                described.adminKey(),
+                described.signingKey(),
+                current.tlsAuthority(),
+                current.addresses());
     }
 
     private List<Auditor> updateAuditors(Configuration current) throws IOException {

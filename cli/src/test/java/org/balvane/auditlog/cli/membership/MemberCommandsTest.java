@@ -1,27 +1,27 @@
 package org.balvane.auditlog.cli.membership;
 
-import org.balvane.auditlog.launcher.MemberDirectory;
-import org.balvane.auditlog.format.MemberSignatures;
-import org.balvane.auditlog.format.SignedConfiguration;
-import org.balvane.auditlog.format.Signature;
-import org.balvane.auditlog.format.ConfigurationChain;
-import org.balvane.auditlog.format.Configuration;
-import org.balvane.auditlog.format.Member;
-import java.util.Map;
-import java.util.HashMap;
-import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.balvane.auditlog.cli.membership.RivalProposalsTest.runCommand;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.balvane.auditlog.client.ClientConfig;
+import org.balvane.auditlog.format.Configuration;
+import org.balvane.auditlog.format.ConfigurationChain;
 import org.balvane.auditlog.format.ExternalPrograms;
+import org.balvane.auditlog.format.Member;
+import org.balvane.auditlog.format.MemberSignatures;
+import org.balvane.auditlog.format.Signature;
+import org.balvane.auditlog.format.SignedConfiguration;
 import org.balvane.auditlog.format.json.GenesisFile;
+import org.balvane.auditlog.launcher.MemberDirectory;
 import org.balvane.auditlog.transport.tls.AdminKeyExtension;
 import org.balvane.auditlog.transport.tls.Credentials;
 import org.junit.jupiter.api.BeforeEach;
@@ -69,7 +69,8 @@ class MemberCommandsTest {
     @Test
     void rotationFromAStaleChainKeepsAMovedAddress() throws Exception {
         Member first = GenesisFile.read(genesis).getNewest().members().getFirst();
-        Path current = writeChain(new Member(first.name(), first.adminKey(), first.signingKey(), first.tlsAuthority(), List.of("127.0.0.1:9000")));
+        Path current = writeChain(new Member(
+                first.name(), first.adminKey(), first.signingKey(), first.tlsAuthority(), List.of("127.0.0.1:9000")));
 
         runMemberCommand(0, "rotate");
 
@@ -237,15 +238,29 @@ class MemberCommandsTest {
         Configuration successor = new Configuration(1, chain.getNewestHash(), 1, members, List.of(), List.of());
         Map<Integer, Signature> signatures = new HashMap<>();
         for (int member = 1; member < 4; member++) {
-            signatures.put(member, new MemberDirectory(directory.resolve("m" + member)).readAdminKey().sign(successor.getSignedMessage()));
+            signatures.put(
+                    member,
+                    new MemberDirectory(directory.resolve("m" + member))
+                            .readAdminKey()
+                            .sign(successor.getSignedMessage()));
         }
-        Path file = Files.copy(genesis, Files.createDirectory(directory.resolve("current")).resolve("genesis.json"));
-        GenesisFile.writeSuccessors(file, chain.extendAll(List.of(new SignedConfiguration(successor, MemberSignatures.of(signatures)))));
+        Path file = Files.copy(
+                genesis, Files.createDirectory(directory.resolve("current")).resolve("genesis.json"));
+        GenesisFile.writeSuccessors(
+                file, chain.extendAll(List.of(new SignedConfiguration(successor, MemberSignatures.of(signatures)))));
         return file;
     }
 
     private String proposeDescriptor(int expectedExitCode, Path genesisFile) {
-        return runCommand(expectedExitCode, "configuration", "propose", "--genesis", genesisFile, "--output", directory.resolve("p.json"), "--member=0=" + home.resolve("descriptor.json"));
+        return runCommand(
+                expectedExitCode,
+                "configuration",
+                "propose",
+                "--genesis",
+                genesisFile,
+                "--output",
+                directory.resolve("p.json"),
+                "--member=0=" + home.resolve("descriptor.json"));
     }
 
     private String issueClient(int expectedExitCode, String name) {

@@ -1,10 +1,10 @@
 package org.balvane.auditlog.consensus.mempool;
 
-import org.balvane.auditlog.consensus.safety.VoteState;
-import org.balvane.auditlog.consensus.safety.VoteJournal;
 import org.balvane.auditlog.consensus.message.RecordOffer;
 import org.balvane.auditlog.consensus.runtime.Context;
 import org.balvane.auditlog.consensus.safety.BlockTree;
+import org.balvane.auditlog.consensus.safety.VoteJournal;
+import org.balvane.auditlog.consensus.safety.VoteState;
 import org.balvane.auditlog.format.LedgerUpgrade;
 import org.balvane.auditlog.format.LedgerVersion;
 import org.balvane.auditlog.ledger.UpgradeTally;
@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 final class UpgradeVoter {
     private final Context context;
     private final BlockTree tree;
-private final VoteJournal votes;
+    private final VoteJournal votes;
 
     /** Null if there is no next version. */
     private @Nullable UpgradeTally tally;
@@ -25,7 +25,7 @@ private final VoteJournal votes;
     UpgradeVoter(Context context, BlockTree tree, VoteJournal votes) {
         this.context = context;
         this.tree = tree;
-this.votes = votes;
+        this.votes = votes;
     }
 
     void onOffer(int sender, LedgerUpgrade offer) {

@@ -120,8 +120,9 @@ public final class EquivocationDetector {
     public void onCheckpoint(List<Block> blocks) {
         BlockHeader root = tree.getRoot().getHeader();
         for (Block block : blocks) {
-            recordCommitted(block.signedHeader()); }
-if (blocks.isEmpty()) {
+            recordCommitted(block.signedHeader());
+        }
+        if (blocks.isEmpty()) {
             terms.add(root, null);
             removeChain(root);
         }
@@ -311,7 +312,9 @@ if (blocks.isEmpty()) {
     private void readHeader(ComparisonQueue.Entry entry, long height) {
         long startMillis = context.getTimeMillis();
         isReading = true;
-        context.store.readSignedHeader(height, committed -> context.asEvent(() -> {
+        context.store.readSignedHeader(
+                height,
+                committed -> context.asEvent(() -> {
                             context.schedule(
                                     computeDiskPauseMillis(context.getTimeMillis() - startMillis), this::startNextRead);
                             onHeaderRead(entry, height, committed);

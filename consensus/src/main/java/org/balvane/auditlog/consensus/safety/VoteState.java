@@ -35,7 +35,8 @@ public record VoteState(
         @Nullable BlockId earlyTip,
         List<SignedHeader> earlyHeaders,
         List<Evidence> evidence,
-        List<CertifiedHeader> epochEnds, @Nullable UpgradeGrace upgradeGrace)
+        List<CertifiedHeader> epochEnds,
+        @Nullable UpgradeGrace upgradeGrace)
         implements Encodable {
     static final VoteState INITIAL = new VoteState(0, 0, null, null, null, List.of(), List.of(), List.of(), null);
 
@@ -76,11 +77,12 @@ public record VoteState(
                         : decoder.readList("early header", MAX_EARLY_HEADER_COUNT, SignedHeader::readFrom),
                 decoder.readList("evidence", Limits.MAX_MEMBER_COUNT, Evidence::readFrom),
                 decoder.readList("epoch end", MAX_EPOCH_END_COUNT, CertifiedHeader::readFrom),
-version < 5 ? null : decoder.readNullable(input -> new UpgradeGrace(input.readU32(), input.readU64())));
+                version < 5 ? null : decoder.readNullable(input -> new UpgradeGrace(input.readU32(), input.readU64())));
     }
 
     VoteState withProof(TermProof newProof) {
-        return new VoteState(epoch, newProof.getTerm(), newProof, lock, earlyTip, earlyHeaders, evidence, epochEnds, upgradeGrace);
+        return new VoteState(
+                epoch, newProof.getTerm(), newProof, lock, earlyTip, earlyHeaders, evidence, epochEnds, upgradeGrace);
     }
 
     public VoteState withLock(@Nullable PrepareCertificate newLock) {
@@ -115,7 +117,8 @@ version < 5 ? null : decoder.readNullable(input -> new UpgradeGrace(input.readU3
                 earlyTip,
                 earlyHeaders,
                 evidence,
-                isEpochEnd ? ends : List.of(), upgradeGrace);
+                isEpochEnd ? ends : List.of(),
+                upgradeGrace);
     }
 
     @Override
@@ -128,6 +131,7 @@ version < 5 ? null : decoder.readNullable(input -> new UpgradeGrace(input.readU3
                 .writeNullable(earlyTip)
                 .writeList(earlyHeaders)
                 .writeList(evidence)
-                .writeList(epochEnds).writeNullable(upgradeGrace);
+                .writeList(epochEnds)
+                .writeNullable(upgradeGrace);
     }
 }

@@ -101,7 +101,7 @@ final class SnapshotSync {
                 context.reject(sender, verdict.error());
             } else if (context.getEpoch() == activated.getEpoch() && isUsable(snapshot)) {
                 // The sender's encoding of the configurations may be padded.
-install(verdict.state().toSnapshot(snapshot.certified().signatures()), verdict.state());
+                install(verdict.state().toSnapshot(snapshot.certified().signatures()), verdict.state());
             }
         });
     }

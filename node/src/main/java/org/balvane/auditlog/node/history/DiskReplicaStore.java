@@ -1,6 +1,5 @@
 package org.balvane.auditlog.node.history;
 
-import org.balvane.auditlog.format.SignedHeader;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
@@ -12,6 +11,7 @@ import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.CertifiedHeader;
 import org.balvane.auditlog.format.CertifiedRange;
 import org.balvane.auditlog.format.RetainedHeaders;
+import org.balvane.auditlog.format.SignedHeader;
 import org.balvane.auditlog.format.Snapshot;
 import org.balvane.auditlog.storage.HistoryUnavailableException;
 import org.balvane.auditlog.storage.LogStore;
@@ -74,11 +74,11 @@ public final class DiskReplicaStore implements ReplicaStore {
 
     @Override
     public void readSignedHeader(long height, Consumer<@Nullable SignedHeader> callback) {
-read(() -> store.readSignedHeader(height), callback);
-}
+        read(() -> store.readSignedHeader(height), callback);
+    }
 
-@Override
-public void readHeaders(long firstHeight, int blockCount, Consumer<@Nullable CertifiedRange> callback) {
+    @Override
+    public void readHeaders(long firstHeight, int blockCount, Consumer<@Nullable CertifiedRange> callback) {
         read(() -> store.getHistory().readHeaders(firstHeight, blockCount), callback);
     }
 

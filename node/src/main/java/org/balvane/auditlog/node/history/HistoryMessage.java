@@ -1,6 +1,5 @@
 package org.balvane.auditlog.node.history;
 
-import org.balvane.auditlog.transport.api.Response;
 import java.util.List;
 import org.balvane.auditlog.format.Block;
 import org.balvane.auditlog.format.Bytes;
@@ -15,6 +14,7 @@ import org.balvane.auditlog.format.Snapshot;
 import org.balvane.auditlog.format.TaggedCodec;
 import org.balvane.auditlog.format.merkle.MerkleProofs;
 import org.balvane.auditlog.transport.Connection;
+import org.balvane.auditlog.transport.api.Response;
 import org.jspecify.annotations.Nullable;
 
 /** The messages with which nodes fetch old history from each other. A response repeats its request's id. */
@@ -43,7 +43,10 @@ sealed interface HistoryMessage extends Encodable {
             .register(4, Unavailable.class, decoder -> new Unavailable(decoder.readI64()))
             .register(5, Proof.class, Proof::readFrom, BASE_LENGTH + MerkleProofs.MAX_PROOF_LENGTH * Hash.LENGTH)
             .register(6, GetStatus.class, decoder -> new GetStatus(decoder.readI64()))
-            .register(7, Status.class, decoder -> new Status(decoder.readI64(), Response.HistoryStatus.readFrom(decoder)),
+            .register(
+                    7,
+                    Status.class,
+                    decoder -> new Status(decoder.readI64(), Response.HistoryStatus.readFrom(decoder)),
                     BASE_LENGTH + Response.HistoryStatus.MAX_GAP_COUNT * (2 * Long.BYTES + 1));
 
     int MAX_BLOCK_COUNT = 1024;

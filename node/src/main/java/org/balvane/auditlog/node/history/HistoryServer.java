@@ -1,7 +1,5 @@
 package org.balvane.auditlog.node.history;
 
-import java.util.function.Supplier;
-import org.balvane.auditlog.transport.api.Response;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -10,6 +8,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.balvane.auditlog.format.Block;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.CertifiedHeader;
@@ -17,6 +16,7 @@ import org.balvane.auditlog.format.Handover;
 import org.balvane.auditlog.format.merkle.MerkleProofs;
 import org.balvane.auditlog.storage.HistoryUnavailableException;
 import org.balvane.auditlog.storage.LogHistory;
+import org.balvane.auditlog.transport.api.Response;
 
 /** Answers peers' history requests in turn, one per peer, at a bounded rate on a thread that exists only when needed. */
 final class HistoryServer {
@@ -27,7 +27,7 @@ final class HistoryServer {
 
     private final LogHistory history;
     private final HistoryNetwork network;
-private final Supplier<Response.HistoryStatus> status;
+    private final Supplier<Response.HistoryStatus> status;
     private final Set<Integer> waitingPeers = ConcurrentHashMap.newKeySet();
     private final Pacer pacer = new Pacer(BYTES_PER_SECOND);
 
@@ -46,7 +46,7 @@ private final Supplier<Response.HistoryStatus> status;
             new ThreadPoolExecutor.DiscardPolicy());
 
     HistoryServer(LogHistory history, Supplier<Response.HistoryStatus> status, HistoryNetwork network) {
-this.status = status;
+        this.status = status;
         this.history = history;
         this.network = network;
     }
@@ -78,7 +78,7 @@ this.status = status;
             return switch (request) {
                 case HistoryMessage.GetStart get -> readStart(get);
                 case HistoryMessage.GetBlocks get -> readBlocks(get);
-case HistoryMessage.GetStatus get -> new HistoryMessage.Status(get.id(), status.get());
+                case HistoryMessage.GetStatus get -> new HistoryMessage.Status(get.id(), status.get());
             };
         } catch (HistoryUnavailableException e) {
             return new HistoryMessage.Unavailable(request.id());

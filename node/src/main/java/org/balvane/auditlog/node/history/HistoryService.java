@@ -42,14 +42,18 @@ public final class HistoryService implements AutoCloseable {
             Supplier<ConfigurationChain> configurations,
             HistoryNetwork network,
             long scrubBytesPerSecond) {
-        
+
         client = new HistoryClient(network, HistoryClient.MIN_TIMEOUT);
         maintenance = store.getMaintenance();
-tracker = new HistoryStatusTracker(maintenance, client, configurations);
-server = new HistoryServer(store.getHistory(), tracker::getStatus, network);
+        tracker = new HistoryStatusTracker(maintenance, client, configurations);
+        server = new HistoryServer(store.getHistory(), tracker::getStatus, network);
         PeerScheduler scheduler = new PeerScheduler(System::nanoTime);
         Repairer repairer = new Repairer(
-                maintenance, new SegmentFetcher(store, shard, configurations, client, scheduler), client, scheduler, tracker);
+                maintenance,
+                new SegmentFetcher(store, shard, configurations, client, scheduler),
+                client,
+                scheduler,
+                tracker);
         threads = List.of(
                 startLoop("history-poller", this::pollOperatorActions),
                 startLoop("history-repairer", repairer::runRound),

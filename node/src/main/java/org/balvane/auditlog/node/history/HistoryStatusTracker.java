@@ -33,7 +33,8 @@ final class HistoryStatusTracker {
         }
     }
 
-    HistoryStatusTracker(HistoryMaintenance maintenance, HistoryClient client, Supplier<ConfigurationChain> configurations) {
+    HistoryStatusTracker(
+            HistoryMaintenance maintenance, HistoryClient client, Supplier<ConfigurationChain> configurations) {
         this.maintenance = maintenance;
         this.client = client;
         this.configurations = configurations;
@@ -42,8 +43,8 @@ final class HistoryStatusTracker {
 
     void pollDisk() throws IOException {
         List<MissingRange> ranges = maintenance.listMissingRanges();
-Set<MissingRange> gaps = new HashSet<>();
-for (MissingRange range : ranges) {
+        Set<MissingRange> gaps = new HashSet<>();
+        for (MissingRange range : ranges) {
             if (range.isAbsent() && !maintenance.hasPartialCopy(range)) {
                 gaps.add(range);
             }
@@ -65,14 +66,18 @@ for (MissingRange range : ranges) {
     /** If the gaps are too many, the last one covers the rest, and the heights between them. */
     HistoryStatus getStatus() {
         DiskPoll poll = lastPoll;
-List<MissingRange> ranges = maintenance.listMissingRanges();
-List<HistoryStatus.Gap> gaps = new ArrayList<>();
-for (MissingRange range : ranges) {
+        List<MissingRange> ranges = maintenance.listMissingRanges();
+        List<HistoryStatus.Gap> gaps = new ArrayList<>();
+        for (MissingRange range : ranges) {
             if (gaps.size() < HistoryStatus.MAX_GAP_COUNT) {
-                gaps.add(new HistoryStatus.Gap(range.firstHeight(), range.lastHeight(), !poll.gapsWithoutCopies().contains(range)));
+                gaps.add(new HistoryStatus.Gap(
+                        range.firstHeight(),
+                        range.lastHeight(),
+                        !poll.gapsWithoutCopies().contains(range)));
             } else {
                 HistoryStatus.Gap last = gaps.removeLast();
-                gaps.add(new HistoryStatus.Gap(last.firstHeight(), Math.max(last.lastHeight(), range.lastHeight()), true));
+                gaps.add(new HistoryStatus.Gap(
+                        last.firstHeight(), Math.max(last.lastHeight(), range.lastHeight()), true));
             }
         }
         return new HistoryStatus(gaps, poll.getPrunedHeight(ranges));

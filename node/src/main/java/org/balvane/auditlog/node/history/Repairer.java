@@ -22,7 +22,7 @@ final class Repairer {
     private final SegmentFetcher fetcher;
     private final HistoryClient client;
     private final PeerScheduler scheduler;
-private final HistoryStatusTracker tracker;
+    private final HistoryStatusTracker tracker;
 
     /** By the last height of the damaged segment or gap. */
     private final Map<Long, Retry> retries = new HashMap<>();
@@ -30,8 +30,8 @@ private final HistoryStatusTracker tracker;
     private List<HistoryMaintenance.Gap> gaps = List.of();
     private boolean hadPeers;
 
-/** Whether an attempt has failed since the peers were last asked what they have pruned. */
-private boolean hasNewFailure;
+    /** Whether an attempt has failed since the peers were last asked what they have pruned. */
+    private boolean hasNewFailure;
 
     private record Retry(long dueNanos, long intervalNanos) {}
 
@@ -39,8 +39,13 @@ private boolean hasNewFailure;
         boolean run() throws IOException, InterruptedException;
     }
 
-    Repairer(HistoryMaintenance maintenance, SegmentFetcher fetcher, HistoryClient client, PeerScheduler scheduler, HistoryStatusTracker tracker) {
-this.tracker = tracker;
+    Repairer(
+            HistoryMaintenance maintenance,
+            SegmentFetcher fetcher,
+            HistoryClient client,
+            PeerScheduler scheduler,
+            HistoryStatusTracker tracker) {
+        this.tracker = tracker;
         this.maintenance = maintenance;
         this.fetcher = fetcher;
         this.client = client;
@@ -75,8 +80,11 @@ this.tracker = tracker;
                 return;
             }
         }
-        if (hasNewFailure) { hasNewFailure = false; tracker.pollPeers(); }
-Thread.sleep(POLL_INTERVAL);
+        if (hasNewFailure) {
+            hasNewFailure = false;
+            tracker.pollPeers();
+        }
+        Thread.sleep(POLL_INTERVAL);
     }
 
     private boolean repair(SegmentRange range) throws IOException, InterruptedException {
@@ -102,7 +110,7 @@ Thread.sleep(POLL_INTERVAL);
             problem = e.toString();
         }
         hasNewFailure = true;
-// The operator may fill the gap with segments from an archive.
+        // The operator may fill the gap with segments from an archive.
         maintenance.noteGap();
         if (retry == null && hadPeers && !Thread.currentThread().isInterrupted()) {
             LOG.warn("Cannot fetch heights {} to {} yet: {}", firstHeight, lastHeight, problem);

@@ -1,6 +1,5 @@
 package org.balvane.auditlog.node.history;
 
-import java.util.concurrent.TimeUnit;
 import java.io.IOException;
 import java.util.function.Supplier;
 import org.balvane.auditlog.format.CertifiedHeader;
@@ -27,8 +26,6 @@ final class SegmentFetcher {
 
     /** A peer's segment start is replayed for at most this many blocks, the length of the longest fetched segment. */
     private static final int MAX_REPLAYED_BLOCK_COUNT = 64 * 1024;
-
-    
 
     private final LogStore store;
     private final int shard;
@@ -91,7 +88,8 @@ final class SegmentFetcher {
                 long transferNanos = scheduler.getTimeNanos();
                 if (fillGapFrom("member " + peer, start.snapshot(), gap)) {
 
-return true; }
+                    return true;
+                }
                 // The peer claimed to hold all of these blocks.
                 scheduler.chargePeer(peer, transferNanos);
             } else if (response instanceof HistoryMessage.Proof proof) {
@@ -118,8 +116,10 @@ return true; }
                     : LedgerState.restore(configurations.get(), shard, start);
             if (state.getHeader().height() >= gap.firstHeight() - 1) {
                 // A peer's encoding of the configurations may be padded.
-Snapshot canonical = start == null ? null : state.toSnapshot(start.certified().signatures());
-return importSegment(new HistoryMaintenance.Bounds(canonical, gap.last()));
+                Snapshot canonical = start == null
+                        ? null
+                        : state.toSnapshot(start.certified().signatures());
+                return importSegment(new HistoryMaintenance.Bounds(canonical, gap.last()));
             }
             Snapshot gapStart = replay(state, readCheckpointBefore(gap));
             return gapStart != null && importSegment(new HistoryMaintenance.Bounds(gapStart, gap.last()));

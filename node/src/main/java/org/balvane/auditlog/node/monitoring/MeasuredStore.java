@@ -1,6 +1,5 @@
 package org.balvane.auditlog.node.monitoring;
 
-import org.balvane.auditlog.format.SignedHeader;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -10,6 +9,7 @@ import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.CertifiedHeader;
 import org.balvane.auditlog.format.CertifiedRange;
 import org.balvane.auditlog.format.RetainedHeaders;
+import org.balvane.auditlog.format.SignedHeader;
 import org.balvane.auditlog.format.Snapshot;
 import org.jspecify.annotations.Nullable;
 
@@ -47,11 +47,11 @@ public record MeasuredStore(ReplicaStore delegate, NodeMetrics metrics) implemen
 
     @Override
     public void readSignedHeader(long height, Consumer<@Nullable SignedHeader> callback) {
-delegate.readSignedHeader(height, callback);
-}
+        delegate.readSignedHeader(height, callback);
+    }
 
-@Override
-public void readHeaders(long firstHeight, int blockCount, Consumer<@Nullable CertifiedRange> callback) {
+    @Override
+    public void readHeaders(long firstHeight, int blockCount, Consumer<@Nullable CertifiedRange> callback) {
         delegate.readHeaders(firstHeight, blockCount, callback);
     }
 }

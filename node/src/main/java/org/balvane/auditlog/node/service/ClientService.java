@@ -1,17 +1,16 @@
 package org.balvane.auditlog.node.service;
 
-import java.util.Collections;
-import java.util.TreeMap;
-import java.util.SequencedMap;
-import java.util.NavigableMap;
 import java.io.IOException;
-import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.SequencedMap;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
@@ -114,16 +113,19 @@ public final class ClientService implements Acceptor, AutoCloseable {
             long index = block.getFirstIndex();
             for (Bundle bundle : block.payload().bundles()) {
                 bundlesByProducer
-                        .computeIfAbsent(bundle.getProducer(), _ -> new TreeMap<>()).put(bundle.getFirstSequence(), new LoggedBundle(bundle, index));
+                        .computeIfAbsent(bundle.getProducer(), _ -> new TreeMap<>())
+                        .put(bundle.getFirstSequence(), new LoggedBundle(bundle, index));
                 index += bundle.getEntries().size();
             }
         }
         CertifiedCheckpoint checkpoint = certified.toCertifiedCheckpoint();
         // A producer's older sessions may be dead, so the newest gets the proofs that need no lookup.
-producers.reversed().forEach((session, admission) -> {
+        producers.reversed().forEach((session, admission) -> {
             ReceiptTracker tracker = admission.getReceiptTracker();
             try {
-                tracker.onCheckpoint(bundlesByProducer.getOrDefault(tracker.getProducer(), Collections.emptyNavigableMap()), checkpoint);
+                tracker.onCheckpoint(
+                        bundlesByProducer.getOrDefault(tracker.getProducer(), Collections.emptyNavigableMap()),
+                        checkpoint);
             } catch (HistoryUnavailableException e) {
                 session.close("the node cannot build receipts: " + e.getMessage());
             }

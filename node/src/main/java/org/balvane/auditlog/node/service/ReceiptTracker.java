@@ -1,8 +1,8 @@
 package org.balvane.auditlog.node.service;
 
-import java.util.Map;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
@@ -89,8 +89,11 @@ final class ReceiptTracker {
      */
     void onCheckpoint(NavigableMap<Long, LoggedBundle> unprovenBundles, CertifiedCheckpoint certified) {
         NavigableMap<Long, Match> matchesByBundle = new TreeMap<>();
-        long endSequence = unprovenBundles.isEmpty() ? 0 : unprovenBundles.lastEntry().getValue().bundle().getEndSequence();
-        for (Waiter waiter : List.copyOf(waitersByFirstSequence.headMap(endSequence).values())) {
+        long endSequence = unprovenBundles.isEmpty()
+                ? 0
+                : unprovenBundles.lastEntry().getValue().bundle().getEndSequence();
+        for (Waiter waiter :
+                List.copyOf(waitersByFirstSequence.headMap(endSequence).values())) {
             Map.Entry<Long, LoggedBundle> logged = unprovenBundles.floorEntry(waiter.nextSequence);
             while (logged != null && matchWaiter(waiter, logged.getValue(), matchesByBundle)) {
                 logged = unprovenBundles.higherEntry(logged.getKey());
@@ -146,20 +149,24 @@ final class ReceiptTracker {
     }
 
     /** Returns whether {@code waiter} has advanced. */
-private boolean matchWaiter(Waiter waiter, LoggedBundle logged, Map<Long, Match> matchesByBundle) {
+    private boolean matchWaiter(Waiter waiter, LoggedBundle logged, Map<Long, Match> matchesByBundle) {
         Bundle bundle = logged.bundle();
         long first = waiter.nextSequence;
         long end = Math.min(waiter.leaves.getEndSequence(), bundle.getEndSequence());
         if (first < bundle.getFirstSequence()
                 || first >= end
                 || !waiter.leaves.getLeafHash(end - 1).equals(bundle.getLeafHash((int)
-                        (end - 1 - bundle.getFirstSequence())))) { return false; }
+                        (end - 1 - bundle.getFirstSequence())))) {
+            return false;
+        }
         Match run = matchesByBundle.getOrDefault(
-                bundle.getFirstSequence(), new Match(first, logged.firstIndex() + first - bundle.getFirstSequence(), 0));
+                bundle.getFirstSequence(),
+                new Match(first, logged.firstIndex() + first - bundle.getFirstSequence(), 0));
         if (run.firstSequence() + run.entryCount() != first) {
             return false;
         }
-        matchesByBundle.put(bundle.getFirstSequence(), new Match(run.firstSequence(), run.firstIndex(), (int) (end - run.firstSequence())));
+        matchesByBundle.put(bundle.getFirstSequence(), new Match(run.firstSequence(), run.firstIndex(), (int)
+                (end - run.firstSequence())));
         advanceWaiter(waiter, end);
         return true;
     }

@@ -1,8 +1,5 @@
 package org.balvane.auditlog.node.history;
 
-import org.balvane.auditlog.format.Successors;
-import org.balvane.auditlog.format.Encoder;
-import org.balvane.auditlog.transport.api.Response;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -29,11 +26,13 @@ import org.balvane.auditlog.format.Block;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.CertifiedRange;
 import org.balvane.auditlog.format.ConfigurationChain;
+import org.balvane.auditlog.format.Encoder;
 import org.balvane.auditlog.format.FormatException;
 import org.balvane.auditlog.format.MemberSet;
 import org.balvane.auditlog.format.Mutations;
 import org.balvane.auditlog.format.SignedHeader;
 import org.balvane.auditlog.format.Snapshot;
+import org.balvane.auditlog.format.Successors;
 import org.balvane.auditlog.format.TestCluster;
 import org.balvane.auditlog.format.merkle.MerkleProofs;
 import org.balvane.auditlog.ledger.TestChain;
@@ -46,6 +45,7 @@ import org.balvane.auditlog.storage.SegmentFiles;
 import org.balvane.auditlog.storage.SegmentRange;
 import org.balvane.auditlog.storage.SegmentReader;
 import org.balvane.auditlog.storage.StoreListener;
+import org.balvane.auditlog.transport.api.Response;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -116,9 +116,13 @@ class HistoryServiceTest {
 
     @Test
     void storesNoPaddingOfAPeersSnapshot() throws Exception {
-        lies.put(1, message -> message instanceof HistoryMessage.Start(long id, Snapshot start) && start != null && start.header().epoch() == 1
-                ? new HistoryMessage.Start(id, padSnapshot(start))
-                : message);
+        lies.put(
+                1,
+                message -> message instanceof HistoryMessage.Start(long id, Snapshot start)
+                                && start != null
+                                && start.header().epoch() == 1
+                        ? new HistoryMessage.Start(id, padSnapshot(start))
+                        : message);
         LogStore store = openWithGap(0, 110);
         startPeers(1);
         startService(0);
@@ -126,7 +130,11 @@ class HistoryServiceTest {
         waitUntil(() -> store.getMaintenance().findGaps().isEmpty());
 
         long height = store.getMaintenance().findSealed(100).firstHeight() - 1;
-        assertThat(store.getHistory().readSegmentStart(100).orElseThrow().encode().length())
+        assertThat(store.getHistory()
+                        .readSegmentStart(100)
+                        .orElseThrow()
+                        .encode()
+                        .length())
                 .isEqualTo(chain.createSnapshot(height).encode().length());
     }
 
@@ -142,7 +150,8 @@ class HistoryServiceTest {
             }
         }
         startService(0);
-        Response.HistoryStatus withGap = new Response.HistoryStatus(List.of(new Response.HistoryStatus.Gap(1, 10, false)), last.lastHeight());
+        Response.HistoryStatus withGap =
+                new Response.HistoryStatus(List.of(new Response.HistoryStatus.Gap(1, 10, false)), last.lastHeight());
         waitUntil(() -> services.get(0).getStatus().equals(withGap));
 
         startPeers(1);
@@ -218,18 +227,22 @@ class HistoryServiceTest {
 
         waitUntil(() -> services.get(0).countMissingBlocks() == 0);
 
-        assertThat(store.getMaintenance().findGaps()).containsExactly(new HistoryMaintenance.Gap(1, chain.certify(prunedHeight)));
+        assertThat(store.getMaintenance().findGaps())
+                .containsExactly(new HistoryMaintenance.Gap(1, chain.certify(prunedHeight)));
     }
 
     @Test
     void aDamagedFileOfOtherHeightsIsNoCopyOfAGap() throws Exception {
         LogStore store = openWithGap(0, 60);
         waitUntil(() -> store.getMaintenance().findSealed(61) != null);
-        Files.copy(SegmentFiles.list(getDirectory(0)).getFirst().path(), Files.createDirectories(getDirectory(0).resolve("damaged")).resolve("leftover"));
+        Files.copy(
+                SegmentFiles.list(getDirectory(0)).getFirst().path(),
+                Files.createDirectories(getDirectory(0).resolve("damaged")).resolve("leftover"));
 
         startService(0);
 
-        waitUntil(() -> services.get(0).getStatus().gaps().equals(List.of(new Response.HistoryStatus.Gap(1, 60, false))));
+        waitUntil(
+                () -> services.get(0).getStatus().gaps().equals(List.of(new Response.HistoryStatus.Gap(1, 60, false))));
     }
 
     @Test
@@ -250,7 +263,8 @@ class HistoryServiceTest {
         LogStore peer = openStore(1);
         peer.installSnapshot(chain.createSnapshot(106), () -> {});
         commitBlocks(peer, 107, chain.getHeight());
-        HistoryMaintenance.MissingRange missing = reopened.getMaintenance().listMissingRanges().getLast();
+        HistoryMaintenance.MissingRange missing =
+                reopened.getMaintenance().listMissingRanges().getLast();
         assertThat(missing.lastHeight()).isGreaterThanOrEqualTo(110);
         assertThat(reopened.getMaintenance().hasPartialCopy(missing)).isTrue();
 
@@ -294,7 +308,9 @@ class HistoryServiceTest {
         List<Integer> askedPeers = new ArrayList<>();
         AtomicReference<HistoryClient> client = new AtomicReference<>();
         HistoryServer server = new HistoryServer(
-                stores.get(1).getHistory(), () -> Response.HistoryStatus.COMPLETE, createNetwork((peer, response) -> client.get().onResponse(peer, response)));
+                stores.get(1).getHistory(),
+                () -> Response.HistoryStatus.COMPLETE,
+                createNetwork((peer, response) -> client.get().onResponse(peer, response)));
         client.set(new HistoryClient(
                 createNetwork((peer, request) -> {
                     askedPeers.add(peer);
@@ -323,7 +339,8 @@ class HistoryServiceTest {
         byte[] damagedContent = Files.readAllBytes(segment);
         assertThat(store.getMaintenance().scrub(range, _ -> {})).isFalse();
         assertThat(store.getMaintenance().findGaps()).isEmpty();
-        assertThat(store.getMaintenance().listMissingRanges()).containsExactly(new HistoryMaintenance.MissingRange(range.firstHeight(), range.lastHeight(), false));
+        assertThat(store.getMaintenance().listMissingRanges())
+                .containsExactly(new HistoryMaintenance.MissingRange(range.firstHeight(), range.lastHeight(), false));
         LogStore peer = openStore(1);
         peer.installSnapshot(chain.createSnapshot(range.firstHeight()), () -> {});
         commitBlocks(peer, range.firstHeight() + 1, range.lastHeight() - 1);
@@ -395,7 +412,9 @@ class HistoryServiceTest {
         }
         AtomicReference<HistoryClient> client = new AtomicReference<>();
         HistoryServer server = new HistoryServer(
-                openStore(1).getHistory(), () -> Response.HistoryStatus.COMPLETE, createNetwork((peer, response) -> client.get().onResponse(peer, response)));
+                openStore(1).getHistory(),
+                () -> Response.HistoryStatus.COMPLETE,
+                createNetwork((peer, response) -> client.get().onResponse(peer, response)));
         client.set(new HistoryClient(
                 createNetwork((peer, request) ->
                         server.onRequest(peer, (HistoryMessage.Request) HistoryMessage.CODEC.decode(request))),
@@ -505,10 +524,21 @@ class HistoryServiceTest {
     /** Encodes the one successor, which changes nothing, as a delta with 1,000 empty runs of revoked clients. */
     private Snapshot padSnapshot(Snapshot snapshot) {
         int emptyRunCount = 1000;
-        Encoder delta = new Encoder().writeU32(1).writeU32(0).writeU32(MEMBER_COUNT).writeU32(0).writeU32(0).writeU32(emptyRunCount);
+        Encoder delta = new Encoder()
+                .writeU32(1)
+                .writeU32(0)
+                .writeU32(MEMBER_COUNT)
+                .writeU32(0)
+                .writeU32(0)
+                .writeU32(emptyRunCount);
         delta.writeRaw(Bytes.wrap(new byte[emptyRunCount * 3 * Integer.BYTES]))
-                .write(chain.getState().getConfigurations().getSuccessors().getFirst().signatures());
-        return new Snapshot(snapshot.certified(), snapshot.frontier(), new Successors.Deltas(1, delta.toBytes()), snapshot.state());
+                .write(chain.getState()
+                        .getConfigurations()
+                        .getSuccessors()
+                        .getFirst()
+                        .signatures());
+        return new Snapshot(
+                snapshot.certified(), snapshot.frontier(), new Successors.Deltas(1, delta.toBytes()), snapshot.state());
     }
 
     private LogStore openWithGap(long heightBeforeGap, long snapshotHeight) throws IOException {

@@ -1,10 +1,5 @@
 package org.balvane.auditlog.node.service;
 
-import org.balvane.auditlog.transport.api.IncludedRun;
-import org.balvane.auditlog.format.Snapshot;
-import org.balvane.auditlog.format.Handover;
-import org.balvane.auditlog.format.Block;
-import java.util.concurrent.atomic.AtomicInteger;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
@@ -15,16 +10,20 @@ import java.util.Objects;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.balvane.auditlog.format.Block;
 import org.balvane.auditlog.format.Bundle;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.Ed25519;
 import org.balvane.auditlog.format.Evidence;
+import org.balvane.auditlog.format.Handover;
 import org.balvane.auditlog.format.Member;
 import org.balvane.auditlog.format.ProducerId;
 import org.balvane.auditlog.format.ProducerState;
 import org.balvane.auditlog.format.PublicKey;
 import org.balvane.auditlog.format.SignedHeader;
 import org.balvane.auditlog.format.Signer;
+import org.balvane.auditlog.format.Snapshot;
 import org.balvane.auditlog.ledger.TestChain;
 import org.balvane.auditlog.storage.LogStore;
 import org.balvane.auditlog.transport.Connection;
@@ -34,6 +33,7 @@ import org.balvane.auditlog.transport.Sockets;
 import org.balvane.auditlog.transport.TestNetwork;
 import org.balvane.auditlog.transport.api.Envelope;
 import org.balvane.auditlog.transport.api.Freshness;
+import org.balvane.auditlog.transport.api.IncludedRun;
 import org.balvane.auditlog.transport.api.RefusalReason;
 import org.balvane.auditlog.transport.api.Request;
 import org.balvane.auditlog.transport.api.Response;
@@ -56,9 +56,9 @@ final class ClientServiceTest implements ConnectionHandler {
     private final StubReplica replica = new StubReplica(chain);
     private final BlockingQueue<Runnable> computeTasks = new LinkedBlockingQueue<>();
     private final AtomicInteger blockingTaskCount = new AtomicInteger();
-private final BlockingQueue<Envelope<Response>> responses = new LinkedBlockingQueue<>();
+    private final BlockingQueue<Envelope<Response>> responses = new LinkedBlockingQueue<>();
     private LogStore store;
-private ClientService service;
+    private ClientService service;
     private Connection connection;
     private long lastRequestId;
 
@@ -70,7 +70,15 @@ private ClientService service;
                 replica,
                 store.getHistory(),
                 new ServiceHost(
-                        0, network.getEventLoop(), computeTasks::add, task -> { blockingTaskCount.incrementAndGet(); task.run(); }, () -> network.chain, _ -> {}));
+                        0,
+                        network.getEventLoop(),
+                        computeTasks::add,
+                        task -> {
+                            blockingTaskCount.incrementAndGet();
+                            task.run();
+                        },
+                        () -> network.chain,
+                        _ -> {}));
         Identity.Node node = new Identity.Node(0, 0);
         Endpoint server = network.createEndpoint(network.authorities.getFirst().issueNode(0));
         server.listen(node, Sockets.resolveAddress(server.getAddress(node)), service, service);
@@ -118,7 +126,9 @@ private ClientService service;
         Bundle bundle = signBundle(chain.getState().getProducerState(PRODUCER), key);
         int sessionCount = 5;
         for (int session = 0; session < sessionCount; session++) {
-            connection = network.createEndpoint(network.authorities.getFirst().issueClient(0)).connect(0, 0, this).get();
+            connection = network.createEndpoint(network.authorities.getFirst().issueClient(0))
+                    .connect(0, 0, this)
+                    .get();
             sendAppend(bundle);
             TestNetwork.takeNext(computeTasks).run();
             TestNetwork.takeNext(replica.submittedBundles);
@@ -133,13 +143,13 @@ private ClientService service;
         });
 
         for (int session = 0; session < sessionCount; session++) {
-            assertThat(((Response.Receipts) TestNetwork.takeNext(responses).message()).runs()).singleElement()
-                    .extracting(IncludedRun::firstSequence).isEqualTo(bundle.getFirstSequence());
+            assertThat(((Response.Receipts) TestNetwork.takeNext(responses).message()).runs())
+                    .singleElement()
+                    .extracting(IncludedRun::firstSequence)
+                    .isEqualTo(bundle.getFirstSequence());
         }
         assertThat(blockingTaskCount).hasValue(sessionCount - 1);
     }
-
-    
 
     @Test
     void onlyVerifiedRecordsReachTheReplica() throws Exception {

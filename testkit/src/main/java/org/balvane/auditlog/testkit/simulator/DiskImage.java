@@ -1,15 +1,14 @@
 package org.balvane.auditlog.testkit.simulator;
 
-import java.util.HashMap;
-import java.util.Map;
-import org.balvane.auditlog.format.SignedHeader;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
@@ -22,6 +21,7 @@ import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.CertifiedHeader;
 import org.balvane.auditlog.format.CertifiedRange;
 import org.balvane.auditlog.format.RetainedHeaders;
+import org.balvane.auditlog.format.SignedHeader;
 import org.balvane.auditlog.format.Snapshot;
 import org.jspecify.annotations.Nullable;
 
@@ -41,7 +41,7 @@ public final class DiskImage {
     private final Settings settings;
     private final NavigableMap<Long, Block> committedBlocks = new TreeMap<>();
     private final Map<Long, SignedHeader> prunedHeaders = new HashMap<>();
-private final NavigableMap<Long, CertifiedHeader> checkpoints = new TreeMap<>();
+    private final NavigableMap<Long, CertifiedHeader> checkpoints = new TreeMap<>();
     private final Deque<Commit> unsyncedCommits = new ArrayDeque<>();
 
     /** Every durable block above {@link #snapshotCommit}, in write order. */
@@ -70,7 +70,7 @@ private final NavigableMap<Long, CertifiedHeader> checkpoints = new TreeMap<>();
         DiskImage copy = new DiskImage(settings, intact);
         copy.committedBlocks.putAll(committedBlocks);
         copy.prunedHeaders.putAll(prunedHeaders);
-copy.checkpoints.putAll(checkpoints);
+        copy.checkpoints.putAll(checkpoints);
         copy.unsyncedCommits.addAll(unsyncedCommits);
         copy.tailBlocks.addAll(tailBlocks);
         copy.installedSnapshotHeights.addAll(installedSnapshotHeights);
@@ -101,10 +101,10 @@ copy.checkpoints.putAll(checkpoints);
     }
 
     Bytes getVoteState() {
-return voteState;
-}
+        return voteState;
+    }
 
-public RetainedHeaders getRetainedHeaders() {
+    public RetainedHeaders getRetainedHeaders() {
         return retainedHeaders;
     }
 
@@ -248,8 +248,10 @@ public RetainedHeaders getRetainedHeaders() {
         snapshotCommit = commit;
         tailBlocks.removeIf(block -> block.header().height() <= commit.getHeight());
         long firstRetainedHeight = commit.getHeight() - settings.retainedBlockCount;
-        committedBlocks.headMap(firstRetainedHeight).forEach((height, block) -> prunedHeaders.put(height, block.signedHeader()));
-committedBlocks.headMap(firstRetainedHeight).clear();
+        committedBlocks
+                .headMap(firstRetainedHeight)
+                .forEach((height, block) -> prunedHeaders.put(height, block.signedHeader()));
+        committedBlocks.headMap(firstRetainedHeight).clear();
         checkpoints.headMap(firstRetainedHeight).clear();
     }
 

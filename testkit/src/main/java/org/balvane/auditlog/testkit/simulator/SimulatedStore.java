@@ -1,6 +1,5 @@
 package org.balvane.auditlog.testkit.simulator;
 
-import org.balvane.auditlog.format.SignedHeader;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -14,6 +13,7 @@ import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.CertifiedHeader;
 import org.balvane.auditlog.format.CertifiedRange;
 import org.balvane.auditlog.format.RetainedHeaders;
+import org.balvane.auditlog.format.SignedHeader;
 import org.balvane.auditlog.format.Snapshot;
 import org.jspecify.annotations.Nullable;
 
@@ -122,11 +122,11 @@ final class SimulatedStore implements ReplicaStore {
 
     @Override
     public void readSignedHeader(long height, Consumer<@Nullable SignedHeader> callback) {
-scheduleCompletion(drawSyncMillis(), () -> callback.accept(image.readSignedHeader(height)));
-}
+        scheduleCompletion(drawSyncMillis(), () -> callback.accept(image.readSignedHeader(height)));
+    }
 
-@Override
-public void readHeaders(long firstHeight, int blockCount, Consumer<@Nullable CertifiedRange> callback) {
+    @Override
+    public void readHeaders(long firstHeight, int blockCount, Consumer<@Nullable CertifiedRange> callback) {
         scheduleCompletion(drawSyncMillis(), () -> callback.accept(image.readHeaders(firstHeight, blockCount)));
     }
 

@@ -1,9 +1,9 @@
 package org.balvane.auditlog.testkit.archive;
 
-import java.nio.file.DirectoryStream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -115,7 +115,9 @@ final class ArchiveVerdictIT extends OfflineTestBase {
     @Test
     void segmentsThatWereCopiedInWithoutAnIndexArePruned() throws Exception {
         SegmentFile whole = SegmentFiles.list(writeOneSegment("whole", chain)).getFirst();
-        Files.copy(whole.path(), data.resolve("segments/0000000").resolve(whole.path().getFileName()));
+        Files.copy(
+                whole.path(),
+                data.resolve("segments/0000000").resolve(whole.path().getFileName()));
         try (DirectoryStream<Path> indexes = Files.newDirectoryStream(data.resolve("segments/0000000"), "*.index")) {
             for (Path index : indexes) {
                 Files.delete(index);
@@ -127,7 +129,8 @@ final class ArchiveVerdictIT extends OfflineTestBase {
 
         assertThat(DataDirectory.open(data).listSealedSegments()).isEmpty();
         try (LogStore store = TestLogs.reopenStore(data, chain.getOrigin(), LogStore.MIN_SEGMENT_BYTES)) {
-            assertThat(store.getHistory().getSubtreeRoot(0, 5)).isEqualTo(chain.getBlock(2).getLeaf(5).computeHash());
+            assertThat(store.getHistory().getSubtreeRoot(0, 5))
+                    .isEqualTo(chain.getBlock(2).getLeaf(5).computeHash());
         }
     }
 
@@ -137,7 +140,10 @@ final class ArchiveVerdictIT extends OfflineTestBase {
         SegmentFile lost = SegmentFiles.list(archive).get(1);
         Files.delete(lost.path());
 
-        assertThat(runOnArchive("download", root.resolve("copy")).expectExitCode(3).errors()).contains(lost.range().toString());
+        assertThat(runOnArchive("download", root.resolve("copy"))
+                        .expectExitCode(3)
+                        .errors())
+                .contains(lost.range().toString());
     }
 
     @Test
@@ -146,7 +152,8 @@ final class ArchiveVerdictIT extends OfflineTestBase {
         for (SegmentFile segment : SegmentFiles.list(archive)) {
             Files.delete(segment.path());
         }
-        runOnArchive("archive", writeLog("other", appendBlocks(new TestChain(cluster, 1), 1))).expectExitCode(0);
+        runOnArchive("archive", writeLog("other", appendBlocks(new TestChain(cluster, 1), 1)))
+                .expectExitCode(0);
 
         runOnArchive("download", root.resolve("copy")).expectExitCode(3);
     }
@@ -230,17 +237,20 @@ final class ArchiveVerdictIT extends OfflineTestBase {
         try (MockS3 server = new MockS3()) {
             String decayedKey = archiveAndDecay(server);
 
-            assertThat(runOnS3(server, "archive", data).expectExitCode(1).output()).doesNotContain(COMPLETE);
+            assertThat(runOnS3(server, "archive", data).expectExitCode(1).output())
+                    .doesNotContain(COMPLETE);
 
             // A later run remembers the damage without reading the copy.
             server.coldKeys.add(decayedKey);
-            assertThat(runOnS3(server, "archive", data).expectExitCode(3).output()).doesNotContain(COMPLETE);
+            assertThat(runOnS3(server, "archive", data).expectExitCode(3).output())
+                    .doesNotContain(COMPLETE);
 
             server.coldKeys.clear();
             server.objects.remove(decayedKey);
             runOnS3(server, "archive", data).expectExitCode(0);
             server.coldKeys.add(decayedKey);
-            assertThat(runOnS3(server, "archive", data).expectExitCode(0).output()).contains(COMPLETE, "1 of them were not read");
+            assertThat(runOnS3(server, "archive", data).expectExitCode(0).output())
+                    .contains(COMPLETE, "1 of them were not read");
         }
     }
 

@@ -15,7 +15,6 @@ import java.util.UUID;
 import java.util.stream.Stream;
 import org.balvane.auditlog.audit.TestLogs;
 import org.balvane.auditlog.format.Ed25519;
-import org.balvane.auditlog.format.ExpectedFailure;
 import org.balvane.auditlog.format.Member;
 import org.balvane.auditlog.format.ProducerId;
 import org.balvane.auditlog.format.json.AtomicFiles;
@@ -272,10 +271,13 @@ final class RetentionIT extends OfflineTestBase {
     void anEarlierReleasesRunningUploadIsKeptAndShowsAnUnknownMember() throws Exception {
         Path segment = findSegment(archive, 0);
         archive = root.resolve("shared");
-        Path upload = Files.copy(segment, Files.createDirectories(archive.resolve("shards/0/0000000")).resolve(UUID.randomUUID() + ".tmp"));
+        Path upload = Files.copy(
+                segment,
+                Files.createDirectories(archive.resolve("shards/0/0000000")).resolve(UUID.randomUUID() + ".tmp"));
 
         runOnArchive("archive", data).expectExitCode(0);
-        runOnArchive("expire --delete --before-index=100 --shard 0", "--directory", root.resolve("member")).expectExitCode(3);
+        runOnArchive("expire --delete --before-index=100 --shard 0", "--directory", root.resolve("member"))
+                .expectExitCode(3);
 
         assertThat(upload).exists();
         assertThat(getFirstArchivedIndex()).isZero();
@@ -286,10 +288,14 @@ final class RetentionIT extends OfflineTestBase {
         Path first = findSegment(archive, 0);
         byte[] content = Files.readAllBytes(first);
         runExpire("expire --delete --before-index=100");
-        assertThat(runExpire("expire --before-index=100")).contains("were expired").doesNotContain("would delete");
+        assertThat(runExpire("expire --before-index=100"))
+                .contains("were expired")
+                .doesNotContain("would delete");
         Files.write(first, content);
 
-        assertThat(runExpire("expire --before-index=100")).contains("--delete would delete").doesNotContain("were expired");
+        assertThat(runExpire("expire --before-index=100"))
+                .contains("--delete would delete")
+                .doesNotContain("were expired");
         assertThat(first).exists();
     }
 
@@ -336,7 +342,6 @@ final class RetentionIT extends OfflineTestBase {
     }
 
     @Test
-    
     void anArchiveOfAnEarlierReleaseKeepsOtherMembersSegments() throws Exception {
         Files.delete(archive.resolve("shards/0/members/member-0.member"));
         Files.delete(archive.resolve("shards/0/members/complete"));

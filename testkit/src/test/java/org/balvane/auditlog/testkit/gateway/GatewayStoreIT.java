@@ -86,7 +86,9 @@ final class GatewayStoreIT {
             }
             waitUntil("the backlog is saved", () -> gateway.readMetric("spool_bytes{spool=\"http\"}") == 0);
             // With 8 MiB free no write starts, and one that has passed its check of the free space still has room.
-            Files.write(disk.mountPoint().resolve("placeholder"), new byte[Math.toIntExact(Files.getFileStore(data).getUsableSpace() - (8 << 20))]);
+            Files.write(
+                    disk.mountPoint().resolve("placeholder"),
+                    new byte[Math.toIntExact(Files.getFileStore(data).getUsableSpace() - (8 << 20))]);
             assertThat(sendEntry.call()).isEqualTo(503);
             disk.fill();
 

@@ -1,11 +1,11 @@
 package org.balvane.auditlog.testkit.simulator;
 
-import org.balvane.auditlog.consensus.safety.VoteState;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.function.BiPredicate;
 import org.balvane.auditlog.consensus.message.RecordOffer;
+import org.balvane.auditlog.consensus.safety.VoteState;
 import org.balvane.auditlog.format.ClientId;
 import org.balvane.auditlog.format.ClientRevocation;
 import org.balvane.auditlog.format.LedgerUpgrade;
@@ -48,7 +48,8 @@ final class LedgerRecordScenarioTest {
             DiskImage disk = scenario.shard.getDisk(member);
             VoteState state = VoteState.decode(disk.getVoteState());
             assertThat(state.upgradeGrace().endWindow()).isGreaterThan(endWindow);
-            disk.writeVoteState(state.withUpgradeGrace(new VoteState.UpgradeGrace(LedgerVersion.NEWEST, endWindow)).encode());
+            disk.writeVoteState(state.withUpgradeGrace(new VoteState.UpgradeGrace(LedgerVersion.NEWEST, endWindow))
+                    .encode());
         }
         MemberSet.ofAll(7).forEach(scenario.shard::start);
         scenario.runFor(2000);

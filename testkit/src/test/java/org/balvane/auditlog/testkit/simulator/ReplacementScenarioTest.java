@@ -1,8 +1,9 @@
 package org.balvane.auditlog.testkit.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import org.balvane.auditlog.format.MemberSet;
+
 import org.balvane.auditlog.format.ExpectedFailure;
+import org.balvane.auditlog.format.MemberSet;
 import org.junit.jupiter.api.Test;
 
 /** See journal/replacement-beside-lost-disk-stops-shard.md. */
@@ -21,6 +22,8 @@ class ReplacementScenarioTest {
         long height = scenario.shard.getNewestHeader().height();
         scenario.runFor(20_000);
 
-        assertThat(scenario.shard.getNewestHeader().height()).as("the height after the activation").isGreaterThan(height);
+        assertThat(scenario.shard.getNewestHeader().height())
+                .as("the height after the activation")
+                .isGreaterThan(height);
     }
 }

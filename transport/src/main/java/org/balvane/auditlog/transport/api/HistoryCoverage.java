@@ -1,13 +1,13 @@
 package org.balvane.auditlog.transport.api;
 
-import java.util.Map;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
+import java.util.NavigableSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.NavigableSet;
 import org.balvane.auditlog.format.Configuration;
 
 /** Where each height of a shard's log can still be found, according to the statuses of its nodes. */
@@ -44,7 +44,8 @@ public final class HistoryCoverage {
     public List<Run> listRuns(long firstHeight, long lastHeight) {
         List<Run> runs = new ArrayList<>();
         long previousHeight = firstHeight - 1;
-        for (Map.Entry<Long, State> entry : statesByLastHeight.tailMap(firstHeight).entrySet()) {
+        for (Map.Entry<Long, State> entry :
+                statesByLastHeight.tailMap(firstHeight).entrySet()) {
             if (previousHeight >= lastHeight) {
                 break;
             }
@@ -54,11 +55,13 @@ public final class HistoryCoverage {
         return runs;
     }
 
-    private static State computeState(long height, Collection<Response.HistoryStatus> statuses, Configuration configuration) {
+    private static State computeState(
+            long height, Collection<Response.HistoryStatus> statuses, Configuration configuration) {
         int prunedCount = 0;
         boolean hasHolder = false;
         for (Response.HistoryStatus status : statuses) {
-            List<Response.HistoryStatus.Gap> gaps = status.gaps().stream().filter(gap -> gap.contains(height)).toList();
+            List<Response.HistoryStatus.Gap> gaps =
+                    status.gaps().stream().filter(gap -> gap.contains(height)).toList();
             if (!gaps.isEmpty()) {
                 hasHolder |= gaps.stream().anyMatch(Response.HistoryStatus.Gap::hasPartialCopy);
             } else if (height <= status.prunedHeight()) {

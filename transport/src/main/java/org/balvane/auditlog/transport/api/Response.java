@@ -70,10 +70,7 @@ public sealed interface Response extends Encodable
             .register(13, LeafIndex.class, decoder -> new LeafIndex(decoder.readU64()))
             .register(14, PrunedConflict.class, decoder -> new PrunedConflict(decoder.readU64()))
             .register(15, ClientState.class, decoder -> new ClientState(decoder.readBoolean()))
-            .register(
-                    16,
-                    HistoryStatus.class,
-                    HistoryStatus::readFrom)
+            .register(16, HistoryStatus.class, HistoryStatus::readFrom)
             .register(
                     17,
                     ProducerList.class,
@@ -263,7 +260,10 @@ public sealed interface Response extends Encodable
 
         public static HistoryStatus readFrom(Decoder decoder) {
             return new HistoryStatus(
-                    decoder.readList("gap", MAX_GAP_COUNT, input -> new Gap(input.readU64(), input.readU64(), input.readBoolean())),
+                    decoder.readList(
+                            "gap",
+                            MAX_GAP_COUNT,
+                            input -> new Gap(input.readU64(), input.readU64(), input.readBoolean())),
                     decoder.readU64());
         }
 

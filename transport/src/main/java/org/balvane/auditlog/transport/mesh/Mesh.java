@@ -1,6 +1,5 @@
 package org.balvane.auditlog.transport.mesh;
 
-import org.balvane.auditlog.transport.Counters.Counter;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.security.cert.CertificateException;
@@ -13,6 +12,7 @@ import org.balvane.auditlog.format.MemberSet;
 import org.balvane.auditlog.transport.Acceptor;
 import org.balvane.auditlog.transport.Connection;
 import org.balvane.auditlog.transport.ConnectionHandler;
+import org.balvane.auditlog.transport.Counters.Counter;
 import org.balvane.auditlog.transport.Endpoint;
 import org.balvane.auditlog.transport.HostAddresses;
 import org.balvane.auditlog.transport.Purpose;
@@ -176,14 +176,17 @@ public final class Mesh {
                 Connection connection = peer.getLink(Purpose.BULK).getConnection();
                 if (connection != null && connection.getHeldBytes() > reservedBytes) {
                     excessBytes += connection.getHeldBytes() - reservedBytes;
-                    largest = largest == null || connection.getHeldBytes() > largest.getHeldBytes() ? connection : largest;
+                    largest = largest == null || connection.getHeldBytes() > largest.getHeldBytes()
+                            ? connection
+                            : largest;
                 }
             }
             if (largest == null || excessBytes <= MAX_EXCESS_BULK_BYTES) {
                 return;
             }
             endpoint.getCounters().add(Counter.DROPPED_BYTES, largest.getQueuedBytes());
-            largest.close("the queues to all peers exceed their limits by " + excessBytes + " bytes, and this one holds the most");
+            largest.close("the queues to all peers exceed their limits by " + excessBytes
+                    + " bytes, and this one holds the most");
         }
     }
 

@@ -84,7 +84,8 @@ class MeshTest {
                 sender.mesh.send(MemberSet.ofAll(peerCount + 1), TrafficClass.BULK, 0, longest);
             });
 
-            assertThat(sender.getCount(Counter.DROPPED_BYTES) / (filler.length() + longest.length())).isEqualTo(3);
+            assertThat(sender.getCount(Counter.DROPPED_BYTES) / (filler.length() + longest.length()))
+                    .isEqualTo(3);
         }
     }
 
