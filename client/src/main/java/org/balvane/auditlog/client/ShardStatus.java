@@ -63,6 +63,7 @@ public record ShardStatus(
      *
      * @param reason why the member is or is not eligible to lead
      * @param lagBlocks how far the node's checkpoint is below the newest; null if it has none or is down
+     * @param fetchingHistory whether the node lacks history that another node holds, or may hold
      * @param error why the node is {@link State#DOWN}, cannot vote or lacks history, or null
      */
     public record Node(
@@ -76,5 +77,6 @@ public record ShardStatus(
             String reason,
             @Nullable Long lagBlocks,
             @Nullable Long lagEntries,
+            boolean fetchingHistory,
             @Nullable String error) {}
 }

@@ -149,9 +149,13 @@ final class StatusQuery {
                 .toList();
         int spareCount = voters.size() - configuration.getQuorum();
         int incompleteCount = (int) voters.stream()
-                .filter(member -> findMissingHeight(member, coverage, HistoryCoverage.State.FETCHABLE) > 0)
+                .filter(member -> isFetchingHistory(member, coverage))
                 .count();
         return spareCount < 0 ? spareCount : Math.max(0, spareCount - incompleteCount);
+    }
+
+    private boolean isFetchingHistory(int member, HistoryCoverage coverage) {
+        return findMissingHeight(member, coverage, HistoryCoverage.State.FETCHABLE) > 0;
     }
 
     private @Nullable String findHistoryProblem(int member, HistoryCoverage coverage) {
@@ -239,6 +243,7 @@ final class StatusQuery {
                 standing.reason(),
                 header == null || newest == null ? null : newest.height() - header.height(),
                 header == null || newest == null ? null : newest.treeSize() - header.treeSize(),
+                own != null && isFetchingHistory(member, coverage),
                 own != null
                         ? (own.votingProblem() != null ? own.votingProblem() : findHistoryProblem(member, coverage))
                         : errors.getOrDefault(member, "no answer in time"));

@@ -24,6 +24,7 @@ final class HistoryStatusTest extends ClientTestBase {
         assertThat(status.available()).isTrue();
         assertThat(status.toleratedFailures()).isEqualTo(expectedCount);
         assertThat(status.nodes().getFirst().error() == null).isEqualTo(expectedCount == 1);
+        assertThat(status.nodes().getFirst().fetchingHistory()).isEqualTo(expectedCount == 0);
     }
 
     @Test
@@ -52,6 +53,7 @@ final class HistoryStatusTest extends ClientTestBase {
 
         assertThat(status.toleratedFailures()).isEqualTo(expectedCount);
         assertThat(status.nodes().getLast().error() == null).isEqualTo(prunedHeight > 0);
+        assertThat(status.nodes().getLast().fetchingHistory()).isEqualTo(hasPartialCopies);
     }
 
     /** Nodes 1 to 3 lack only later heights, which node 0 holds. */

@@ -25,17 +25,30 @@ record Replacements(MemberSet members) {
         return new Replacements(members);
     }
 
-    /** Returns why the activation could stop the shard permanently, or null. */
+    /** Returns why the activation could stop the shard permanently or lose its history, or null. */
     @Nullable
     String findProblem(ShardStatus status) {
-        List<Integer> remaining = status.nodes().stream()
+        if (members.isEmpty()) {
+            return null;
+        }
+        List<ShardStatus.Node> voters = status.nodes().stream()
                 .filter(node -> node.state() == ShardStatus.State.LEADER || node.state() == ShardStatus.State.FOLLOWER)
-                .map(ShardStatus.Node::member)
-                .filter(member -> !members.contains(member))
+                .filter(node -> !members.contains(node.member()))
                 .toList();
-        return members.isEmpty() || remaining.size() >= status.quorum()
+        if (voters.size() < status.quorum()) {
+            return "of the members that remain, only " + listMembers(voters) + " vote in shard " + status.shard()
+                    + "; the new nodes need " + status.quorum() + " with intact disks";
+        }
+        List<ShardStatus.Node> holders =
+                voters.stream().filter(node -> !node.fetchingHistory()).toList();
+        int minHolderCount = status.nodes().size() - status.quorum() + 1;
+        return holders.size() >= minHolderCount
                 ? null
-                : "of the members that remain, only " + remaining + " vote in shard " + status.shard()
-                        + "; the new nodes need " + status.quorum() + " with intact disks";
+                : "of the members that remain, only " + listMembers(holders) + " have their history of shard "
+                        + status.shard() + "; expected " + minHolderCount + ", so that an honest one is among them";
+    }
+
+    private static List<Integer> listMembers(List<ShardStatus.Node> nodes) {
+        return nodes.stream().map(ShardStatus.Node::member).toList();
     }
 }
