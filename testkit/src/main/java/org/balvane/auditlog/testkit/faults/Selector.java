@@ -14,7 +14,7 @@ import org.balvane.auditlog.ledger.LeaderRing;
 
 /**
  * An expression for a set of members, such as {@code leader,candidates:f} or {@code all,!victims}. It is evaluated when
- * its step runs. Leaders and candidates are those of shard 0.
+ * its step runs. The leader and the candidates are those of shard 0; followers lead no shard.
  */
 final class Selector {
     private interface Source {
@@ -55,12 +55,7 @@ final class Selector {
         return switch (name) {
             case "all" -> _ -> IntStream.range(0, memberCount);
             case "leader" -> testbed -> IntStream.of(testbed.fetchHeader(0).leader());
-            case "followers" ->
-                testbed -> {
-                    int leader = testbed.fetchHeader(0).leader();
-                    return IntStream.of(
-                            testbed.state.getResponsive().without(leader).toArray());
-                };
+            case "followers" -> Selector::listFollowers;
             case "candidates" -> testbed -> listCandidates(testbed.fetchHeader(0), memberCount);
             default -> {
                 if (names.contains(name)) {
@@ -70,6 +65,14 @@ final class Selector {
                 yield _ -> IntStream.of(members.toArray());
             }
         };
+    }
+
+    private static IntStream listFollowers(Testbed testbed) throws IOException {
+        MemberSet followers = testbed.state.getResponsive();
+        for (int shard = 0; shard < testbed.schedule.shardCount; shard++) {
+            followers = followers.without(testbed.fetchHeader(shard).leader());
+        }
+        return IntStream.of(followers.toArray());
     }
 
     private static IntStream listCandidates(BlockHeader header, int memberCount) {
