@@ -10,3 +10,13 @@ These come from the project's own records. In most, two cases that need opposite
 | A producer that dies inside a line leaves a fragment | A pipe does not carry its writer's exit code, so that is the same input as a last line without a newline, which is an entry | `AmbiguousInputTest.fragmentOfADeadProducerIsNoEntry`, expected to fail |
 | A successor's copy of its predecessor's sealed entry opens | A banned member rejoins under a new name, and then delivers its spool: the same bytes under the same configuration | `LookupTest.copyOfAnEntryOfSealVersion1DoesNotOpen` shows the related case |
 | A read that presents a receipt covers only that receipt | It must answer without a quorum, and then no node can know of later receipts | `ClientCommandsIT.withoutAQuorumOnlyAPresentedReceiptIsServed` holds that promise |
+
+## Attempts
+
+Each was built, and made a test of ordinary input fail on real processes.
+
+| Attempt | Result |
+|---|---|
+| Keep the marker after the summary | A second append of the same file saved nothing and exited with 0 (`linesComeBackAndRepeatedInputIsAppendedAgain`). A process that deletes the marker after the exit would only move the instant of doubt |
+| Accept a new input that repeats a submitted line | An input with an edited first line counted as new, so its other lines were stored twice (`changedCommandCannotContinueAnInterruptedAppend`) |
+| Refuse the unterminated last line of a pipe | A complete input without a final newline got exit code 2 (`inputThatDiffersInAnUnterminatedLineIsNew`) |

@@ -7,3 +7,6 @@
 **Fix.** State directories, stream locks and public files that root creates get the owner of their parent. Private keys do not, since that would hand an admin key to the service's account.
 
 **Test.** `StateOwnerTest`.
+
+**Later.** Another tester (a model) found that `append --receipts -` still created the state directory as root. It and the resume files in it now get the parent's owner too, so that owner can continue root's append
+(`PipeStateTest.resumeFilesThatRootCreatesBelongToTheOwnerOfTheDirectory`).

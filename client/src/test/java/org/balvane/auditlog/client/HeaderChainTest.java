@@ -1,7 +1,11 @@
 package org.balvane.auditlog.client;
 
+import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.balvane.auditlog.format.BlockHeader;
+import org.balvane.auditlog.format.CertifiedRange;
 import org.balvane.auditlog.transport.TestNetwork;
+import org.balvane.auditlog.transport.api.LogExcerpt;
 import org.balvane.auditlog.transport.api.RefusalReason;
 import org.balvane.auditlog.transport.api.Response;
 import org.junit.jupiter.api.Test;
@@ -16,7 +20,11 @@ final class HeaderChainTest extends ClientTestBase {
         shard.rotateSigningKeys();
         shard.closeWindow(9000);
         AtomicInteger remainingRangeCount = new AtomicInteger();
-        setLie(0, Response.TimeBoundary.class, range -> remainingRangeCount.decrementAndGet() < 0 ? null : range);
+        shard.lies.put(0, response -> switch (response) {
+            case Response.Page page -> shortenHeaders(page);
+            case Response.TimeBoundary _ when remainingRangeCount.decrementAndGet() < 0 -> null;
+            default -> response;
+        });
         for (int member = 1; member < MockShard.MEMBER_COUNT; member++) {
             setLie(member, Response.Page.class, _ -> new Response.Refusal(RefusalReason.PRUNED, "its archive is A"));
         }
@@ -30,5 +38,12 @@ final class HeaderChainTest extends ClientTestBase {
                 return false;
             }
         });
+    }
+
+    /** Ends the headers at the entry's block instead of at the end of its epoch, so that the chain has seven ranges. */
+    private Response.Page shortenHeaders(Response.Page page) {
+        List<BlockHeader> headers = page.excerpt().headers().getHeaders();
+        CertifiedRange range = new CertifiedRange(headers.subList(0, 1), shard.network.keys.certify(headers.get(1)));
+        return new Response.Page(page.head(), new LogExcerpt(page.excerpt().runs(), page.excerpt().proof(), range));
     }
 }

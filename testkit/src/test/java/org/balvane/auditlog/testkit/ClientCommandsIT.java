@@ -622,6 +622,21 @@ final class ClientCommandsIT {
         assertReceipts(receiptsFile, lines, lines);
     }
 
+    @Test
+    void rerunIsNoNewAppendWhileAnUnconfirmedInputHoldsItsState() throws Exception {
+        Process interrupted = startAppend(Path.of("-"), "-", 120);
+        writeLines(interrupted, List.of("header", "a"));
+        assertThat(interrupted.inputReader().lines().limit(2)).hasSize(2);
+        interrupted.destroyForcibly().waitFor();
+        Process other = startAppend(Path.of("-"), "-", 120);
+        writeLines(other, List.of("header"));
+        assertThat(other.inputReader().lines().limit(1)).hasSize(1);
+
+        assertThat(startAppend(Path.of("-"), writeInput("header\na\n"), 120).waitFor()).isEqualTo(3);
+
+        assertThat(readLog()).containsExactly("header", "a");
+    }
+
     private void journalLine(String line) throws IOException {
         long digest = Hash.compute(new Encoder()
                         .write(Bytes.fromUtf8("k"))

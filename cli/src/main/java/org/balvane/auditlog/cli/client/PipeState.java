@@ -2,61 +2,90 @@ package org.balvane.auditlog.cli.client;
 
 import java.io.Closeable;
 import java.io.IOException;
-import java.nio.channels.FileChannel;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
 import java.util.Objects;
+import org.balvane.auditlog.cli.CommandException;
+import org.balvane.auditlog.cli.ExitCode;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.Encoder;
 import org.balvane.auditlog.format.FormatException;
 import org.balvane.auditlog.format.VerificationException;
+import org.balvane.auditlog.format.json.AtomicFiles;
 import org.balvane.auditlog.format.json.Json;
 import org.jspecify.annotations.Nullable;
 
 /** An empty, locked file in the client's state directory. It gives {@link ResumeFiles} to an append whose receipts go to a pipe or device. */
-record PipeState(Path file, FileChannel lock) implements Closeable {
+record PipeState(Path file, PipeStateLock lock) implements Closeable {
     private static final String SUFFIX = ".append";
 
     /** A producer may wait for a receipt before it writes its next line. */
     private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(5);
 
+    private record Candidate(Path file, long recordCount) {}
+
     /** Locks the state of the longest interrupted append that {@code input} repeats as far as it is known, or else a new one. */
     static PipeState acquire(Path clientDirectory, EntrySource input) throws IOException {
-        // It is private, because a file name confirms a guess of the first record.
-        Path directory = Files.createDirectories(clientDirectory).resolve("appends");
-        Files.createDirectories(
-                directory, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+        Path directory = AtomicFiles.createSharedDirectories(clientDirectory.resolve("appends"));
+        // A file name confirms a guess of the first record.
+        Files.setPosixFilePermissions(directory, PosixFilePermissions.fromString("rwx------"));
         Bytes first;
         try (InputPreview preview = input.openBlockingPreview(null)) {
             first = Objects.requireNonNullElse(preview.lines().readLine(), Bytes.EMPTY);
         }
         String prefix = "%016x-".formatted(InputJournal.computeDigest(input.computeStoredKey(), first));
-        PipeState longest = null;
-        long longestCount = -1;
-        try (DirectoryStream<Path> candidates = Files.newDirectoryStream(directory, prefix + "*" + SUFFIX)) {
-            for (Path candidate : candidates) {
-                PipeState state = isUnfinished(candidate) ? tryLock(candidate) : null;
-                if (state != null) {
-                    long recordCount = isUnfinished(candidate) ? countRecords(candidate) : -1;
-                    PipeState unused = state;
-                    if (recordCount > longestCount && isRepeatedBy(candidate, input)) {
-                        unused = longest;
-                        longest = state;
-                        longestCount = recordCount;
+        long contestedCount = -1;
+        for (Candidate candidate : findCandidates(directory, prefix, input)) {
+            if (candidate.recordCount() < contestedCount) {
+                break;
+            }
+            PipeStateLock lock = PipeStateLock.tryAcquire(candidate.file());
+            if (lock != null) {
+                PipeState state = new PipeState(candidate.file(), lock);
+                if (isUnfinished(candidate.file())) {
+                    return state;
+                }
+                state.close();
+            } else if (!PipeStateLock.hasConfirmedHolder(candidate.file())) {
+                contestedCount = candidate.recordCount();
+            }
+        }
+        if (contestedCount >= 0) {
+            throw new CommandException(ExitCode.UNAVAILABLE,
+                    "this input repeats an interrupted append, which another process is comparing with its own input; nothing was appended. Run the same command again");
+        }
+        Path file = Files.createTempFile(directory, prefix, SUFFIX);
+        AtomicFiles.copyOwner(directory, file);
+        PipeStateLock lock = Objects.requireNonNull(PipeStateLock.tryAcquire(file));
+        lock.confirm();
+        return new PipeState(file, lock);
+    }
+
+    /** Returns the interrupted appends that {@code input} repeats, longest first. It may wait for the input, so it holds no lock. */
+    private static List<Candidate> findCandidates(Path directory, String prefix, EntrySource input) throws IOException {
+        List<Candidate> candidates = new ArrayList<>();
+        try (DirectoryStream<Path> files = Files.newDirectoryStream(directory, prefix + "*" + SUFFIX)) {
+            for (Path file : files) {
+                try {
+                    if (isUnfinished(file) && !PipeStateLock.hasConfirmedHolder(file) && isRepeatedBy(file, input)) {
+                        candidates.add(new Candidate(file, countRecords(file)));
                     }
-                    if (unused != null) {
-                        unused.close();
+                } catch (NoSuchFileException e) {
+                    if (isUnfinished(file)) {
+                        throw e;
                     }
                 }
             }
         }
-        return longest != null
-                ? longest
-                : Objects.requireNonNull(tryLock(Files.createTempFile(directory, prefix, SUFFIX)));
+        candidates.sort(Comparator.comparingLong(Candidate::recordCount).reversed());
+        return candidates;
     }
 
     @Override
@@ -70,15 +99,6 @@ record PipeState(Path file, FileChannel lock) implements Closeable {
 
     private static boolean isUnfinished(Path file) {
         return Files.exists(new ResumeFiles(file).getMarker());
-    }
-
-    private static @Nullable PipeState tryLock(Path file) throws IOException {
-        FileChannel channel = FileChannel.open(file, StandardOpenOption.CREATE, StandardOpenOption.WRITE);
-        if (channel.tryLock() == null) {
-            channel.close();
-            return null;
-        }
-        return new PipeState(file, channel);
     }
 
     private static long countRecords(Path file) throws IOException {

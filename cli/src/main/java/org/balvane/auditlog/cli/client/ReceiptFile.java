@@ -174,6 +174,12 @@ final class ReceiptFile implements Closeable {
         sync();
         if (!Files.exists(resumeFiles.getMarker())) {
             Files.deleteIfExists(resumeFiles.getLaterNumberings());
+            if (pipeState != null) {
+                // The lock file is private, and belongs to the owner of the state directory even if this is root.
+                for (Path created : List.of(resumeFiles.getJournal(), resumeFiles.getSample().file())) {
+                    AtomicFiles.writePrivate(created, "", pipeState.file());
+                }
+            }
             journal = InputJournal.create(resumeFiles.getJournal(), storedKey);
         }
         writeMarker(new Marker(
@@ -232,7 +238,7 @@ final class ReceiptFile implements Closeable {
 
     private void writeMarker(Marker updated) throws IOException {
         // The sealing session opens the entries of this append.
-        AtomicFiles.writePrivate(resumeFiles.getMarker(), Json.format(updated));
+        AtomicFiles.writePrivate(resumeFiles.getMarker(), Json.format(updated), pipeState == null ? resumeFiles.getMarker() : pipeState.file());
         marker = updated;
     }
 
@@ -259,6 +265,9 @@ final class ReceiptFile implements Closeable {
                 .mapToLong(EntryPrefetcher.Prefetched::digest)
                 .toArray());
         if (pipeState != null) {
+            if (batch.getLast().ordinal() + 1 == journal.getRecordCount()) {
+                pipeState.lock().confirm();
+            }
             resumeFiles.getSample().appendEntries(batch.subList(knownCount, batch.size()));
         }
     }

@@ -8,17 +8,24 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.PipedInputStream;
 import java.io.PipedOutputStream;
+import java.io.PrintWriter;
+import java.io.Writer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.balvane.auditlog.client.input.RecordFormat;
 import org.balvane.auditlog.client.seal.SealingDirectory;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.Domain;
 import org.balvane.auditlog.format.Entry;
+import org.balvane.auditlog.format.ExternalPrograms;
+import org.balvane.auditlog.format.Hash;
+import org.balvane.auditlog.format.Origin;
 import org.balvane.auditlog.format.ProducerId;
+import org.balvane.auditlog.format.ProducerState;
 import org.balvane.auditlog.format.json.Json;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -73,6 +80,50 @@ final class PipeStateTest {
         Path interrupted = interruptAppend("header\na1\na2\n");
 
         assertThat(findState(openText(text))).isEqualTo(interrupted);
+    }
+
+    @Test
+    void comparisonWithAnotherInputDoesNotHideAnInterruptedAppend() throws Exception {
+        Path interrupted = interruptAppend("header\na1\n");
+        List<Path> rerunStates = new ArrayList<>();
+        try (PipedOutputStream producer = new PipedOutputStream()) {
+            // A rerun starts at each poll of the other input, whose first row follows the tenth.
+            InputStream other = new PipedInputStream(producer) {
+                @Override
+                public synchronized int available() throws IOException {
+                    rerunStates.add(findState(openText("header\na1\n")));
+                    if (rerunStates.size() == 10) {
+                        producer.write("b1\n".getBytes(StandardCharsets.UTF_8));
+                    }
+                    return super.available();
+                }
+            };
+            producer.write("header\n".getBytes(StandardCharsets.UTF_8));
+            findState(other);
+        }
+
+        assertThat(rerunStates).containsOnly(interrupted);
+    }
+
+    @Test
+    void resumeFilesThatRootCreatesBelongToTheOwnerOfTheDirectory() throws IOException {
+        ExternalPrograms.requireRoot();
+        Files.setAttribute(directory, "unix:uid", 4321);
+        BufferedInputStream stream = new BufferedInputStream(openText("a\n"));
+        EntrySource input = new EntrySource(new LineReader(stream, "input"), stream, null, KEY, null);
+        ProducerId producer = new ProducerId(0, 0, 0);
+
+        try (ReceiptFile receipts = new ReceiptFile(Path.of("/dev/null"), new Origin(Hash.ZERO, 0), () -> null)) {
+            receipts.recover(input, producer.getClientId(), directory.resolve("state"), new PrintWriter(Writer.nullWriter()));
+            receipts.markNumbering(producer, ProducerState.INITIAL, input);
+            receipts.recordSubmission(List.of(new EntryPrefetcher.Prefetched(input.createEntry(input.peek()), 0, 1, 1, 0)));
+        }
+
+        try (Stream<Path> paths = Files.walk(directory)) {
+            assertThat(paths)
+                    .anyMatch(path -> path.toString().endsWith(".resume"))
+                    .allSatisfy(path -> assertThat(Files.getAttribute(path, "unix:uid")).as("%s", path).isEqualTo(4321));
+        }
     }
 
     @Test
