@@ -20,13 +20,13 @@ final class Futures {
         return error instanceof CompletionException && error.getCause() != null ? error.getCause() : error;
     }
 
-    /** Waits for {@code future} and rethrows its failure. */
+    /** Waits for {@code future} and rethrows its failure. A timeout is an {@link UnavailableException}. */
     static <T> T await(CompletableFuture<T> future, long timeoutMillis)
             throws IOException, VerificationException, InterruptedException {
         try {
             return future.get(timeoutMillis, TimeUnit.MILLISECONDS);
-        } catch (TimeoutException e) {
-            throw new IOException("no answer within " + timeoutMillis + " ms", e);
+        } catch (TimeoutException _) {
+            throw new UnavailableException("no answer within " + timeoutMillis + " ms");
         } catch (ExecutionException e) {
             switch (e.getCause()) {
                 case IOException cause -> throw cause;

@@ -44,6 +44,8 @@ final class HeaderChainTest extends ClientTestBase {
     private Response.Page shortenHeaders(Response.Page page) {
         List<BlockHeader> headers = page.excerpt().headers().getHeaders();
         CertifiedRange range = new CertifiedRange(headers.subList(0, 1), shard.network.keys.certify(headers.get(1)));
-        return new Response.Page(page.head(), new LogExcerpt(page.excerpt().runs(), page.excerpt().proof(), range));
+        return new Response.Page(
+                page.head(),
+                new LogExcerpt(page.excerpt().runs(), page.excerpt().proof(), range));
     }
 }

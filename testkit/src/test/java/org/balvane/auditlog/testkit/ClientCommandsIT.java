@@ -632,7 +632,8 @@ final class ClientCommandsIT {
         writeLines(other, List.of("header"));
         assertThat(other.inputReader().lines().limit(1)).hasSize(1);
 
-        assertThat(startAppend(Path.of("-"), writeInput("header\na\n"), 120).waitFor()).isEqualTo(3);
+        assertThat(startAppend(Path.of("-"), writeInput("header\na\n"), 120).waitFor())
+                .isEqualTo(3);
 
         assertThat(readLog()).containsExactly("header", "a");
     }

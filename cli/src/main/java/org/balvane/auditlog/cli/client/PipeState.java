@@ -58,7 +58,8 @@ record PipeState(Path file, PipeStateLock lock) implements Closeable {
             }
         }
         if (contestedCount >= 0) {
-            throw new CommandException(ExitCode.UNAVAILABLE,
+            throw new CommandException(
+                    ExitCode.UNAVAILABLE,
                     "this input repeats an interrupted append, which another process is comparing with its own input; nothing was appended. Run the same command again");
         }
         Path file = Files.createTempFile(directory, prefix, SUFFIX);

@@ -33,8 +33,10 @@ record PipeStateLock(FileChannel channel, FileLock unconfirmedLock) implements C
 
     /** Returns whether the append that {@code file} belongs to is running, as opposed to another one that may turn out to differ. */
     static boolean hasConfirmedHolder(Path file) throws IOException {
-        try (FileChannel _ = lockDirectory(file); FileChannel channel = openShared(file)) {
-            return channel.tryLock(HOLDER_OFFSET, 1, false) == null && channel.tryLock(UNCONFIRMED_OFFSET, 1, false) != null;
+        try (FileChannel _ = lockDirectory(file);
+                FileChannel channel = openShared(file)) {
+            return channel.tryLock(HOLDER_OFFSET, 1, false) == null
+                    && channel.tryLock(UNCONFIRMED_OFFSET, 1, false) != null;
         }
     }
 

@@ -176,7 +176,8 @@ final class ReceiptFile implements Closeable {
             Files.deleteIfExists(resumeFiles.getLaterNumberings());
             if (pipeState != null) {
                 // The lock file is private, and belongs to the owner of the state directory even if this is root.
-                for (Path created : List.of(resumeFiles.getJournal(), resumeFiles.getSample().file())) {
+                for (Path created : List.of(
+                        resumeFiles.getJournal(), resumeFiles.getSample().file())) {
                     AtomicFiles.writePrivate(created, "", pipeState.file());
                 }
             }
@@ -238,7 +239,10 @@ final class ReceiptFile implements Closeable {
 
     private void writeMarker(Marker updated) throws IOException {
         // The sealing session opens the entries of this append.
-        AtomicFiles.writePrivate(resumeFiles.getMarker(), Json.format(updated), pipeState == null ? resumeFiles.getMarker() : pipeState.file());
+        AtomicFiles.writePrivate(
+                resumeFiles.getMarker(),
+                Json.format(updated),
+                pipeState == null ? resumeFiles.getMarker() : pipeState.file());
         marker = updated;
     }
 

@@ -114,15 +114,19 @@ final class PipeStateTest {
         ProducerId producer = new ProducerId(0, 0, 0);
 
         try (ReceiptFile receipts = new ReceiptFile(Path.of("/dev/null"), new Origin(Hash.ZERO, 0), () -> null)) {
-            receipts.recover(input, producer.getClientId(), directory.resolve("state"), new PrintWriter(Writer.nullWriter()));
+            receipts.recover(
+                    input, producer.getClientId(), directory.resolve("state"), new PrintWriter(Writer.nullWriter()));
             receipts.markNumbering(producer, ProducerState.INITIAL, input);
-            receipts.recordSubmission(List.of(new EntryPrefetcher.Prefetched(input.createEntry(input.peek()), 0, 1, 1, 0)));
+            receipts.recordSubmission(
+                    List.of(new EntryPrefetcher.Prefetched(input.createEntry(input.peek()), 0, 1, 1, 0)));
         }
 
         try (Stream<Path> paths = Files.walk(directory)) {
             assertThat(paths)
                     .anyMatch(path -> path.toString().endsWith(".resume"))
-                    .allSatisfy(path -> assertThat(Files.getAttribute(path, "unix:uid")).as("%s", path).isEqualTo(4321));
+                    .allSatisfy(path -> assertThat(Files.getAttribute(path, "unix:uid"))
+                            .as("%s", path)
+                            .isEqualTo(4321));
         }
     }
 

@@ -20,7 +20,6 @@ import org.balvane.auditlog.client.Producer;
 import org.balvane.auditlog.client.ProducerStream;
 import org.balvane.auditlog.client.PrunedException;
 import org.balvane.auditlog.client.SavedEntry;
-import org.balvane.auditlog.client.UnavailableException;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.Decoder;
 import org.balvane.auditlog.format.Encoder;
@@ -342,15 +341,15 @@ final class ShardQueue {
                     var _ = recoverReceipt(receipt.leaf(), receipt.index(), () -> receipt);
                 }
             }
-        } catch (UnavailableException | VerificationException e) {
-            throw new ExecutionException(e);
-        } catch (IOException e) {
+        } catch (PrunedException e) {
             LOG.error(
                     "Shard {}: cannot read the last entries of producer {}, so they are saved again: {}",
                     shard,
                     stored.producer(),
                     e.getMessage());
             database.recordDiscontinuity();
+        } catch (IOException | VerificationException e) {
+            throw new ExecutionException(e);
         }
     }
 
