@@ -7,11 +7,10 @@
 - **Test:** `LookupTest.oneIndexCannotOmitAMatchOfAPlaintextKey`.
 - **Cost:** f+1 connections for each answer of an index, which covers up to a million entries. Those nodes learn the key.
 
-## The member's own node, and archives
+## Archives
 
 | Case | Fix | Test | Cost |
 |---|---|---|---|
-| With a tag secret, the own node omitted a sealed match | f+1 nodes confirm the matches of the tag alone | `LookupTest.ownNodeCannotOmitASealedMatch`, `onlyTheOwnNodeIsAskedForThePlaintextKey` | f+1 connections. Those nodes learn which tag the member looks up, and when, but not its key |
 | A forged index in an archive omitted a match | The default verifies every entry of the range and compares its stored key. `--trust-index` is the earlier behavior | `ArchiveQueryIT.aForgedIndexHidesNoEntry` | Time in proportion to the range, and on S3 its download. The same scan took 8 to 12 s as `--complete --tags-only`, where the index takes 1.4 to 2.2 s, for 10 million entries |
 
 ## Still open
@@ -20,5 +19,12 @@ A header commits to the leaves in index order and to no index of keys. A reader 
 
 | Case | Why | Test |
 |---|---|---|
-| With a tag secret, plaintext matches come from the own node alone | Asking other nodes gives them the key beside its tag. Reading the range needs entries that every node prunes, so a lookup without `--since` would fail on any pruned log, also if all its matches are held | `LookupTest.indexCannotOmitAMatch`, expected to fail |
+| With a tag secret, only the member's own node is asked | Asking other nodes failed, as described below. Reading the range needs entries that every node prunes, so a lookup without `--since` would fail on any pruned log, also if all its matches are held | `LookupTest.indexCannotOmitAMatch`, expected to fail |
 | A segment in cold storage is searched through its index | Its leaves cannot be read. A default lookup would have to restore the whole range, which `--complete` does. The verdict counts such segments | `ArchiveQueryIT.aLookupInS3RestoresAndReadsOnlyTheSegmentsThatMatch` holds that |
+
+### What failed
+
+f+1 nodes confirmed the own node's matches for the tag alone, which found an omitted sealed entry. An independent tester (a model) then learned a tag's key as another member, in 2 of 2 runs.
+It appended 128 plaintext entries under each guessed key, and read from the first index of the next confirmation which of them had filled the own node's answer.
+A separate pass for the tag would still show that through a gateway's cursors, and through reads of pruned matches. Any member could so identify patients, while the omission needs the reader's own node to lie, so the change was undone.
+`LookupTest.onlyTheOwnNodeIsAskedForTheOwnTag` holds that.

@@ -93,8 +93,8 @@ public final class KeyLookup {
     }
 
     /**
-     * Asks the indexes of f+1 nodes. With the client's own tag, only its member's node learns the key and the others learn the tag, so
-     * that node can omit plaintext matches. No node may learn another member's tag, so with one it reads the whole range.
+     * Asks the indexes of f+1 nodes. With the client's own tag it asks only its member's node, which can omit matches. No node may
+     * learn another member's tag, so with one it reads the whole range.
      */
     public LookupVerdict searchIndex(Sink sink) throws IOException, VerificationException, InterruptedException {
         RangeStart start = findRangeStart();
@@ -205,21 +205,13 @@ public final class KeyLookup {
                     "the matches do not lie between index " + request.firstIndex() + " and " + nextIndex);
         }
         PageSource nodePages = (index, maxBytes) -> readPage(session, connection, index, maxBytes);
-        PageSource otherPages = (index, maxBytes) -> anyNode.run(other -> readPage(anyNode, other, index, maxBytes));
-        boolean hasTags = matcher.getTagCount() > 0;
-        Request.FindKey check = new Request.FindKey(
-                request.treeSize(),
-                request.firstIndex(),
-                hasTags ? matcher.getTags() : request.keys(),
-                request.sinceMillis(),
-                request.untilMillis());
-        PageSource disputedPages = hasTags ? otherPages : nodePages;
-        if (!IndexCheck.confirmMatches(shard, check, matches, disputedPages, filter::isIndexMatch, false)) {
+        if (matcher.getTagCount() == 0
+                && !IndexCheck.confirmMatches(shard, request, matches, nodePages, filter::isIndexMatch, false)) {
             try {
                 return filterPage(anyNode, request.firstIndex(), filter);
             } catch (PrunedException e) {
                 // The nodes that lack the index may only have answered first.
-                if (!IndexCheck.confirmMatches(shard, check, matches, disputedPages, filter::isIndexMatch, true)) {
+                if (!IndexCheck.confirmMatches(shard, request, matches, nodePages, filter::isIndexMatch, true)) {
                     throw e;
                 }
             }
@@ -231,7 +223,7 @@ public final class KeyLookup {
             } catch (RefusedException e) {
                 // Of a pruned entry the node knows only the key's checksum, so a mismatch is no lie.
                 requireMissingHistory(e);
-                return otherPages.readPage(index, maxBytes);
+                return anyNode.run(other -> readPage(anyNode, other, index, maxBytes));
             }
         };
         List<LogEntry> entries = new ArrayList<>();

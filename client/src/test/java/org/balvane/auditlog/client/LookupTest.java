@@ -28,7 +28,6 @@ import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.Entry;
 import org.balvane.auditlog.format.ExpectedFailure;
 import org.balvane.auditlog.format.ProducerId;
-import org.balvane.auditlog.format.VerificationException;
 import org.balvane.auditlog.transport.api.RefusalReason;
 import org.balvane.auditlog.transport.api.Response;
 import org.junit.jupiter.api.BeforeEach;
@@ -289,30 +288,12 @@ final class LookupTest extends ClientTestBase {
     }
 
     @Test
-    void ownNodeCannotOmitASealedMatch() throws Exception {
-        Entry sealed = createKeys(client.getConfig().getSealingDirectory())
-                .createSealer(1)
-                .seal(createEntry("g"));
-        shard.addEntries(firstProducer, List.of(sealed));
-        client.openLookup(OPEN_ENDED_QUERY).searchIndex(this::collectIndexes);
-        assertThat(found).endsWith(6L);
-        setLie(
-                0,
-                Response.KeyMatches.class,
-                honest -> new Response.KeyMatches(honest.startIndex(), List.of(), honest.nextIndex()));
-
-        assertThatThrownBy(() -> client.openLookup(OPEN_ENDED_QUERY).searchIndex(_ -> {}))
-                .isInstanceOf(VerificationException.class)
-                .hasMessageContainingAll("member 0", "omit entries");
-    }
-
-    @Test
-    void onlyTheOwnNodeIsAskedForThePlaintextKey() throws Exception {
+    void onlyTheOwnNodeIsAskedForTheOwnTag() throws Exception {
         client.getConfig().getSealingDirectory().createTagSecret();
-        Set<Long> otherMatches = ConcurrentHashMap.newKeySet();
-        for (int member = 1; member < MockShard.MEMBER_COUNT; member++) {
+        Set<Integer> askedMembers = ConcurrentHashMap.newKeySet();
+        for (int member : List.of(0, 1, 2, 3)) {
             setLie(member, Response.KeyMatches.class, honest -> {
-                otherMatches.addAll(honest.indexes());
+                askedMembers.add(member);
                 return honest;
             });
         }
@@ -320,7 +301,7 @@ final class LookupTest extends ClientTestBase {
         client.openLookup(QUERY).searchIndex(this::collectIndexes);
 
         assertThat(found).containsExactly(2L, 4L);
-        assertThat(otherMatches).isEmpty();
+        assertThat(askedMembers).containsExactly(0);
     }
 
     @Test

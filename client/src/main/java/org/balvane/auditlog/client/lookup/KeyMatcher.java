@@ -49,11 +49,6 @@ public final class KeyMatcher {
         return storedKeys;
     }
 
-    /** Returns {@link #getStoredKeys} without the routing key. */
-    public List<Bytes> getTags() {
-        return storedKeys.subList(1, storedKeys.size());
-    }
-
     public boolean hasStoredKey(Bytes storedKey) {
         return storedKeySet.contains(storedKey);
     }
