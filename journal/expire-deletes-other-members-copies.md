@@ -20,3 +20,5 @@ An independent tester (a model) then tried the fix.
   The cost is that upgrade step for every such archive.
 - A third tester (a model) found that `download` copied `members/complete` into such an archive. It now does so only into an empty one
   (`RetentionIT.aDownloadDoesNotCompleteTheMemberListOfAnotherArchive`).
+- A fourth (a model) noted that a replaced member's file was ignored, so its copies were unprotected until the newcomer's first `archive`. The file now stands for the
+  successor (`RetentionIT.aReplacedMembersCopiesAreKeptForItsSuccessor`).

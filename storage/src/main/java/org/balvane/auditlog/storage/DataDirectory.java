@@ -10,10 +10,13 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import org.balvane.auditlog.format.BlockHeader;
 import org.balvane.auditlog.format.Bytes;
@@ -62,10 +65,14 @@ public final class DataDirectory {
         return origin;
     }
 
-    /** Lists the sealed segments that are not pruned, by first height. */
+    /** Lists the sealed segments that are not pruned, by first height, the longest first. */
     public List<SegmentFile> listSealedSegments() throws IOException {
         Path directory = layout.getSegmentDirectory();
-        return Files.isDirectory(directory) ? SegmentFiles.list(directory) : List.of();
+        List<SegmentFile> files =
+                new ArrayList<>(Files.isDirectory(directory) ? SegmentFiles.list(directory) : List.of());
+        files.sort(Comparator.comparingLong(SegmentFile::firstHeight)
+                .thenComparingLong(file -> -Objects.requireNonNull(file.range()).lastHeight()));
+        return files;
     }
 
     /** Returns the log before the open segment, whether or not this directory holds all of it. */
@@ -170,6 +177,12 @@ public final class DataDirectory {
                 writeFile(record.getKey(), record.getValue());
             }
         });
+    }
+
+    /** Deletes a segment that another one contains, whose archived copy the caller has verified. The node does not use it. */
+    public void deleteContainedSegment(SegmentRange range) throws IOException {
+        disk.delete(layout.getIndex(range));
+        disk.delete(layout.getSegment(range));
     }
 
     private void writeFile(Path file, Bytes content) throws IOException {

@@ -215,13 +215,10 @@ public final class HistoryMaintenance {
         return true;
     }
 
-    /** Returns the blocks from {@code firstHeight} to {@code last} that retained files and damaged ones hold. */
+    /** Returns the blocks from {@code firstHeight} to {@code last} that retained files, damaged ones and overlapping segments hold. */
     public LocalBlockSource findLocalBlocks(long firstHeight, CertifiedHeader last) throws IOException {
         long lastHeight = last.header().height();
-        SegmentRange sealed = catalog.findSealedCeiling(lastHeight);
-        List<Path> segments = sealed == null || sealed.firstHeight() > lastHeight
-                ? List.of()
-                : List.of(catalog.getLayout().getSegment(sealed));
+        List<Path> segments = catalog.listOverlappingFiles(firstHeight, lastHeight);
         return new LocalBlockSource(salvageFiles.scanFiles(segments, firstHeight, lastHeight), last);
     }
 

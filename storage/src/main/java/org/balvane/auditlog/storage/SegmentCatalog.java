@@ -167,6 +167,25 @@ final class SegmentCatalog {
         return null;
     }
 
+    /** Lists the files of all sealed segments that hold one of the heights, even those that another segment contains. */
+    List<Path> listOverlappingFiles(long firstHeight, long lastHeight) throws IOException {
+        List<Path> files = new ArrayList<>();
+        // A segment's bucket is that of its last height, and no segment is longer than a bucket.
+        for (long bucket : buckets.subSet(
+                SegmentRange.getBucket(firstHeight), true, SegmentRange.getBucket(lastHeight) + 1, true)) {
+            for (Path path : Disk.list(layout.getSegmentDirectory().resolve(SegmentRange.getBucketName(bucket)))) {
+                SegmentRange range = SegmentRange.parse(path);
+                if (range != null
+                        && range.firstHeight() <= lastHeight
+                        && firstHeight <= range.lastHeight()
+                        && path.equals(layout.getSegment(range))) {
+                    files.add(path);
+                }
+            }
+        }
+        return files;
+    }
+
     @Nullable
     SegmentRange findLastSealed() throws IOException {
         for (long bucket : buckets.descendingSet()) {

@@ -95,7 +95,7 @@ public record SegmentRange(long firstHeight, long lastHeight, long firstIndex, l
                 Locale.ROOT, "%012d-%012d-%015d-%015d.%s", firstHeight, lastHeight, firstIndex, endIndex, extension);
     }
 
-    boolean contains(SegmentRange other) {
+    public boolean contains(SegmentRange other) {
         return firstHeight <= other.firstHeight && other.lastHeight <= lastHeight;
     }
 

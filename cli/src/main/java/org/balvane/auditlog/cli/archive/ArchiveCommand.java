@@ -80,11 +80,14 @@ public final class ArchiveCommand implements Callable<Integer> {
         archive.deleteAbandonedFiles(shard, false)
                 .forEach(problem -> spec.commandLine().getErr().println("shard " + shard + ": " + problem));
         Expiry ownExpiry = expiries.own();
+        // The node neither uses nor repairs a segment that another one contains.
+        SegmentRange lastArchived = SegmentRange.EMPTY;
         for (SegmentFile file : files) {
             SegmentRange range = Objects.requireNonNull(file.range());
-            if (ownExpiry == null || !ownExpiry.covers(range)) {
+            if ((ownExpiry == null || !ownExpiry.covers(range)) && !lastArchived.contains(range)) {
                 transfer.copySegment(
                         range, user -> user.accept(file, Audit.verifySegment(archive.getGenesis(), shard, file)));
+                lastArchived = transfer.isVerified(range) ? range : lastArchived;
             }
             expected = expected.extendTo(List.of(range));
         }
@@ -93,8 +96,10 @@ public final class ArchiveCommand implements Callable<Integer> {
             transfer.checkHeader(sealedEnd.header());
         }
         if (!files.isEmpty()) {
-            transfer.checkHeader(directory.readLastHeader(
-                    Objects.requireNonNull(files.getLast().range())));
+            transfer.checkHeader(directory.readLastHeader(files.stream()
+                    .map(file -> Objects.requireNonNull(file.range()))
+                    .reduce((first, second) -> second.lastHeight() > first.lastHeight() ? second : first)
+                    .orElseThrow()));
         }
         failures.addAll(transfer.listFailures());
         List<SegmentRange> gaps = transfer.printVerdict(

@@ -9,8 +9,6 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.Callable;
-import java.util.function.IntPredicate;
-import java.util.stream.IntStream;
 import org.balvane.auditlog.cli.CommandException;
 import org.balvane.auditlog.cli.ExitCode;
 import org.balvane.auditlog.cli.membership.MemberOption;
@@ -182,16 +180,18 @@ public final class ExpireCommand implements Callable<Integer> {
         return recordKeptSegments(expiry, describeDependents(archive, dependentNames));
     }
 
-    /** Returns the other current members that use the archive and have not expired {@code range}. */
+    /** Returns the other members that use the archive and have not expired {@code range}. */
     private static List<String> listDependentNames(
             ArchivedShard source, ArchiveListing listing, Expiry expiry, SegmentRange range) {
-        return listing.getMemberNames().stream()
-                .filter(name -> !name.equals(expiry.signer().name()))
-                .filter(name -> {
-                    Expiry other = findCurrentExpiry(source, name);
-                    return (other == null || !other.covers(range)) && !isFormerMember(source.getConfigurations(), name);
-                })
-                .toList();
+        List<String> names = new ArrayList<>();
+        for (String name : listing.getMemberNames()) {
+            String holder = findCurrentName(source.getConfigurations(), name);
+            Expiry other = findCurrentExpiry(source, holder);
+            if (!holder.equals(expiry.signer().name()) && (other == null || !other.covers(range))) {
+                names.add(holder.equals(name) ? name : holder + " (formerly " + name + ")");
+            }
+        }
+        return names;
     }
 
     private static String describeDependents(VerifiedArchive archive, Set<String> names) {
@@ -222,11 +222,18 @@ public final class ExpireCommand implements Callable<Integer> {
                 .orElse(null);
     }
 
-    private static boolean isFormerMember(ConfigurationChain chain, String name) {
-        IntPredicate isMemberInEpoch = epoch -> chain.getConfiguration(epoch).members().stream()
-                .anyMatch(member -> member.name().equals(name));
-        return !isMemberInEpoch.test(chain.getEpoch())
-                && IntStream.range(0, chain.getEpoch()).anyMatch(isMemberInEpoch);
+    /** Returns {@code name} or, if that member was replaced, the name of the member that has its number and inherits its copies. */
+    private static String findCurrentName(ConfigurationChain chain, String name) {
+        for (int epoch = chain.getEpoch(); epoch >= 0; epoch--) {
+            int number = chain.getConfiguration(epoch).members().stream()
+                    .map(Member::name)
+                    .toList()
+                    .indexOf(name);
+            if (number >= 0) {
+                return chain.getNewest().members().get(number).name();
+            }
+        }
+        return name;
     }
 
     /** Returns the end of the last segment before the cutoff. The newest segment always stays, since the audit starts from one. */

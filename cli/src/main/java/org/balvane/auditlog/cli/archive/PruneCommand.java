@@ -5,6 +5,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Callable;
+import org.balvane.auditlog.audit.VerifiedSegment;
 import org.balvane.auditlog.cli.ExitCode;
 import org.balvane.auditlog.format.BlockHeader;
 import org.balvane.auditlog.format.VerificationException;
@@ -63,8 +64,14 @@ public final class PruneCommand implements Callable<Integer> {
                     .getErr()
                     .println("shard " + shard + ": " + expiry + ", so the node keeps no index of them");
         }
-        for (SegmentFile file : directory.listSealedSegments()) {
+        List<SegmentFile> files = directory.listSealedSegments();
+        SegmentRange lastPruned = SegmentRange.EMPTY;
+        for (SegmentFile file : files) {
             SegmentRange range = Objects.requireNonNull(file.range());
+            if (lastPruned.contains(range)) {
+                byteCount += file.syncedLength();
+                continue;
+            }
             BlockHeader end = directory.readLastHeader(range);
             if (!cutoff.isAfter(end)) {
                 break;
@@ -81,10 +88,25 @@ public final class PruneCommand implements Callable<Integer> {
                 }
                 listing.registerMember(expiries.memberName());
                 archive.syncCopy(shard, file);
+                // These go first, because the archive may hold only the containing segment, which a repeated run would
+                // not list.
+                for (SegmentFile other : files) {
+                    if (!other.equals(file) && range.contains(Objects.requireNonNull(other.range()))) {
+                        BlockHeader otherEnd = directory.findLastHeader(other.range());
+                        if (otherEnd != null
+                                && !content.checkpointDigests().contains(VerifiedSegment.computeDigest(otherEnd))) {
+                            throw new VerificationException(
+                                    "shard " + shard + ": the node's segments of " + range + " and " + other.range()
+                                            + " hold different blocks, so they and later ones were kept");
+                        }
+                        directory.deleteContainedSegment(other.range());
+                    }
+                }
                 directory.prune(range, copy.path(), archive.toString());
             });
             spec.commandLine().getErr().println("shard " + shard + ": pruned " + range);
             prunedCount++;
+            lastPruned = range;
             byteCount += file.syncedLength();
         }
         spec.commandLine()

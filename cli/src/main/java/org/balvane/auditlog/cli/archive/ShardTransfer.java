@@ -93,6 +93,10 @@ final class ShardTransfer {
         return listing;
     }
 
+    boolean isVerified(SegmentRange range) {
+        return verifiedRanges.contains(range);
+    }
+
     /** Fails the transfer if the archive's chain lacks {@code header}, the source's own at the end of one of its segments. */
     void checkHeader(BlockHeader header) throws IOException {
         try {
@@ -188,7 +192,7 @@ final class ShardTransfer {
                         ? new CommandException(
                                 ExitCode.VERIFICATION_FAILED,
                                 failure.getMessage()
-                                        + "; an invalid archived copy is never replaced, so move it away and run the command again")
+                                        + "; a node repairs its own file, but an invalid archived copy is never replaced, so move that away and run the command again")
                         : new CommandException(ExitCode.UNAVAILABLE, String.valueOf(failure.getMessage())))
                 .toList();
     }

@@ -331,6 +331,28 @@ class HistoryServiceTest {
     }
 
     @Test
+    void repairUsesOverlappingSegmentsThatWereCopiedIn() throws Exception {
+        LogStore store = openWithGap(chain.getHeight(), chain.getHeight());
+        LogStore peer = openStore(1);
+        commitBlocks(peer, 1, chain.getHeight());
+        waitUntil(() -> store.getMaintenance().findSealed(100) != null
+                && peer.getMaintenance().findSealed(100) != null);
+        SegmentRange range = SegmentFiles.list(getDirectory(0)).get(1).range();
+        Path segment = damageSegment(1);
+        for (SegmentFile file :
+                DataDirectory.open(getDirectory(1)).listSealedSegments().subList(0, 2)) {
+            assertThat(file.range().contains(range)).isFalse();
+            Files.copy(file.path(), segment.resolveSibling(file.path().getFileName()));
+        }
+        assertThat(store.getMaintenance().scrub(range, _ -> {})).isFalse();
+
+        startService(0);
+
+        waitUntil(() -> store.getMaintenance().findSuspects().isEmpty());
+        assertThat(store.getMaintenance().scrub(range, _ -> {})).isTrue();
+    }
+
+    @Test
     void repairUsesTheIntactBlocksThatPeersLack() throws Exception {
         LogStore store = openWithGap(chain.getHeight(), chain.getHeight());
         waitUntil(() -> store.getMaintenance().findSealed(100) != null);

@@ -135,6 +135,20 @@ final class ArchiveVerdictIT extends OfflineTestBase {
     }
 
     @Test
+    void aDamagedSegmentInsideOneThatWasCopiedInStopsNothing() throws Exception {
+        flipBit(findSegment(data, 0));
+        SegmentFile whole = SegmentFiles.list(writeOneSegment("whole", chain)).getFirst();
+        Files.copy(
+                whole.path(),
+                data.resolve("segments/0000000").resolve(whole.path().getFileName()));
+
+        runOnArchive("archive", data).expectExitCode(0);
+        runOnArchive("prune", "--before-index", 1000, data).expectExitCode(0);
+
+        assertThat(DataDirectory.open(data).listSealedSegments()).isEmpty();
+    }
+
+    @Test
     void downloadFailsIfTheArchiveHasAGap() throws Exception {
         runOnArchive("archive", data).expectExitCode(0);
         SegmentFile lost = SegmentFiles.list(archive).get(1);

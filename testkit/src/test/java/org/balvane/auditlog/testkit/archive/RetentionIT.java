@@ -188,6 +188,25 @@ final class RetentionIT extends OfflineTestBase {
     }
 
     @Test
+    void aReplacedMembersCopiesAreKeptForItsSuccessor() throws Exception {
+        List<Member> members = new ArrayList<>(cluster.chain.getNewest().members());
+        Member old = members.get(1);
+        members.set(1, new Member("newcomer", old.adminKey(), old.signingKey(), old.tlsAuthority(), old.addresses()));
+        try (LogStore store = TestLogs.reopenStore(data, chain.getOrigin(), LogStore.MIN_SEGMENT_BYTES)) {
+            TestLogs.storeBlock(
+                    store, chain.activateConfiguration(members, List.of()), chain.createSnapshot(chain.getHeight()));
+        }
+        runOnArchive("archive", data).expectExitCode(0);
+        Files.createFile(archive.resolve("shards/0/members/member-1.member"));
+
+        assertThat(runOnArchive("expire --delete --before-index=100 --shard 0", "--directory", root.resolve("member"))
+                        .expectExitCode(3)
+                        .errors())
+                .contains("newcomer (formerly member-1)");
+        assertThat(getFirstArchivedIndex()).isZero();
+    }
+
+    @Test
     void aCopyKeepsItsSegmentsBeforeAnExpiredGapUsable() throws Exception {
         Path segment = findSegment(archive, 1);
         Path first = findSegment(archive, 0);
