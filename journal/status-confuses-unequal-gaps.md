@@ -16,3 +16,10 @@ A silent node and a partial copy now count as holders, so one liar's claim to ha
 `HistoryServiceTest.aDamagedFileOfOtherHeightsIsNoCopyOfAGap` and `blocksThatAnHonestMemberHasPrunedAreNotMissing`. The first three use the new message, so they cannot run on the earlier code.
 
 **Cost.** One request per peer after each failed fetch, which becomes one in 5 minutes. The changed response was in no release.
+
+Another tester (a model) then found two faults on real processes.
+
+- A dead member counted as a holder for ever, so `submit` never replaced it once two other disks had been replaced after pruning. Heights that only a silent node may hold now
+  count as a failure in `status`, but do not hold up a replacement, since no wait brings them (`noNodeWaitsForHistoryThatOnlyASilentNodeMayHold`).
+- Any failure of the request made a node count as complete, because an earlier release answers it by closing the connection. Such a node now counts as lacking history
+  (`aNodeThatFailsToReportItsHistoryDoesNotCountAsComplete`). So on nodes of an earlier release, `status` tolerates no failure and `submit` replaces no member.

@@ -33,6 +33,10 @@ final class StatusQuery {
     /** Once a quorum has answered, a paused or cut-off node delays the result by no more than this. */
     private static final long STRAGGLER_TIMEOUT_MILLIS = 1_500;
 
+    /** The node may lack any block, and may hold any. */
+    private static final Response.HistoryStatus UNKNOWN_HISTORY =
+            new Response.HistoryStatus(List.of(new Response.HistoryStatus.Gap(1, Long.MAX_VALUE, true)), 0);
+
     private final ShardContext shard;
     private final Configuration configuration;
     private final CompletableFuture<ShardStatus> result;
@@ -71,8 +75,8 @@ final class StatusQuery {
                 .call(new Request.GetStatus(), NodeStatus.class)
                 .thenCompose(status -> connection
                         .call(new Request.GetHistoryStatus(), Response.HistoryStatus.class)
-                        // A node of an older release does not know the request.
-                        .exceptionally(_ -> Response.HistoryStatus.COMPLETE)
+                        // An older release closes the connection, which looks like any other failure.
+                        .exceptionally(_ -> UNKNOWN_HISTORY)
                         .thenApply(history -> new Answer(status, history)));
     }
 
@@ -149,7 +153,8 @@ final class StatusQuery {
                 .toList();
         int spareCount = voters.size() - configuration.getQuorum();
         int incompleteCount = (int) voters.stream()
-                .filter(member -> isFetchingHistory(member, coverage))
+                .filter(member -> isFetchingHistory(member, coverage)
+                        || findMissingHeight(member, coverage, HistoryCoverage.State.UNREACHABLE) > 0)
                 .count();
         return spareCount < 0 ? spareCount : Math.max(0, spareCount - incompleteCount);
     }
@@ -159,9 +164,16 @@ final class StatusQuery {
     }
 
     private @Nullable String findHistoryProblem(int member, HistoryCoverage coverage) {
+        if (UNKNOWN_HISTORY.equals(histories.get(member))) {
+            return "it counts as failed, since it did not report its history; an earlier release cannot";
+        }
         long fetchableHeight = findMissingHeight(member, coverage, HistoryCoverage.State.FETCHABLE);
         if (fetchableHeight > 0) {
             return "it counts as failed until it has fetched its history up to height " + fetchableHeight;
+        }
+        long unreachableHeight = findMissingHeight(member, coverage, HistoryCoverage.State.UNREACHABLE);
+        if (unreachableHeight > 0) {
+            return "it counts as failed, since no answering node holds the block at height " + unreachableHeight;
         }
         long unavailableHeight = findMissingHeight(member, coverage, HistoryCoverage.State.UNAVAILABLE);
         return unavailableHeight == 0

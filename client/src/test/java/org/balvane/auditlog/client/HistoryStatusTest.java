@@ -3,6 +3,8 @@ package org.balvane.auditlog.client;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import org.balvane.auditlog.transport.api.NodeStatus;
+import org.balvane.auditlog.transport.api.RefusalReason;
 import org.balvane.auditlog.transport.api.Response;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -83,6 +85,31 @@ final class HistoryStatusTest extends ClientTestBase {
 
         assertThat(status.toleratedFailures()).isZero();
         assertThat(status.nodes().getLast().error()).contains("no node holds the block at height 60");
+    }
+
+    @Test
+    void aNodeThatFailsToReportItsHistoryDoesNotCountAsComplete() throws Exception {
+        shard.addEntries(OTHER_PRODUCER, createEntries("a"));
+        setLie(0, Response.HistoryStatus.class, _ -> new Response.Refusal(RefusalReason.UNAVAILABLE, "failed"));
+
+        ShardStatus status = client.fetchStatus(0).get();
+
+        assertThat(status.toleratedFailures()).isZero();
+        assertThat(status.nodes().getFirst().fetchingHistory()).isTrue();
+    }
+
+    @Test
+    void noNodeWaitsForHistoryThatOnlyASilentNodeMayHold() throws Exception {
+        shard.addEntries(OTHER_PRODUCER, createEntries("a"));
+        setLie(0, Response.HistoryStatus.class, _ -> createStatus(1, 40, 0, false));
+        setLie(1, Response.HistoryStatus.class, _ -> createStatus(1, 40, 0, false));
+        setLie(2, Response.HistoryStatus.class, _ -> createStatus(1, 0, 40, false));
+        setLie(3, NodeStatus.class, _ -> new Response.Refusal(RefusalReason.UNAVAILABLE, "down"));
+
+        ShardStatus status = client.fetchStatus(0).get();
+
+        assertThat(status.nodes()).noneMatch(ShardStatus.Node::fetchingHistory);
+        assertThat(status.nodes().getFirst().error()).contains("no answering node holds the block at height 40");
     }
 
     private static Response.HistoryStatus createStatus(

@@ -13,8 +13,10 @@ import org.balvane.auditlog.format.Configuration;
 /** Where each height of a shard's log can still be found, according to the statuses of its nodes. */
 public final class HistoryCoverage {
     public enum State {
-        /** A node holds the heights, or may. */
+        /** A node that has answered holds the heights, or may. */
         FETCHABLE,
+        /** Only a node that has not answered may hold the heights, so waiting for a backfill may never end. */
+        UNREACHABLE,
         /** Every node lacks the heights, and none remembers pruning them. */
         UNAVAILABLE,
         /**
@@ -70,11 +72,15 @@ public final class HistoryCoverage {
                 hasHolder = true;
             }
         }
-        // A node that has not answered may hold the height.
-        hasHolder |= statuses.size() < configuration.getMemberCount();
-        if (prunedCount > (hasHolder ? configuration.getFaultLimit() : 0)) {
+        if (prunedCount > configuration.getFaultLimit()) {
             return State.ARCHIVED;
         }
-        return hasHolder ? State.FETCHABLE : State.UNAVAILABLE;
+        if (hasHolder) {
+            return State.FETCHABLE;
+        }
+        if (statuses.size() < configuration.getMemberCount()) {
+            return State.UNREACHABLE;
+        }
+        return prunedCount > 0 ? State.ARCHIVED : State.UNAVAILABLE;
     }
 }
