@@ -74,6 +74,7 @@ batch that rsyslog was retrying, so that code was removed. `queue.dequeueBatchSi
 `HospitalIT` once timed out with the former recipe (`omfwd` with `ossl`). Of 40 such senders, after three kills of the gateway, 10 never reconnected
 to 0.1.0 and 1 never to this version. Each was blocked in a read of a datagram socket and had no connection to the gateway. The test now uses RELP,
 and requires every message, not only those after the kill. A second rsyslog sends RFC 5425 from the kill on, through the loss of a leader.
+It later failed on an entry without an audit message, which was blamed on load. Printing those entries showed the cause: with `processInternalMessages`, the recipe ships rsyslog's start message in every run.
 
 Wrong guess: `maxMessageSize="256k"`, to match the entry limit. rsyslog cut messages of 300,000 and 1,500,000 bytes to just below that limit, and
 they were saved with no gap entry. With `1m`, whatever rsyslog cuts is over the limit.

@@ -27,4 +27,4 @@ Each has an expected failure, in `InodeWatcherTest` and `FileRecordsIT`.
 | Case | Why |
 |---|---|
 | An append is truncated away and the file grows again, all between two size samples of a running gateway | Three appends give the same events, size and times, and a busy writer makes those every millisecond. The [private page](syslog-ng-recipe-misses-identical-refill.md) that shows a truncation to the shipper cannot lie beyond the known end of the file |
-| A few lines without a time are copied into a file of other records | The bytes are those of a line that recurs by itself, such as a stack trace. Both are saved. Reporting them would alert at each recurring line |
+| A few lines without a time are copied into a file of other records | The bytes are those of a line that recurs by itself, such as a stack trace. Both are saved. Tried: reporting every record that another file had first. That passes this test, and fails `AmbiguousFilesIT.reportsEachExcerptWithTimesButNoRecurringLine` with a false `possible_duplicate` for an ordinary stack trace. The gateway sees the same writes in both cases, so no rule separates them |
