@@ -11,7 +11,7 @@
 
 The first version counted a pause from the last send before its fault, and so called 9.6 s a violation. A pause now counts from the first fault, if that follows within a second.
 
-**What remains excused.** Headers that no two stable honest nodes were sent, since they may have been lost. A quorum that needs a member with a slow or one-way link or a slow or full disk,
-since the record does not say how slow; those schedules have deadlines of their own. Scores, anchors, syslog and sealing have other tests, and no lie alters the answers to clients.
+**What remains excused.** Headers that no two stable honest nodes were sent, since they may have been lost. A quorum that needs a member with a one-way link or a full disk, which is no working quorum.
+One that needs a slow link or disk was excused too, and must now give each member some receipt every 10 s; it may have less capacity than the load, so a new entry may wait longer. Scores, anchors, syslog and sealing have other tests, and no lie alters the answers to clients.
 
-**Tests.** `ClusterCheckTest.catchesAPauseThatSpansFaultsOutsideAStableQuorum` and `catchesAnEquivocatorWithoutAProofDespiteItsOtherFaults`.
+**Tests.** `ClusterCheckTest.catchesAPauseThatSpansFaultsOutsideAStableQuorum` and `catchesAnEquivocatorWithoutAProofDespiteItsOtherFaults`, `catchesAPauseOfAQuorumThatNeedsASlowMember`, and `FaultInjectorTest` for the start of the 10 s.

@@ -1,4 +1,4 @@
-# A drained backlog deposes a healthy leader (open)
+# A drained backlog deposes a healthy leader
 
 - **Found by:** A simulator campaign of 20,000 seeds from 940000000. Only seed 940010062 failed, and none violated P1 to P8.
   The campaign before it, of 100,000 seeds from 910000000 on an earlier build, also violated none of P1 to P8, and replaced two healthy leaders (910066314, 910094334), which now stay.
@@ -19,9 +19,8 @@
   A stream escalates any bundle that no block has carried after about 50 ms and 4 hops. On this network, with 2% loss, that also happens under a healthy leader, so the count of senders does not show starvation.
 - **A second suspicion, not fully traced:** Node 3 suspects from 8,200 ms through `isLeaderPersistentlySlow`, without an expired timer or a detected throttling. It forwards for a producer of member 1,
   and `Forwarder.getServedMillis` counts only bundles of the node's own member, so `Escalator.isStarvationPersistent` is the probable source.
-- **Test:** `CampaignTest.drainedBacklogDeposesNoLeader`, an expected failure.
-- **Draft fix, not in this version:** The commit "Draft: leave a new term's backlog out of the expected throughput" keeps the mean out of the peak until a term has been established for a turnaround and a scoring window, about 3 s here.
-  With it, the seed passes, as do all of `CampaignTest` (with seeds 1 to 600), `NewLeaderScenarioTest` and the four throttling tests of `LeaderJudgmentScenarioTest`, one of them still as an expected failure.
-  There was no time for the other simulator tests or a new campaign.
-- **Limits of the draft, not measured:** A leader that starts to throttle in those 3 s is compared only with the peak of earlier terms, which expires after 5 to 10 s.
-  A backlog that drains for longer than a turnaround, or that builds up within a term, still raises the peak. The draft does not address the suspicion of node 3.
+- **Fix:** A lower throughput is throttling only while demand is unmet. A node suspects for it if a bundle of its own is a turnaround late, or if more than `f + 1` nodes suspect the term.
+  And only streams of a node's own member count as ignored, since only that member's bundles count as served.
+- **Test:** `CampaignTest.drainedBacklogDeposesNoLeader`, which failed before. The rule for another member's streams has no test of its own.
+- **Rejected:** The commit "Draft: leave a new term's backlog out of the expected throughput" keeps a term's first 3 s out of the peak. That passes the seed, but any other fall in load after escalations could still depose a leader.
+- **Cost:** Nodes without a backlog suspect one hop later. A leader that throttles at most `f + 1` members is left to the inclusion timers.

@@ -1,12 +1,39 @@
-# Fourteen stalling leaders miss P8 (open with a hop of 100 ms)
+# Fourteen stalling leaders miss P8 (open only if they win many lotteries in a row)
 
 - **Found by:** Earlier simulator runs, and an independent tester (a model) on 45 processes.
 - **Symptom:** 14 stalling leaders in a row took over 10 s in the simulator if one disk was 30 ms slower, or all syncs took up to 30 ms. On 45 processes they took 14 to 19 s.
 - **Cause:** A faulty leader got one slack for its election and another for the first inclusion. A checkpoint of its term-start block restarted the progress timer. And the slowest of 31 honest timers decides, so one slow disk lengthened every term.
 - **Fix:** Strict timeouts, from the third failed term to the `f + 1`th ([protocol.md](../docs/protocol.md#timers)). The first successor of a failed leader has the same timeouts as before, and shards of under 7 members never get strict ones.
-- **Tests:** `LyingLeaderScenarioTest.fourteenStallingLeadersAreDeposedWithin10Seconds…`. The case with syncs of up to 100 ms is an expected failure.
+- **Tests:** `LyingLeaderScenarioTest.fourteenStallingLeadersAreDeposedWithin10Seconds…`. With syncs of up to 100 ms it passes through the lottery, and is an expected failure if all 14 lead. `LotteryScenarioTest`, `EcvrfTest`.
+- **Second fix:** A [lottery](../docs/protocol.md#candidates) selects the candidates after a failed term.
 
-## Simulator
+## The lottery
+
+No timeout rule removes the factor `f`: a liar passes every test until it stalls, and any order that is known in advance can be filled. Only chance does.
+
+| Option | Verdict |
+|---|---|
+| Shuffle the ring by a hash from the log | It would pass the schedules, whose liars do not adapt. But a lying leader chooses its blocks, and finds an order with 13 accomplices in front in about 2^36 hashes |
+| Rank the members by their Ed25519 signatures | A signer can vary the nonce, and so has any number of tickets |
+| Commitments in heartbeats | A liar can commit differently to each peer, and one misled peer breaks a bare quorum |
+| A threshold coin | It needs a key generation ceremony |
+| A lottery for every term | The tickets for the next term would be old or would delay each failover, and every handover would lose the ring's order |
+| ECVRF on the existing signing keys, only while terms fail | Chosen. It needs no new key, no ledger rule and no further hop |
+
+Simulator, 45 members and producers, syncs of up to 100 ms, the leader and 13 neighbors lying, 20 seeds over the five kinds of stall. An honest leader had a checkpoint 3.1 to 6.1 s after the first lie, with a median of 3.5 s.
+Two to five liars led, no election was split, and no honest successor was deposed.
+
+Fourteen leaders that take escalations late led for 10.4 and 10.1 s. On the test's seed an honest member now leads after 5.0 and 4.1 s.
+
+One run of `stalling-after-escalated-bundles` with 45 processes had an honest leader in term 3 instead of 15, about 9 s after the lie. It still violated P8, with 19.7 s: other jobs kept the load average at 140 to 160,
+appends took 7 s before any lie, and the backlog took 9 s more. No node logged an invalid ticket.
+
+- **Not removed:** The bound is a probability. With a hop of 100 ms about eight liars fit into 10 s, and six lotteries in a row go to liars about once in 1,000 attacks.
+- **Costs:** One VRF evaluation and about four checks per node and failed term, and one short message to each peer per retransmission time for up to 5 s. Nodes that disagree on whether a lottery has begun or been cancelled lose one more term.
+  The scalar multiplication takes constant time, but the proof's last step uses `BigInteger`, which does not. The code has had no review by a cryptographer.
+  It is this project's own, on Bouncy Castle's field arithmetic, because neither that library nor the Corretto provider has a VRF class; no other library was evaluated. The test checks it against one example of the RFC.
+
+## Simulator, with the ring alone
 
 45 members and producers, seed 1. Seconds from the first lie until every honest member has a new receipt under an honest leader, before and after.
 
@@ -44,4 +71,3 @@ A faulty leader must get the time that an honest one needs, about 6 hops with th
 | Divide P8's 10 s among the first `f + 1` terms, whatever the hop | Honest leaders would then fail too. Three liars could burn `f + 1` terms, and the other eleven would get the doubled slack |
 | Join a majority's suspicions under strict timeouts | By the traces it saves 100 to 150 ms a term, which does not reach 10 s, and nine honest timers could depose a healthy leader instead of 17 |
 | Count a sync in only two of the hops | The timeout would be below what the honest successor needed |
-| Draw each candidate with a verifiable random function | It is the only option that removes the factor of 14, and needs a new signature scheme and a new election |

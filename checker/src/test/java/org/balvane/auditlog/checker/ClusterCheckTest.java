@@ -164,6 +164,25 @@ final class ClusterCheckTest {
         assertThat(findViolations()).isEqualTo(isViolation ? Set.of(Promise.P8) : Set.of());
     }
 
+    @ParameterizedTest
+    @CsvSource({"SLOW_LINK, 19500, false", "SLOW_LINK, 21500, true", "SLOW_DISK, 21500, true", "FULL_DISK, 21500, false"
+    })
+    void catchesAPauseOfAQuorumThatNeedsASlowMember(FaultKind kind, long resumeMillis, boolean isViolation) {
+        addFault(2, kind, List.of(), 10_400, 40_000);
+        addFault(3, FaultKind.DOWN, List.of(), 10_500, 40_000);
+        operations.replaceAll(operation -> isBetween(operation, 10_500, resumeMillis)
+                ? createOperation(
+                        operation.member(),
+                        operation.kind(),
+                        operation.getStartMillis(),
+                        resumeMillis,
+                        operation.position(),
+                        operation.certifiedSize())
+                : operation);
+
+        assertThat(findViolations()).isEqualTo(isViolation ? Set.of(Promise.P8) : Set.of());
+    }
+
     private static Operation createOperation(
             int member, Operation.Kind kind, long startMillis, long endMillis, long position, long certifiedSize) {
         return new Operation(member, kind, 1000 * startMillis, 1000 * endMillis, position, certifiedSize, List.of());

@@ -278,6 +278,7 @@ public final class Replica {
         pacemaker = new Pacemaker(
                 context,
                 reporter,
+                escalator,
                 peers,
                 progress,
                 tree,
@@ -646,6 +647,7 @@ public final class Replica {
         proposer.onTermChange(change.handover());
         stateSync.onTermChange();
         censorship.onTermChange();
+        escalator.onTermChange();
         inclusion.onTermChange();
         reporter.resetTurnaround();
     }

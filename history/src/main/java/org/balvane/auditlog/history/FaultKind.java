@@ -13,8 +13,10 @@ public enum FaultKind {
     EQUIVOCATED,
     /** Packets to and from the fault's peers are dropped. A later fault of this kind replaces the peers. */
     BLOCKED,
-    /** Its link is slow, or drops packets in one direction. */
+    /** Its link drops packets in one direction. */
     BAD_LINK,
+    /** Its link is narrow, or has an extra delay. */
+    SLOW_LINK,
     FULL_DISK,
     SLOW_DISK,
     /** A second machine has its disk, keys and address. */

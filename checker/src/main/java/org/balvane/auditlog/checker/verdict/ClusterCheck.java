@@ -150,7 +150,8 @@ public final class ClusterCheck {
     private long checkProgress(List<Operation> operations, Findings shardFindings) {
         Map<Integer, List<Operation>> appendsByMember = Pauses.groupAppendsByMember(operations);
         long longestPause = 0;
-        for (FaultTimeline.HealthyPeriod period : timeline.findHealthyPeriods(isExternal)) {
+        List<FaultTimeline.HealthyPeriod> healthyPeriods = timeline.findHealthyPeriods(isExternal);
+        for (FaultTimeline.HealthyPeriod period : healthyPeriods) {
             shardFindings.countCheck(Promise.P8);
             long pause = Pauses.measureLongest(
                     appendsByMember.getOrDefault(period.member(), List.of()),
@@ -163,6 +164,21 @@ public final class ClusterCheck {
                 shardFindings.addViolation(Promise.P8, "no new receipt for " + pause + " ms in " + period);
             }
             longestPause = Math.max(longestPause, pause);
+        }
+        // A slow quorum may have less capacity than the load. It must resume too, but a backlog may grow.
+        for (FaultTimeline.HealthyPeriod period : timeline.findConnectedPeriods(isExternal)) {
+            if (!healthyPeriods.contains(period)) {
+                shardFindings.countCheck(Promise.P8);
+                long pause = Pauses.measureLongestWithoutReceipt(
+                        appendsByMember.getOrDefault(period.member(), List.of()),
+                        period.startMillis(),
+                        period.endMillis(),
+                        timeline::findPauseCauseMillis);
+                if (pause > MAX_PAUSE_MILLIS) {
+                    shardFindings.addViolation(
+                            Promise.P8, "no receipt from a slow quorum for " + pause + " ms in " + period);
+                }
+            }
         }
         return longestPause;
     }

@@ -111,6 +111,15 @@ final class FaultTimeline {
 
     /** With {@code isExternal}, the clients of members outside the quorum reach it too. */
     List<HealthyPeriod> findHealthyPeriods(boolean isExternal) {
+        return findQuorumPeriods(isExternal, Set.of());
+    }
+
+    /** Like {@link #findHealthyPeriods}, but the quorum may need members with a slow link or disk. */
+    List<HealthyPeriod> findConnectedPeriods(boolean isExternal) {
+        return findQuorumPeriods(isExternal, EnumSet.of(FaultKind.SLOW_LINK, FaultKind.SLOW_DISK));
+    }
+
+    private List<HealthyPeriod> findQuorumPeriods(boolean isExternal, Set<FaultKind> ignoredKinds) {
         record State(long timeMillis, BitSet side, BitSet senders) {}
         SortedSet<Long> boundaries = new TreeSet<>();
         for (Span span : spans) {
@@ -119,7 +128,9 @@ final class FaultTimeline {
         }
         List<State> states = new ArrayList<>();
         for (long time : boundaries.headSet(NEVER_MILLIS)) {
-            List<Event.Fault> faults = findPossibleFaults(time, time);
+            List<Event.Fault> faults = findPossibleFaults(time, time).stream()
+                    .filter(fault -> !ignoredKinds.contains(fault.kind()))
+                    .toList();
             BitSet side = findHealthyQuorum(faults);
             BitSet senders = findMembersWithout(faults, EnumSet.of(FaultKind.CLIENT_DOWN));
             if (!isExternal || side.isEmpty()) {

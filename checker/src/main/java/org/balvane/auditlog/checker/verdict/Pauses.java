@@ -2,6 +2,9 @@ package org.balvane.auditlog.checker.verdict;
 
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
+import java.util.Objects;
+import java.util.TreeSet;
 import java.util.function.LongUnaryOperator;
 import java.util.stream.Collectors;
 
@@ -45,5 +48,22 @@ final class Pauses {
             }
         }
         return isLoadSteady ? Math.max(longestPause, nextReceiptMillis - startMillis) : longestPause;
+    }
+
+    /** Returns the longest time, within the interval, from a send until the next receipt of any of {@code appends}. */
+    static long measureLongestWithoutReceipt(
+            List<Operation> appends, long startMillis, long endMillis, LongUnaryOperator getCountedStart) {
+        NavigableSet<Long> receiptsMillis = appends.stream()
+                .filter(append -> append.kind() == Operation.Kind.APPEND)
+                .map(Operation::getEndMillis)
+                .collect(Collectors.toCollection(TreeSet::new));
+        receiptsMillis.add(endMillis);
+        return appends.stream()
+                .mapToLong(Operation::getStartMillis)
+                .filter(sentMillis -> sentMillis >= startMillis && sentMillis < endMillis)
+                .map(sentMillis -> Objects.requireNonNull(receiptsMillis.ceiling(sentMillis))
+                        - getCountedStart.applyAsLong(sentMillis))
+                .max()
+                .orElse(0);
     }
 }

@@ -98,7 +98,12 @@ public final class Escalator {
     public boolean isStarvationPersistent() {
         // Only a stream that has cleared the backlog shows that the leader could have taken the bundles.
         return (!hasLateBacklog && streamedMillis - ignoredSinceMillis >= LedgerState.WINDOW_MILLIS)
-                || throttle.isLeaderThrottling();
+                || (hasLateBacklog && throttle.isLeaderThrottling());
+    }
+
+    /** Returns whether the throughput has fallen as if the leader throttled. Without a late backlog, the load may have fallen. */
+    public boolean isThroughputTooLow() {
+        return throttle.isLeaderThrottling();
     }
 
     /** Returns whether this node's link or the quorum's resources are saturated, which delays any leader. */
@@ -116,11 +121,15 @@ public final class Escalator {
         return detector.countSendersSince(context.getTimeMillis() - timeouts.getTurnaroundMillis(0)) > 0;
     }
 
+    public void onTermChange() {
+        throttle.onTermChange();
+    }
+
     public void tick() {
         long now = health.getMillis();
         List<Forwarder.Backlog> backlogs = forwarder.getBacklogs();
         Forwarder.Backlog due = updateDueBacklog(backlogs);
-        throttle.tick(isOverloaded());
+        throttle.tick(isOverloaded(), uplink.isSaturated() || !service.hasSpareCapacity());
         if (due != null) {
             resetIfBlocked(due.bundle());
         }
@@ -258,7 +267,10 @@ public final class Escalator {
             }
         }
         if (!batch.isEmpty()) {
-            streamedMillis = health.getMillis();
+            // Only the own member's bundles show that the leader serves this node, so only they can show the opposite.
+            if (batch.stream().anyMatch(item -> item.bundle().getProducer().member() == context.self)) {
+                streamedMillis = health.getMillis();
+            }
             broadcast.submitBatch(batch);
         }
     }

@@ -28,6 +28,17 @@ final class ThrottleDetector {
     private long detectedMillis = Context.NEVER;
     private long expectedRate;
 
+    /** The throughput that a throttling leader's successor has to restore, or 0. */
+    private long inheritedRate;
+
+    /** How many more terms it applies to. At most f - 1 faulty leaders follow a throttling one. */
+    private int remainingTermCount;
+
+    private long establishedMillis;
+
+    /** For how long the successor has logged under half of {@link #inheritedRate} although nothing was saturated. */
+    private long idleMillis;
+
     ThrottleDetector(
             Context context,
             BlockTree tree,
@@ -43,7 +54,8 @@ final class ThrottleDetector {
         this.detector = detector;
     }
 
-    void tick(boolean isOverloaded) {
+    /** {@code isOverloaded} includes the last seconds, and {@code isSaturated} only the present. */
+    void tick(boolean isOverloaded, boolean isSaturated) {
         long now = context.getTimeMillis();
         long nearPeakRate = -negatedPeakRate.addValue(now, -service.getMeanRate()) * 4 / 5;
         long lateBeforeMillis = now - timeouts.getSustainedTurnaroundMillis(0);
@@ -52,13 +64,13 @@ final class ThrottleDetector {
             // The queues of links that have narrowed take this long to show.
             unexplainedMillis = Context.NEVER;
         }
+        boolean areBlocksLate = now - oldestBlockMillis > timeouts.getSustainedTurnaroundMillis(0) / 2;
+        updateInheritedVerdict(isSaturated || areBlocksLate);
         if (!head.isTermEstablished()) {
             explainedMillis = now;
             unexplainedMillis = Context.NEVER;
             detectedMillis = Context.NEVER;
-        } else if (isOverloaded
-                || service.getRecentRate() >= nearPeakRate
-                || now - oldestBlockMillis > timeouts.getSustainedTurnaroundMillis(0) / 2) {
+        } else if (isOverloaded || service.getRecentRate() >= nearPeakRate || areBlocksLate) {
             explainedMillis = now;
         } else if (explainedMillis <= lateBeforeMillis) {
             unexplainedMillis = now;
@@ -79,9 +91,45 @@ final class ThrottleDetector {
 
     /** The leader has a scoring window to restore the throughput, or to hand over if its own link is the cause. */
     boolean isLeaderThrottling() {
+        return idleMillis >= LedgerState.WINDOW_MILLIS || hasOwnVerdict();
+    }
+
+    void onTermChange() {
+        if (hasOwnVerdict()) {
+            inheritedRate = expectedRate;
+            remainingTermCount = context.getCommittee().getFaultLimit();
+        }
+        remainingTermCount = Math.max(0, remainingTermCount - 1);
+        if (remainingTermCount == 0) {
+            inheritedRate = 0;
+        }
+        establishedMillis = context.getTimeMillis();
+        explainedMillis = establishedMillis;
+        unexplainedMillis = Context.NEVER;
+        detectedMillis = Context.NEVER;
+        idleMillis = 0;
+    }
+
+    private boolean hasOwnVerdict() {
         long ageMillis = context.getTimeMillis() - detectedMillis;
         return ageMillis >= LedgerState.WINDOW_MILLIS
                 && ageMillis < Timeouts.STABLE_MILLIS
                 && service.getMeanRate() < expectedRate;
+    }
+
+    /**
+     * The streams that one throttling leader caused would excuse the next for seconds. A real fall in capacity keeps
+     * some resource saturated, so it adds nothing to {@link #idleMillis}.
+     */
+    private void updateInheritedVerdict(boolean isSaturated) {
+        long now = context.getTimeMillis();
+        if (!head.isTermEstablished()) {
+            establishedMillis = now;
+        } else if (service.getMeanRate() >= inheritedRate || now - establishedMillis >= Timeouts.RESUME_LIMIT_MILLIS) {
+            inheritedRate = 0;
+            idleMillis = 0;
+        } else if (!isSaturated && 2 * service.getRecentRate() < inheritedRate) {
+            idleMillis += Context.TICK_MILLIS;
+        }
     }
 }

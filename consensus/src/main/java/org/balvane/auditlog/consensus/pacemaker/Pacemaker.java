@@ -1,6 +1,7 @@
 package org.balvane.auditlog.consensus.pacemaker;
 
 import org.balvane.auditlog.consensus.TermChange;
+import org.balvane.auditlog.consensus.mempool.Escalator;
 import org.balvane.auditlog.consensus.mempool.InclusionTimers;
 import org.balvane.auditlog.consensus.message.Complaint;
 import org.balvane.auditlog.consensus.message.Suspicion;
@@ -40,6 +41,7 @@ public final class Pacemaker {
 
     private final Context context;
     private final Reporter reporter;
+    private final Escalator escalator;
     private final Peers peers;
     private final ProgressTracker progress;
     private final BlockTree tree;
@@ -77,6 +79,7 @@ public final class Pacemaker {
     public Pacemaker(
             Context context,
             Reporter reporter,
+            Escalator escalator,
             Peers peers,
             ProgressTracker progress,
             BlockTree tree,
@@ -94,6 +97,7 @@ public final class Pacemaker {
             StatusExchange status) {
         this.context = context;
         this.reporter = reporter;
+        this.escalator = escalator;
         this.peers = peers;
         this.progress = progress;
         this.tree = tree;
@@ -159,6 +163,14 @@ public final class Pacemaker {
     private boolean isBlockingDeposal() {
         return terms.countSuspicions(createComplaint()) > context.getCommittee().getFaultLimit()
                 && (timeouts.isOwnWorkSlow() || inclusion.isBehind());
+    }
+
+    /** A node without a late backlog of its own cannot tell throttling from a lower load, so it relies on those with one. */
+    private boolean isThrottlingConfirmed() {
+        return escalator.isThroughputTooLow()
+                // The faulty members and one that cannot reach the leader are too few.
+                && terms.countSuspicions(createComplaint())
+                        > context.getCommittee().getFaultLimit() + 1;
     }
 
     /** A backlog that has just been worked off must not expire the wait that it caused, so within one wait this never falls. */
@@ -251,7 +263,10 @@ public final class Pacemaker {
         }
         // A backlog explains late checkpoints, but not a leader that sends no message at all.
         if (!hasExpired(getTimeoutMillis(0)) || (!isSilent && !hasExpired(updateBacklogTimeoutMillis()))) {
-            return state == State.RUNNING && (inclusion.hasExpiredTimer() || reporter.isLeaderPersistentlySlow())
+            return state == State.RUNNING
+                            && (inclusion.hasExpiredTimer()
+                                    || reporter.isLeaderPersistentlySlow()
+                                    || isThrottlingConfirmed())
                     ? TermEndCause.CENSORSHIP
                     : null;
         }

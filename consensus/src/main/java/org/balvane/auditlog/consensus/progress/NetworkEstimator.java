@@ -271,11 +271,16 @@ public final class NetworkEstimator {
                 .toList();
         long countedPacketCount =
                 counted.stream().mapToLong(PeerPath::getPacketCount).sum();
-        long queueMillis = Math.max(
-                computeMedianQueueMillis(), Math.min(selectQuorumValue(PeerPath::getQueueMillis), blockDelayMillis));
+        // If this node's own route has become longer, one path may have missed that step.
+        long quorumQueueMillis = selectQuorumValue(PeerPath::getQueueMillis)
+                - selectValue((peers.size() + 1) / 2, PeerPath::getRouteDelayMillis);
+        long queueMillis = Math.max(computeMedianQueueMillis(), Math.min(quorumQueueMillis, blockDelayMillis));
+        // A longer route makes blocks late by itself, so the jitter of any one path would count. It also lengthens the
+        // rounds, in which a needless decrease is undone.
+        long toleratedMillis = selectQuorumValue(PeerPath::getRouteDelayMillis) / 2;
         return new PathSample(
                 Math.clamp(
-                        queueMillis - Math.round(LOOP_DELAYS_PER_MESSAGE * getLoopDelayMillis()),
+                        queueMillis - toleratedMillis - Math.round(LOOP_DELAYS_PER_MESSAGE * getLoopDelayMillis()),
                         0,
                         ProgressTracker.MAX_LAG_MILLIS),
                 counted.stream()

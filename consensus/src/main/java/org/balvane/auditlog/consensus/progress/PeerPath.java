@@ -12,6 +12,7 @@ final class PeerPath {
     private static final int CLOCK_DRIFT_DIVISOR = 1000;
 
     private final PeakAverage roundTripMillis = new PeakAverage();
+    private final DelayStepDetector stepDetector = new DelayStepDetector();
     private @Nullable Heartbeat newest;
     private Heartbeat.@Nullable Echo ownEcho;
     private Heartbeat.@Nullable Echo newestEcho;
@@ -104,6 +105,11 @@ final class PeerPath {
         return (long) leastRoundTripMillis;
     }
 
+    /** Returns the one-way delay that a longer route has added. */
+    long getRouteDelayMillis() {
+        return (long) Math.max(0, routeDelayMillis);
+    }
+
     /** Returns the wait in queues on the way to the peer. The lesser of two samples leaves out the burst of one block. */
     long getQueueMillis() {
         return newestEcho == null || previousEcho == null
@@ -177,20 +183,9 @@ final class PeerPath {
         return new PathSample(getQueueMillis(), lastLossRate, lastPacketCount, getDeliveryRate(), getRoundTripMillis());
     }
 
-    /**
-     * A delay that rises in one step and then stays level is a longer route (journal/route-changes.md). A queue that
-     * grows so fast keeps growing, drains, or overflows, which shows as loss. Any shorter delay lowers the estimate.
-     */
+    /** Any shorter delay lowers the estimate at once. */
     private void updateRouteDelay(Heartbeat.Echo echo, double jitterMillis) {
-        if (newestEcho != null && previousEcho != null) {
-            double stepMillis = Math.min(getExcessMillis(newestEcho), getExcessMillis(echo));
-            double previousMillis = getExcessMillis(previousEcho);
-            if (previousMillis <= jitterMillis
-                    && stepMillis > 2 * Context.TICK_MILLIS + Math.max(0, previousMillis - PathSample.MAX_JITTER_MILLIS)
-                    && Math.abs(getDelayMillis(echo) - getDelayMillis(newestEcho)) <= jitterMillis) {
-                routeDelayMillis += stepMillis;
-            }
-        }
+        routeDelayMillis += stepDetector.addSample(getExcessMillis(echo), jitterMillis);
         double decreaseMillis = Math.max(0, -getExcessMillis(echo));
         if (decreaseMillis > 2 * Context.TICK_MILLIS) {
             reorderedUntilMillis = echo.sentMillis() + (long) decreaseMillis;

@@ -8,6 +8,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeoutException;
+import java.util.function.ObjIntConsumer;
 import java.util.stream.IntStream;
 import org.balvane.auditlog.format.MemberSet;
 import org.balvane.auditlog.history.FaultKind;
@@ -49,12 +50,18 @@ public final class FaultInjector {
         // Faults are recorded by member, so a member's nodes start together. P8's time then begins with the quorum.
         List<NodeId> starting = new ArrayList<>(getNodes(members));
         starting.sort(Comparator.comparingInt(NodeId::member));
-        cluster.start(List.copyOf(starting), (listening, _) -> {
+        cluster.start(starting, createStartListener(state, starting));
+    }
+
+    /** Returns a listener that ends the fault STARTING of each member once all its {@code nodes} listen. */
+    static ObjIntConsumer<NodeId> createStartListener(FaultState state, List<NodeId> nodes) {
+        List<NodeId> starting = new ArrayList<>(nodes);
+        return (listening, _) -> {
             starting.remove(listening);
             if (starting.stream().noneMatch(node -> node.member() == listening.member())) {
                 state.setFault(FaultKind.STARTING, MemberSet.of(listening.member()), false);
             }
-        });
+        };
     }
 
     /** Launches the members that are down, and does not wait. The caller ends their fault STARTING. */

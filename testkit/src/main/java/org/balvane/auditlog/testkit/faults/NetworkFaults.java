@@ -23,6 +23,7 @@ final class NetworkFaults {
                     testbed.state.writeFault(member, FaultKind.BLOCKED, !peers.isEmpty(), peers, startMillis));
         }
         testbed.state.setFault(FaultKind.BAD_LINK, testbed.all, false);
+        testbed.state.setFault(FaultKind.SLOW_LINK, testbed.all, false);
     }
 
     /** Drops packets in one direction. Without the smaller group, the other members are still fully connected. */
@@ -33,7 +34,7 @@ final class NetworkFaults {
     }
 
     static void degrade(Testbed testbed, MemberSet members, double megabitsPerSecond, Duration extraDelay) {
-        testbed.state.setFault(FaultKind.BAD_LINK, members, true);
+        testbed.state.setFault(FaultKind.SLOW_LINK, members, true);
         members.forEach(member -> testbed.getNetwork().degradeLink(member, megabitsPerSecond, extraDelay));
     }
 

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 
 import java.util.ArrayList;
 import java.util.List;
-import org.balvane.auditlog.format.ExpectedFailure;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -47,7 +46,6 @@ class CampaignTest {
 
     /** A new leader logs the backlog of an outage, and the throughput then returns to the offered load. */
     @Test
-    @ExpectedFailure(message = "STABLE_LEADER: at \\d+ ms in shard 0, leader 0 lost term 9 while healthy")
     void drainedBacklogDeposesNoLeader() {
         assertThatCode(() -> RandomRun.run(RandomRun.drawSettings(940010062, 0, 0)))
                 .doesNotThrowAnyException();

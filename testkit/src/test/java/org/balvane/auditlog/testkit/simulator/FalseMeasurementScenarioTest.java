@@ -29,9 +29,8 @@ class FalseMeasurementScenarioTest {
         scenario.simulation.getResources().setLinkMegabits(scenario.getFollowers(1), 10);
         scenario.shard.setLies(Set.of(lie));
 
-        // Liars can always impose the pace of that node, by not voting. Its link carries 555 entries of 2.2 KiB a
-        // second.
-        assertThat(measureStableRate(scenario, 16_000)).isGreaterThan(555);
+        // That node's link carries only 555 entries a second, but these liars still vote.
+        assertThat(measureStableRate(scenario, 16_000)).isGreaterThan(900);
     }
 
     @ParameterizedTest

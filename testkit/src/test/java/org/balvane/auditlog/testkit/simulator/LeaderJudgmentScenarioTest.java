@@ -24,7 +24,6 @@ import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.ClientCertificate;
 import org.balvane.auditlog.format.ClientId;
 import org.balvane.auditlog.format.Entry;
-import org.balvane.auditlog.format.ExpectedFailure;
 import org.balvane.auditlog.format.Hash;
 import org.balvane.auditlog.format.Limits;
 import org.balvane.auditlog.format.MemberSet;
@@ -60,8 +59,6 @@ class LeaderJudgmentScenarioTest {
     void bundlesThatTheLedgerRefusesDoNotDelayAnEscalation() {
         Settings settings = Scenario.createSettings(7);
         settings.liars = Scenario.findCandidates(settings, 4, 2);
-        // The ledger state of a thousand producers exceeds the checker's object count.
-        settings.properties.remove(Property.BOUNDED_MEMORY);
         Scenario scenario = new Scenario(settings);
         int owner = settings.liars.toArray()[0];
         ClientCertificate certificate =
@@ -141,7 +138,6 @@ class LeaderJudgmentScenarioTest {
     }
 
     @Test
-    @ExpectedFailure(message = "term after the second leader")
     void secondThrottlingLeaderInARowIsReplaced() {
         Scenario scenario = startLoadedShard(Tuning.DEFAULT, 2);
         measureThrottledTerm(scenario);
@@ -150,6 +146,7 @@ class LeaderJudgmentScenarioTest {
         scenario.runFor(7000);
 
         assertThat(scenario.getTerm()).as("term after the second leader").isGreaterThan(term);
+        scenario.assertStableFor(4000);
     }
 
     /** At this block interval, the chain reaches the header's height after 6 s, which proves an equivocation. */

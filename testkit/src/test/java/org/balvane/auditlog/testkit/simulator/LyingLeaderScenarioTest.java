@@ -15,6 +15,7 @@ import org.balvane.auditlog.consensus.message.Message;
 import org.balvane.auditlog.consensus.message.RecordOffer;
 import org.balvane.auditlog.consensus.message.Suspicion;
 import org.balvane.auditlog.format.Bytes;
+import org.balvane.auditlog.format.ExpectedFailure;
 import org.balvane.auditlog.format.Hash;
 import org.balvane.auditlog.format.MemberSet;
 import org.balvane.auditlog.format.PayloadDescriptor;
@@ -134,6 +135,16 @@ class LyingLeaderScenarioTest {
     @Test
     void fourteenStallingLeadersAreDeposedWithin10SecondsWithSyncsOfUpTo100Millis() {
         assertStallEndsWithin10Seconds(startWithSlowDisks(100));
+    }
+
+    /** As if the liars won every lottery. */
+    @Test
+    @ExpectedFailure(message = "P8_QUORUM_RESUMES|milliseconds until an honest leader")
+    void fourteenStallingLeadersThatAllLeadAreDeposedWithin10SecondsWithSyncsOfUpTo100Millis() {
+        Scenario scenario = startWithSlowDisks(100);
+        scenario.settings.dropsLotteryTickets = true;
+
+        assertStallEndsWithin10Seconds(scenario);
     }
 
     /** The successor's quorum needs every honest vote, so lost ones delay its checkpoints. */

@@ -3,7 +3,9 @@ package org.balvane.auditlog.testkit.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.balvane.auditlog.testkit.simulator.SlowLeaderRun.NEVER;
 
+import java.util.List;
 import java.util.Set;
+import org.balvane.auditlog.format.ExpectedFailure;
 import org.balvane.auditlog.format.Limits;
 import org.balvane.auditlog.testkit.liar.Lie;
 import org.balvane.auditlog.testkit.simulator.SlowLeaderRun.Result;
@@ -48,6 +50,18 @@ class SlowLeaderScenarioTest {
     void fourteenLeadersInARowThatTakeEscalationsLateCostAtMost10Seconds() {
         assertRunCostsAtMost10Seconds(SlowLeaderRun.createSettings(45, 1), new Strategy(1, NEVER, 300, 0, 450, NEVER));
         assertRunCostsAtMost10Seconds(SlowLeaderRun.createSettings(45, 1), new Strategy(1, NEVER, 620, 0, 0, NEVER));
+    }
+
+    /** As if the liars won every lottery. */
+    @Test
+    @ExpectedFailure(message = "milliseconds until an honest leader|milliseconds with late entries")
+    void fourteenLeadersThatAllLeadAndTakeEscalationsLateCostAtMost10Seconds() {
+        for (Strategy strategy :
+                List.of(new Strategy(1, NEVER, 300, 0, 450, NEVER), new Strategy(1, NEVER, 620, 0, 0, NEVER))) {
+            Settings settings = SlowLeaderRun.createSettings(45, 1);
+            settings.dropsLotteryTickets = true;
+            assertRunCostsAtMost10Seconds(settings, strategy);
+        }
     }
 
     private static void assertRunCostsAtMost10Seconds(Settings settings, Strategy strategy) {
