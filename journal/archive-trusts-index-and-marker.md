@@ -9,3 +9,6 @@ The project's own documents listed it; an independent reviewer (a model) collect
   (`ArchiveVerdictIT.aCopyThatDecaysWithoutANewVersionIsNotConfirmed`). The cost is that read in every run.
   **Open** for the segments that a run does not read. Only a read can show decay; reading all would take a day per run once the archive has a few terabytes,
   and cold storage refuses it (`aCopyThatDecaysInColdStorageIsNotConfirmed`, an expected failure). `prune` reads each copy before it deletes the original, and `audit` reads everything.
+
+An independent tester (a model) found that a read error in that sample ended `archive` before the later shards. It is now one segment's failure, with the file's name and
+exit code 3 (`ArchiveVerdictIT.anUnreadableOldCopyIsNamedAndStopsNoOtherShard`).

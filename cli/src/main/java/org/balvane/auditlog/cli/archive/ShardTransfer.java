@@ -197,16 +197,21 @@ final class ShardTransfer {
                 .toList();
     }
 
-    private void scrubSegment(SegmentRange range, Archive.StoredFile segment) throws IOException {
+    /** An I/O error fails the command, but says nothing about the segment's content. */
+    private void scrubSegment(SegmentRange range, Archive.StoredFile segment) {
         try {
-            if (target.scrubCopy(segment)) {
+            try {
+                if (target.scrubCopy(segment)) {
+                    unreadRanges.remove(range);
+                }
+            } catch (VerificationException e) {
+                addFailure(e);
                 unreadRanges.remove(range);
+                verifiedRanges.remove(range);
+                listing.revokeMarker(range);
             }
-        } catch (VerificationException e) {
+        } catch (IOException e) {
             addFailure(e);
-            unreadRanges.remove(range);
-            verifiedRanges.remove(range);
-            listing.revokeMarker(range);
         }
     }
 

@@ -113,7 +113,7 @@ final class VerifiedArchive implements Closeable {
         } catch (IOException | CommandException e) {
             String bucket = segment.key().substring(0, segment.key().lastIndexOf('/') + 1);
             if (archive.listFiles(bucket).contains(segment)) {
-                throw e;
+                throw new IOException("cannot read " + segment.key() + " in " + archive + ": " + e.getMessage(), e);
             }
             return false;
         }

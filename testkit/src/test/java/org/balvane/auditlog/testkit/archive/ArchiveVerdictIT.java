@@ -19,6 +19,7 @@ import org.balvane.auditlog.storage.DataDirectory;
 import org.balvane.auditlog.storage.LogStore;
 import org.balvane.auditlog.storage.SegmentFile;
 import org.balvane.auditlog.storage.SegmentFiles;
+import org.balvane.auditlog.testkit.Auditlog;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -146,6 +147,21 @@ final class ArchiveVerdictIT extends OfflineTestBase {
         runOnArchive("prune", "--before-index", 1000, data).expectExitCode(0);
 
         assertThat(DataDirectory.open(data).listSealedSegments()).isEmpty();
+    }
+
+    @Test
+    void anUnreadableOldCopyIsNamedAndStopsNoOtherShard() throws Exception {
+        try (MockS3 server = new MockS3()) {
+            runOnS3(server, "archive", data).expectExitCode(0);
+            String oldKey = Archive.getKey(0, SegmentFiles.list(data).getFirst().range());
+            server.unreadableKeys.add(oldKey);
+
+            Auditlog.Result result =
+                    runOnS3(server, "archive", data, writeLog("other", appendBlocks(new TestChain(cluster, 1), 1)));
+
+            assertThat(result.expectExitCode(3).errors()).contains(oldKey);
+            assertThat(result.output()).contains("is not confirmed", "shard 1: archived 1 segments");
+        }
     }
 
     @Test
