@@ -67,7 +67,7 @@ class SlowQuorumScenarioTest {
     }
 
     private static void pauseRepeatedly(Simulation simulation, SimulatedNode node, int maxPauseMillis) {
-        simulation.getLoop().repeat(2 * maxPauseMillis, () -> {
+        simulation.getLoop().repeat(2L * maxPauseMillis, () -> {
             long startMillis = simulation.getRandom().nextInt(maxPauseMillis);
             simulation.getLoop().schedule(startMillis, node::pause);
             simulation
