@@ -185,19 +185,20 @@ final class SaturationSweepTest {
                         assertThat(result.findFailures()).as("%s", result).isSubsetOf("light-p99"));
     }
 
-    /** One shard of that schedule, whose followers meet no limit, as in the real runs that fail. */
+    /** One shard of that schedule, on links that carry its load until the flow starts. */
     @Test
     @ExpectedFailure(message = "term-changes")
     void leaderBesideATcpFlowKeepsItsTermAlthoughItsFollowersHaveSpareCapacity() {
-        RunOptions options = createShortRun(27);
+        RunOptions options = createShortRun(10);
         options.entriesPerSecond = 1500;
+        options.wideLinkMegabits = 60;
         options.flowSource = FlowSource.LEADER;
 
         for (long seed = 1; seed <= 8; seed++) {
             SweepResult result =
                     SweepRun.runCase(new SweepCase(Variant.NARROWED, 7, 60, 70, 0, 100, 1, 1, seed), options);
 
-            assertThat(result.findFailures()).isSubsetOf("light-p99");
+            assertThat(result.findFailures()).doesNotContain("term-changes");
         }
     }
 
