@@ -30,6 +30,7 @@ public final class RandomValues {
                 Map.entry(Hash.class, () -> Hash.fromBytes(createBytes(Hash.LENGTH))),
                 Map.entry(PublicKey.class, () -> new PublicKey(createBytes(PublicKey.LENGTH))),
                 Map.entry(Signature.class, () -> new Signature(createBytes(Signature.LENGTH))),
+                Map.entry(VrfOutput.class, () -> new VrfOutput(random.nextLong(), createBytes(VrfOutput.PROOF_LENGTH))),
                 Map.entry(MemberSignatures.class, this::createSignatures),
                 Map.entry(
                         MerkleFrontier.class,

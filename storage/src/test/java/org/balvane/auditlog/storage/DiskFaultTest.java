@@ -254,13 +254,17 @@ class DiskFaultTest {
 
         try (TestStore test = TestStore.open(root, chain)) {
             test.maintenance.deleteRedundantFiles();
+            test.assertBlocks(1, 10);
+            // Sealed segments are a source of local blocks too.
+            for (SegmentFile segment : SegmentFiles.list(new DataLayout(root).getSegmentDirectory())) {
+                Files.delete(segment.path());
+            }
 
             LocalBlockSource blocks = test.maintenance.findLocalBlocks(1, chain.certify(13));
             assertThat(blocks.readBlock(10)).isNull();
             assertThat(blocks.readBlock(11)).isEqualTo(chain.getBlock(11));
             assertThat(blocks.listBounds())
                     .containsExactly(new HistoryMaintenance.Bounds(chain.getSnapshot(10), chain.certify(13)));
-            test.assertBlocks(1, 10);
         }
     }
 
