@@ -36,6 +36,7 @@ public final class CacheTraining {
 
     private CacheTraining() {}
 
+    /** The nodes and the gateway run until the JVM exits, so the caller deletes the temporary directory. */
     public static void main(String[] arguments) throws IOException, InterruptedException {
         Path directory = Files.createTempDirectory("auditlog-training-");
         if (arguments[0].equals("node")) {
@@ -46,7 +47,6 @@ public final class CacheTraining {
         System.exit(ExitCode.SUCCESS);
     }
 
-    /** The nodes run until the JVM exits, so the caller of this program deletes {@code directory}. */
     private static void runShard(Path directory) throws IOException {
         HostAssignment hosts = HostAssignment.createLoopback(SHARD_MEMBER_COUNT, 1);
         // Codes every block, as a large shard does.
@@ -89,8 +89,6 @@ public final class CacheTraining {
             Path receiptsFile = Files.writeString(directory.resolve("receipts.jsonl"), "{}");
             runCommand("verify", "receipts", "--genesis", cluster.getGenesisFile(), receiptsFile);
             runCommand("audit", "--genesis", cluster.getGenesisFile(), directory);
-        } finally {
-            ClusterGenerator.deleteTree(directory);
         }
     }
 

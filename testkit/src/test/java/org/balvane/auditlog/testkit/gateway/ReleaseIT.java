@@ -41,6 +41,16 @@ class ReleaseIT {
 
         assertThat(Commands.runSuccessfully(user, server.resolve("bin/auditlog").toString(), "demo"))
                 .contains("the tampering was detected");
+        assertThat(Commands.runSuccessfully(
+                        server,
+                        System.getProperty("java.home") + "/bin/java",
+                        "@conf/common.jvm.options",
+                        "-Djava.io.tmpdir=" + root,
+                        "-cp",
+                        "lib/*",
+                        "org.balvane.auditlog.cli.CacheTraining",
+                        "gateway"))
+                .doesNotContain("Exception in thread \"shutdown\"");
         assertThat(server.resolve("lib")).isDirectoryNotContaining("glob:**testkit*");
         // Oracle's JDK refuses a node the ciphers of an unsigned provider.
         try (DirectoryStream<Path> jars = Files.newDirectoryStream(server.resolve("lib"), "AmazonCorretto*.jar");
