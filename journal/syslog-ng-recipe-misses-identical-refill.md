@@ -15,3 +15,6 @@ timing, and works while the program is blocked. System calls access the page, be
 
 **Still open, with no possible fix:** the same while the program is not running (`syslogNgsProgramShipsAFileThatIsRefilledIdenticallyWhileItIsStopped`). Only the file remains then, and appending the last
 line alone gives the same file. A rotated copy is no evidence either, since a copy without a truncation leaves the same two files. Shipping the file again would repeat every line at each start.
+
+**Also open,** found by an independent tester (a model): a truncation that keeps the file's start (`syslogNgsProgramShipsAnIdenticalRefillAfterAPartialTruncation`). Linux discards only pages wholly beyond the new size,
+so a truncation within the last page leaves no trace. A marker in the last page would show the deeper ones; that was not tried.

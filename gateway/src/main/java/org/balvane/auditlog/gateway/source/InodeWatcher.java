@@ -90,7 +90,9 @@ final class InodeWatcher {
         for (Inotify.Event event : events) {
             if ((event.mask() & Inotify.IN_Q_OVERFLOW) != 0) {
                 watchesByDescriptor.values().forEach(written::addAll);
-                written.forEach(InodeWatch::recordUnsampledWrites);
+                if (isAfterStall) {
+                    written.forEach(InodeWatch::recordUnsampledWrites);
+                }
             }
             for (InodeWatch watch : watchesByDescriptor.getOrDefault(event.watchDescriptor(), List.of())) {
                 if ((event.mask() & Inotify.IN_MODIFY) != 0) {

@@ -3,6 +3,7 @@ package org.balvane.auditlog.gateway.source;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -58,6 +59,27 @@ final class InodeWatcherTest {
                     appendText("three\n");
                 }))
                 .isFalse();
+    }
+
+    @Test
+    void suspectsAnOverflowByOtherFilesOnlyAfterAStall() throws IOException {
+        int queueLength = Integer.parseInt(Files.readAllLines(Path.of("/proc/sys/fs/inotify/max_queued_events"))
+                .getFirst());
+        try (FileChannel first =
+                        FileChannel.open(Files.createFile(file.resolveSibling("first")), StandardOpenOption.WRITE);
+                FileChannel second =
+                        FileChannel.open(Files.createFile(file.resolveSibling("second")), StandardOpenOption.WRITE)) {
+            FileChange overflow = () -> {
+                for (int index = 0; index <= queueLength; index++) {
+                    (index % 2 == 0 ? first : second).write(ByteBuffer.allocate(1), 0);
+                }
+            };
+
+            assertThat(isSuspected(InodeWatcher.MAX_READ_INTERVAL, overflow))
+                    .as("without a stall")
+                    .isFalse();
+            assertThat(isSuspected(STALL, overflow)).as("after a stall").isTrue();
+        }
     }
 
     /** See journal/unwatched-file-losses.md. */

@@ -396,6 +396,52 @@ class ShipperRecipesIT {
         }
     }
 
+    /** On ext4 the new file gets the inode number of the deleted one, unless that is open. */
+    @Test
+    void syslogNgsProgramShipsANewFileThatEqualsADeletedOne() throws Exception {
+        Path input = Files.write(directory.resolve("audit.jsonl"), List.of("same"));
+        Process program = startSyslogNgProgram();
+        try (BufferedReader output = program.inputReader()) {
+            String first = output.readLine();
+            Path rotated = Files.move(input, directory.resolve("audit.jsonl.1"));
+            Files.write(input, List.of("second"));
+            assertThat(parseText(output.readLine())).isEqualTo("second");
+
+            Files.delete(rotated);
+            Files.move(input, rotated);
+            Files.write(input, List.of("same", "last"));
+
+            String next = output.readLine();
+            assertThat(parseText(next)).isEqualTo("same");
+            assertThat(next).isNotEqualTo(first);
+        } finally {
+            program.destroyForcibly().waitFor();
+        }
+    }
+
+    /** The program has read all lines and blocks on the pipe. See journal/syslog-ng-recipe-misses-identical-refill.md. */
+    @Test
+    @ExpectedFailure(message = "the ids after a partial truncation")
+    void syslogNgsProgramShipsAnIdenticalRefillAfterAPartialTruncation() throws Exception {
+        List<String> lines = Collections.nCopies(20_000, "same");
+        Path input = Files.write(directory.resolve("audit.jsonl"), lines);
+        Process program = startSyslogNgProgram();
+        try (BufferedReader output = program.inputReader()) {
+            assertThat(parseText(output.readLine())).isEqualTo("same");
+            FollowedSource.truncateFile(input, Files.size(input) - "same\n".length());
+            Files.write(input, List.of("same", "last"), StandardOpenOption.APPEND);
+
+            assertThat(1
+                            + output.lines()
+                                    .takeWhile(line -> !parseText(line).equals("last"))
+                                    .count())
+                    .as("the ids after a partial truncation")
+                    .isGreaterThan(lines.size());
+        } finally {
+            program.destroyForcibly().waitFor();
+        }
+    }
+
     /** Removes the ids around a line of the syslog-ng recipe's program. */
     private static String parseText(String message) {
         return message.substring(64, message.length() - 65);
