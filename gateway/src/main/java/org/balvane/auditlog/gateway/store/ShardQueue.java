@@ -341,15 +341,21 @@ final class ShardQueue {
                     var _ = recoverReceipt(receipt.leaf(), receipt.index(), () -> receipt);
                 }
             }
-        } catch (PrunedException e) {
+        } catch (IOException | VerificationException e) {
+            rethrowUnlessPruned(e);
             LOG.error(
                     "Shard {}: cannot read the last entries of producer {}, so they are saved again: {}",
                     shard,
                     stored.producer(),
                     e.getMessage());
             database.recordDiscontinuity();
-        } catch (IOException | VerificationException e) {
-            throw new ExecutionException(e);
+        }
+    }
+
+    /** Only pruning is permanent. After any other {@code failure} the recovery is retried, or entries would be saved twice. */
+    static void rethrowUnlessPruned(Exception failure) throws ExecutionException {
+        if (!(failure instanceof PrunedException)) {
+            throw new ExecutionException(failure);
         }
     }
 
