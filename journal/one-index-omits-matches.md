@@ -5,7 +5,7 @@
 - **Cause:** The index is not under the Merkle tree, and only one node was asked.
 - **Fix:** Without a tag secret, f+1 nodes must confirm that they know no other match (`IndexCheck`). If that many lack the index, the client reads that part of the log. A second tester found that this failed on a pruned log when those nodes had only answered first; the client then waits, up to its timeout, for f+1 that have it.
 - **Test:** `LookupTest.oneIndexCannotOmitAMatchOfAPlaintextKey`.
-- **Cost:** f+1 connections for each answer of an index, which covers up to a million entries. Those nodes learn the key. A paused one among them adds 1 s to that answer.
+- **Cost:** f+1 connections for each answer of an index, which covers up to a million entries. Those nodes learn the key. A paused one among them [adds 1 s once](paused-node-slows-every-lookup-step.md).
 
 ## Archives
 

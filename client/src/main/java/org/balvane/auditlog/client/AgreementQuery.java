@@ -1,9 +1,11 @@
 package org.balvane.auditlog.client;
 
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.Iterator;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
@@ -33,6 +35,7 @@ final class AgreementQuery<T> {
     private final Map<Integer, T> answers = new HashMap<>();
     private final Consumer<Throwable> onProblem;
     private final BooleanSupplier isStillNeeded;
+    private final List<Integer> askedMembers = new ArrayList<>();
     private MemberSet rejectingMembers = MemberSet.EMPTY;
     private @Nullable Throwable lastProblem;
 
@@ -43,7 +46,7 @@ final class AgreementQuery<T> {
         this.question = question;
         this.onProblem = onProblem;
         this.requiredCount = shard.getFaultLimit() + 1;
-        this.candidates = shard.getSelector().listCandidates().iterator();
+        this.candidates = shard.getSelector().listAgreementCandidates().iterator();
     }
 
     /**
@@ -82,6 +85,7 @@ final class AgreementQuery<T> {
 
     private void widenPeriodically(int count) {
         if (!result.isDone() && candidates.hasNext()) {
+            askedMembers.forEach(member -> shard.getSelector().setLate(member, !answers.containsKey(member)));
             for (int i = 0; i < count; i++) {
                 addCandidate();
             }
@@ -94,7 +98,8 @@ final class AgreementQuery<T> {
 
     private void addCandidate() {
         if (candidates.hasNext()) {
-            askNode(candidates.next());
+            askedMembers.add(candidates.next());
+            askNode(askedMembers.getLast());
         }
     }
 
@@ -124,6 +129,7 @@ final class AgreementQuery<T> {
 
     private void recordAnswer(int member, T answer) {
         answers.put(member, answer);
+        shard.getSelector().setLate(member, false);
         int matchCount = Collections.frequency(answers.values(), answer);
         if (matchCount >= requiredCount) {
             result.complete(answer);

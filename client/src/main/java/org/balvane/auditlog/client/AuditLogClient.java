@@ -399,7 +399,7 @@ public final class AuditLogClient implements AutoCloseable {
         }
     }
 
-    private ShardContext getShard(int shard) {
+    ShardContext getShard(int shard) {
         return shards.get(FormatException.checkRange("shard", shard, 0, shards.size() - 1));
     }
 

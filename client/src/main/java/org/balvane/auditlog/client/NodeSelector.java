@@ -43,6 +43,9 @@ final class NodeSelector {
     private final long[] avoidedUntilMillis;
     private final int[] stallCounts;
 
+    /** The members that delayed an {@link AgreementQuery} and have answered none since. */
+    private MemberSet lateMembers = MemberSet.EMPTY;
+
     NodeSelector(ShardContext shard, int home, int memberCount) {
         this.shard = shard;
         this.home = home;
@@ -78,6 +81,17 @@ final class NodeSelector {
         long now = Futures.getTimeMillis();
         members.sort(Comparator.comparingLong(member -> Math.max(now, avoidedUntilMillis[member])));
         return members;
+    }
+
+    synchronized void setLate(int member, boolean isLate) {
+        lateMembers = isLate ? lateMembers.with(member) : lateMembers.without(member);
+    }
+
+    /** Like {@link #listCandidates}, with the late members last, so that a paused node delays only one query. */
+    synchronized List<Integer> listAgreementCandidates() {
+        return listCandidates().stream()
+                .sorted(Comparator.comparing(lateMembers::contains))
+                .toList();
     }
 
     /** Connects to the best candidate. Attempts overlap, so an unreachable node costs a fraction of its timeout. */
