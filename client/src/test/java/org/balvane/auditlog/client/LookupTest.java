@@ -20,6 +20,7 @@ import org.balvane.auditlog.client.lookup.LookupVerdict;
 import org.balvane.auditlog.client.seal.Author;
 import org.balvane.auditlog.client.seal.Disclosure;
 import org.balvane.auditlog.client.seal.EntryPrinter;
+import org.balvane.auditlog.client.seal.EntryView;
 import org.balvane.auditlog.client.seal.KeyRing;
 import org.balvane.auditlog.client.seal.Opener;
 import org.balvane.auditlog.client.seal.Sealer;
@@ -27,6 +28,7 @@ import org.balvane.auditlog.client.seal.SealingDirectory;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.Entry;
 import org.balvane.auditlog.format.ExpectedFailure;
+import org.balvane.auditlog.format.Member;
 import org.balvane.auditlog.format.ProducerId;
 import org.balvane.auditlog.transport.api.RefusalReason;
 import org.balvane.auditlog.transport.api.Response;
@@ -225,6 +227,24 @@ final class LookupTest extends ClientTestBase {
     @ExpectedFailure(message = "(?s).*Expecting code to raise a throwable.*")
     void copyOfAnEntryOfSealVersion1DoesNotOpen(@TempDir Path directory) throws Exception {
         assertCopyDoesNotOpen(createKeys(new SealingDirectory(directory)));
+    }
+
+    @Test
+    @ExpectedFailure(message = "the successor's copy")
+    void copyOfAPredecessorsSealedEntryDoesNotOpen(@TempDir Path directory) throws Exception {
+        SealingDirectory keys = createKeys(new SealingDirectory(directory, new Author(shard.chain.getGenesisHash(), 1)));
+        Entry sealed = keys.createSealer(1).seal(createEntry("g"));
+        List<Member> members = new ArrayList<>(shard.chain.getNewest().members());
+        Member old = members.get(1);
+        members.set(1, new Member("successor", old.adminKey(), old.signingKey(), old.tlsAuthority(), old.addresses()));
+        shard.chain = shard.network.createSuccessor(members, List.of());
+        shard.addEntries(OTHER_PRODUCER, List.of(sealed));
+
+        try (LogReader reader = client.read(0, ReadOptions.from(6))) {
+            LogEntry copy = reader.readNext().getFirst();
+            assertThat(copy.findMemberName(shard.chain)).isEqualTo("successor");
+            assertThat(keys.createOpener().open(copy).seal()).as("the successor's copy").isEqualTo(EntryView.Seal.INVALID);
+        }
     }
 
     @Test
