@@ -5,4 +5,4 @@
 - **Cause:** They had moved to `SealingSession` when a `Sealer` began to follow its recipients.
 - **Fix:** They are back, on one session that is fixed at its first use. `javap` of the client and format jars against 95175ef4 shows other changed signatures only in types that no manual page names; the changelog lists them.
 - **Test:** `SealingTest.resumedSealerRepeatsASealAfterARotation`.
-- **Cost:** Those methods keep their recipients, as they did in 95175ef4.
+- **Cost:** Those methods [kept their recipients](repeatable-seal-keeps-removed-recipient.md), as they did in 95175ef4.

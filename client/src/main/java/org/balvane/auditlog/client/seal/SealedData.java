@@ -37,6 +37,13 @@ record SealedData(
                 .toBytes();
     }
 
+    static Bytes readSessionHeader(Decoder decoder) {
+        return new Encoder()
+                .writeRaw(decoder.readRaw(Entry.SEALED_PREFIX.length() + 1))
+                .writeList(decoder.readList("recipient", MAX_RECIPIENT_COUNT, WrappedKey::readFrom))
+                .toBytes();
+    }
+
     static boolean namesAuthor(Bytes sessionHeader) {
         return new Decoder(sessionHeader.slice(Entry.SEALED_PREFIX.length(), 1)).readU8() == VERSION_WITH_AUTHOR;
     }

@@ -25,9 +25,7 @@ public final class Sealer {
 
     private final SealingDirectory directory;
     private final KeyTagger tagger;
-
-    /** Set by {@link #resumeSession}, or else at its first use. */
-    private @Nullable SealingSession repeatableSession;
+    private final RepeatableSessions sessions = new RepeatableSessions();
 
     private volatile @Nullable Loaded loaded;
 
@@ -47,24 +45,23 @@ public final class Sealer {
     }
 
     /**
-     * Like {@link SealingSession#seal}, in the session of {@link #exportSession}. Other bytes would conflict with those that were
-     * submitted, so it does not follow the recipients; a new {@code Sealer} has the current ones.
+     * Like {@link SealingSession#seal}. An {@code ordinal} above all earlier ones is sealed for the current recipients, and any
+     * other in its original session. After {@link #exportSession} or {@link #resumeSession} the sessions are fixed, because
+     * another process must repeat the same bytes from that export; a new {@code Sealer} has the current recipients.
      */
     public Entry seal(Entry entry, long ordinal) {
-        return getRepeatableSession().seal(entry, ordinal);
+        return sessions.selectSession(ordinal, this::requireCurrentSession).seal(entry, ordinal);
     }
 
-    /** Returns the input of {@link #resumeSession}. It opens every entry of the session, so it is a secret. */
+    /** Returns the input of {@link #resumeSession}. It opens every entry of {@link #seal(Entry, long)}, so it is a secret. */
     public Bytes exportSession() {
-        return getRepeatableSession().exportSecret();
+        return sessions.exportSecrets(this::requireCurrentSession);
     }
 
     /** Returns a sealer with this one's tags whose {@link #seal(Entry, long)} continues {@code session}. */
     public Sealer resumeSession(Bytes session) {
         Sealer resumed = new Sealer(directory, tagger);
-        synchronized (resumed) {
-            resumed.repeatableSession = importSession(session);
-        }
+        resumed.sessions.importSecrets(session, this::importSession);
         return resumed;
     }
 
@@ -96,13 +93,6 @@ public final class Sealer {
         } catch (IOException e) {
             throw new UncheckedIOException(e.getMessage(), e);
         }
-    }
-
-    private synchronized SealingSession getRepeatableSession() {
-        if (repeatableSession == null) {
-            repeatableSession = requireCurrentSession();
-        }
-        return repeatableSession;
     }
 
     synchronized SealingSession loadRecipients() throws IOException {

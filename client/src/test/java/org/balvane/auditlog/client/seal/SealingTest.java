@@ -16,6 +16,7 @@ import javax.crypto.spec.SecretKeySpec;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.Decoder;
 import org.balvane.auditlog.format.Entry;
+import org.balvane.auditlog.format.ExpectedFailure;
 import org.balvane.auditlog.format.Limits;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -146,6 +147,50 @@ class SealingTest {
                                 .wrappedKeys()
                                 .size()
                         + 1);
+    }
+
+    @Test
+    void newOrdinalFollowsARotationAndEarlierOnesRepeat() throws IOException {
+        Files.setLastModifiedTime(hospital.path(), FileTime.fromMillis(0));
+        Sealer sealer = hospital.createSealer(SHARD_COUNT);
+        Entry before = sealer.seal(ENTRY, 7);
+        SealingDirectory next = replaceRecipient();
+        Entry after = sealer.seal(ENTRY, 8);
+
+        assertThat(open(hospital, after).seal()).isEqualTo(EntryView.Seal.CLOSED);
+        assertThat(open(next, after).data()).isEqualTo(ENTRY.data());
+        for (Sealer repeating :
+                List.of(sealer, hospital.createSealer(SHARD_COUNT).resumeSession(sealer.exportSession()))) {
+            assertThat(repeating.seal(ENTRY, 7)).isEqualTo(before);
+            assertThat(repeating.seal(ENTRY, 8)).isEqualTo(after);
+        }
+    }
+
+    @Test
+    void resumesTheSecretOfASingleSession() throws IOException {
+        SealingSession session = hospital.createSealer(SHARD_COUNT).getCurrentSession();
+        Sealer resumed = hospital.createSealer(SHARD_COUNT).resumeSession(session.exportSecret());
+
+        assertThat(resumed.seal(ENTRY, 7)).isEqualTo(session.seal(ENTRY, 7));
+        assertThat(resumed.exportSession()).isEqualTo(session.exportSecret());
+    }
+
+    @Test
+    @ExpectedFailure(message = "the removed recipient's view")
+    void newOrdinalOfAResumedSealerFollowsARotation() throws IOException {
+        Bytes session = hospital.createSealer(SHARD_COUNT).exportSession();
+        replaceRecipient();
+        Entry sealed = hospital.createSealer(SHARD_COUNT).resumeSession(session).seal(ENTRY, 0);
+
+        assertThat(open(hospital, sealed).seal()).as("the removed recipient's view").isEqualTo(EntryView.Seal.CLOSED);
+    }
+
+    /** Returns the keys of the new recipient. */
+    private SealingDirectory replaceRecipient() throws IOException {
+        SealingDirectory next = createKeys("next");
+        Files.copy(next.getRecipientFile("next"), hospital.getRecipientFile("next"));
+        Files.delete(hospital.getRecipientFile("hospital"));
+        return next;
     }
 
     @Test
