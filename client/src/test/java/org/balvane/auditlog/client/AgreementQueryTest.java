@@ -19,13 +19,14 @@ final class AgreementQueryTest extends ClientTestBase {
     private Duration measureDelayUntilHomeIsAsked() throws Exception {
         long startNanos = System.nanoTime();
         AtomicLong delayNanos = new AtomicLong(Long.MAX_VALUE);
-        AgreementQuery.awaitAnswer(client.getShard(0), new AgreementQuery.Question<Boolean>("a constant", connection -> {
-            if (connection.getMember() != 0) {
-                return CompletableFuture.completedFuture(true);
-            }
-            delayNanos.set(System.nanoTime() - startNanos);
-            return new CompletableFuture<>();
-        }));
+        AgreementQuery.awaitAnswer(
+                client.getShard(0), new AgreementQuery.Question<Boolean>("a constant", connection -> {
+                    if (connection.getMember() != 0) {
+                        return CompletableFuture.completedFuture(true);
+                    }
+                    delayNanos.set(System.nanoTime() - startNanos);
+                    return new CompletableFuture<>();
+                }));
         return Duration.ofNanos(delayNanos.get());
     }
 }

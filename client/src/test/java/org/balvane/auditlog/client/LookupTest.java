@@ -232,7 +232,8 @@ final class LookupTest extends ClientTestBase {
     @Test
     @ExpectedFailure(message = "the successor's copy")
     void copyOfAPredecessorsSealedEntryDoesNotOpen(@TempDir Path directory) throws Exception {
-        SealingDirectory keys = createKeys(new SealingDirectory(directory, new Author(shard.chain.getGenesisHash(), 1)));
+        SealingDirectory keys =
+                createKeys(new SealingDirectory(directory, new Author(shard.chain.getGenesisHash(), 1)));
         Entry sealed = keys.createSealer(1).seal(createEntry("g"));
         List<Member> members = new ArrayList<>(shard.chain.getNewest().members());
         Member old = members.get(1);
@@ -243,7 +244,9 @@ final class LookupTest extends ClientTestBase {
         try (LogReader reader = client.read(0, ReadOptions.from(6))) {
             LogEntry copy = reader.readNext().getFirst();
             assertThat(copy.findMemberName(shard.chain)).isEqualTo("successor");
-            assertThat(keys.createOpener().open(copy).seal()).as("the successor's copy").isEqualTo(EntryView.Seal.INVALID);
+            assertThat(keys.createOpener().open(copy).seal())
+                    .as("the successor's copy")
+                    .isEqualTo(EntryView.Seal.INVALID);
         }
     }
 

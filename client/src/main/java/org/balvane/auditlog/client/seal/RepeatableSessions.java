@@ -38,7 +38,8 @@ final class RepeatableSessions {
         Encoder encoder = new Encoder().writeRaw(getSession(Long.MIN_VALUE).exportSecret());
         sessionsByFirstOrdinal
                 .tailMap(Long.MIN_VALUE, false)
-                .forEach((firstOrdinal, session) -> encoder.writeI64(firstOrdinal).writeRaw(session.exportSecret()));
+                .forEach((firstOrdinal, session) ->
+                        encoder.writeI64(firstOrdinal).writeRaw(session.exportSecret()));
         return encoder.toBytes();
     }
 
@@ -58,7 +59,8 @@ final class RepeatableSessions {
     }
 
     private SealingSession getSession(long ordinal) {
-        return Objects.requireNonNull(sessionsByFirstOrdinal.floorEntry(ordinal)).getValue();
+        return Objects.requireNonNull(sessionsByFirstOrdinal.floorEntry(ordinal))
+                .getValue();
     }
 
     private static Bytes readSecret(Decoder decoder) {

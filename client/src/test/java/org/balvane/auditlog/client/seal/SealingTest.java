@@ -182,7 +182,9 @@ class SealingTest {
         replaceRecipient();
         Entry sealed = hospital.createSealer(SHARD_COUNT).resumeSession(session).seal(ENTRY, 0);
 
-        assertThat(open(hospital, sealed).seal()).as("the removed recipient's view").isEqualTo(EntryView.Seal.CLOSED);
+        assertThat(open(hospital, sealed).seal())
+                .as("the removed recipient's view")
+                .isEqualTo(EntryView.Seal.CLOSED);
     }
 
     /** Returns the keys of the new recipient. */
