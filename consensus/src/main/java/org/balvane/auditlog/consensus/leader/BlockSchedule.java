@@ -82,7 +82,9 @@ public final class BlockSchedule {
         // faulty.
         long maxQueueMillis =
                 Math.max(context.getTimeMillis() - termStartMillis, BLOCK_HOP_COUNT * estimator.getHopMillis());
-        long queueMillis = isLinkBound ? 0 : Math.min(window.getQueueMillis(), maxQueueMillis);
+        // The votes of short blocks queue for saturated processors too, and the window takes that for the base time.
+        long waitMillis = estimator.areMostProcessorsSaturated() ? window.getBlockMillis() : window.getQueueMillis();
+        long queueMillis = isLinkBound ? 0 : Math.min(waitMillis, maxQueueMillis);
         long efficientMillis = Math.max(
                 hasStragglers ? MIN_WINDOW_BLOCK_COUNT * minMillis : 0,
                 Math.max(batchingMillis, queueMillis / MIN_WINDOW_BLOCK_COUNT));

@@ -157,6 +157,11 @@ public final class NetworkEstimator {
         return quorumLoopDelayMicros >= SATURATED_LOOP_DELAY_MICROS;
     }
 
+    /** Like {@link #areProcessorsSaturated}, for the median peer. */
+    public boolean areMostProcessorsSaturated() {
+        return medianLoopDelayMicros >= SATURATED_LOOP_DELAY_MICROS;
+    }
+
     /** Returns how many of {@code members} claim saturated processors, a slow disk or a saturated link. */
     public long countResourceBound(MemberSet members) {
         return Arrays.stream(members.toArray())

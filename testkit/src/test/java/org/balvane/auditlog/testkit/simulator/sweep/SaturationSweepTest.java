@@ -107,6 +107,21 @@ final class SaturationSweepTest {
         assertNoFailure(new SweepCase(Variant.SHARED, 16, 25, 300, 0, 20, 2, 1, 41));
     }
 
+    /** The load is below the capacity, but the votes of ten blocks a second are not. */
+    @Test
+    void slowProcessorsCarryALightLoadWithoutAGrowingDelay() {
+        SweepResult result = runOnSlowProcessors(0.03);
+
+        assertThat(result.findFailures()).as("%s", result).isSubsetOf("light-p99");
+        assertThat(result.latencies().all().getPercentile(99)).as("%s", result).isLessThan(3000);
+    }
+
+    @Test
+    @ExpectedFailure(message = "term-changes")
+    void overloadOfExtremelySlowProcessorsEndsNoTerm() {
+        assertThat(runOnSlowProcessors(0.015).findFailures()).doesNotContain("term-changes");
+    }
+
     /** The narrowing loses a second of the busiest member's forwards, which the leader must request in several parts. */
     @ParameterizedTest
     @ValueSource(longs = {12, 13, 15})
@@ -221,6 +236,13 @@ final class SaturationSweepTest {
         SweepResult result = SweepRun.runCase(new SweepCase(Variant.LEADER, 7, 40, 70, 0, 100, 1, 1, seed), options);
 
         assertThat(result.electionCount()).as("elections of %s", result).isZero();
+    }
+
+    private static SweepResult runOnSlowProcessors(double processorSpeed) {
+        RunOptions options = createShortRun(12);
+        options.entriesPerSecond = 1000;
+        options.processorSpeed = processorSpeed;
+        return SweepRun.runCase(new SweepCase(Variant.PROCESSOR, 16, 100, 70, 2, 70, 1.5, 1, 1), options);
     }
 
     private static void assertNoFailure(SweepCase parameters) {
