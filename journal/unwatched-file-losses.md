@@ -20,7 +20,7 @@ The size and times are those of a plain append, and inotify merged the three eve
 instance, whose events separate them. Two or more events of a file after 0.5 s in which no event was read cause a `not_watching` gap entry. A single append causes none, which a rule without the count could not offer.
 Tests: `InodeWatcherTest`, `FileRecordsIT.reportsAnAppendThatIsUndoneAndOverwrittenDuringAPause`. Cost: a pause under a busy writer is a gap entry, and the gateway reads two events for each write.
 
-At first every overflow of the event queue counted as a stall. An independent tester (a model) pointed out that busy files beside the followed one then cause gap entries. An overflow now counts only after a
+At first every overflow of the event queue counted as a stall. An independent tester (a model) suspected that busy files beside the followed one then cause gap entries, though 100,000 writes a second did not. An overflow now counts only after a
 stall, since the sizes were sampled otherwise (`InodeWatcherTest.suspectsAnOverflowByOtherFilesOnlyAfterAStall`).
 
 ## Still open

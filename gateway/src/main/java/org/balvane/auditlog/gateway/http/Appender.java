@@ -103,7 +103,6 @@ public final class Appender {
     /** A caller that uses {@code id_pointer} retries without a key, and may send equal events in equal batches. */
     private CompletableFuture<Iterator<Receipt>> appendBatchWithoutIds(
             Call call, BatchParser.Batch batch, ParserVersion version) {
-        long deadlineNanos = admitRequest();
         UnansweredRequests.Claim claim = spool.getUnansweredRequests()
                 .claimIdentity(
                         call.caller(),
@@ -114,11 +113,7 @@ public final class Appender {
                     if (failure != null) {
                         claim.release();
                     }
-                })
-                .thenCompose(savedReceipts -> convertFailure(
-                                limitWait(claim.retire(), deadlineNanos, () -> "the gateway's disk is slow"),
-                                UNSAFE_RETRY_ADVICE)
-                        .thenApply(_ -> savedReceipts));
+                });
     }
 
     private CompletableFuture<Iterator<Receipt>> appendBatch(

@@ -86,7 +86,7 @@ public final class Spool {
     private final Map<Hash, StoredRequest> batchRequests = new HashMap<>();
 
     private final Object cursorLock = new Object();
-    private final UnansweredRequests unansweredRequests;
+    private final UnansweredRequests unansweredRequests = new UnansweredRequests();
 
     private long byteCount;
 
@@ -104,7 +104,6 @@ public final class Spool {
         this.database = database;
         this.receipts = receipts;
         this.maxBytes = maxBytes;
-        unansweredRequests = new UnansweredRequests(database, this::putCursor);
         for (int shard = 0; shard < shardCount; shard++) {
             shards.add(new ShardQueue(
                     database, receipts, client, stream, earlierProducers, spool, shard, this::releaseBytes));
@@ -303,19 +302,13 @@ public final class Spool {
             if (stored != null) {
                 return stored;
             }
-            putCursor(name, initial).join();
+            submissions.add(batch -> {
+                writeCursor(batch, name, initial);
+                return () -> {};
+            });
+            flush();
             return initial;
         }
-    }
-
-    /** Stores a cursor, or deletes it if {@code cursor} is empty, without blocking. The result completes once that is durable. */
-    private CompletableFuture<Void> putCursor(Bytes name, Bytes cursor) {
-        CompletableFuture<Void> durable = new CompletableFuture<>();
-        submissions.add(batch -> {
-            writeCursor(batch, name, cursor);
-            return () -> durable.complete(null);
-        });
-        return durable;
     }
 
     /** Waits until everything that was put is durable. */

@@ -1,79 +1,60 @@
 package org.balvane.auditlog.gateway.store;
 
-import java.util.ArrayList;
-import java.util.HashSet;
-import java.util.List;
-import java.util.Set;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.Iterator;
 import java.util.UUID;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.BiFunction;
 import org.balvane.auditlog.format.Bytes;
-import org.balvane.auditlog.format.Encoder;
 import org.balvane.auditlog.format.Hash;
-import org.balvane.auditlog.gateway.store.Database.Table;
 
 /**
  * Identifies requests that nothing but their content identifies. A request takes over the identity of an equal one that has ended
- * without a success. Each identity yields at most one success, so every success has entries of its own. Thread-safe.
+ * without a success. Each identity yields at most one success, so every success has entries of its own. The identities are not stored,
+ * because a restored store would offer one again after its success. Thread-safe.
  */
 public final class UnansweredRequests {
-    /** No other cursor name starts with its first byte. */
-    private static final Bytes NAME_PREFIX = Bytes.fromUtf8("unanswered");
+    /** The retry of an older request is saved again. */
+    private static final int MAX_RELEASED_COUNT = 4096;
 
-    private final Database database;
-    private final BiFunction<Bytes, Bytes, CompletableFuture<Void>> putCursor;
-    private final Set<Bytes> claimedNames = new HashSet<>();
+    private final Deque<Claim> releasedClaims = new ArrayDeque<>();
 
-    UnansweredRequests(Database database, BiFunction<Bytes, Bytes, CompletableFuture<Void>> putCursor) {
-        this.database = database;
-        this.putCursor = putCursor;
-    }
-
-    /** The exclusive use of one identity, until exactly one call of {@link #retire} or {@link #release}. */
+    /** The exclusive use of one identity. */
     public final class Claim {
-        private final Bytes name;
+        private final String caller;
+        private final Hash contentHash;
+        private final Idempotency idempotency;
 
-        private Claim(Bytes name) {
-            this.name = name;
+        private Claim(String caller, Hash contentHash) {
+            this.caller = caller;
+            this.contentHash = contentHash;
+            idempotency = Idempotency.computeForRecord(
+                    caller, Bytes.fromUtf8(UUID.randomUUID().toString()));
         }
 
         public Idempotency getIdempotency() {
-            Hash hash = Hash.compute(name);
-            return new Idempotency(hash, hash, hash);
+            return idempotency;
         }
 
-        /** Completes once no later request can get this identity. That must precede a successful response. */
-        public CompletableFuture<Void> retire() {
-            return putCursor.apply(name, Bytes.EMPTY).thenRun(this::release);
-        }
-
-        /** Leaves the identity to a retry. */
+        /** Leaves the identity to a retry. Only a request that has failed may call it, once. */
         public void release() {
             synchronized (UnansweredRequests.this) {
-                claimedNames.remove(name);
+                releasedClaims.addLast(this);
+                if (releasedClaims.size() > MAX_RELEASED_COUNT) {
+                    releasedClaims.removeFirst();
+                }
             }
         }
     }
 
-    /** Claims an identity for a request of {@code caller} with {@code contentHash}. It reads the disk. */
+    /** Claims an identity for a request of {@code caller} with {@code contentHash}. */
     public synchronized Claim claimIdentity(String caller, Hash contentHash) {
-        Bytes prefix = new Encoder()
-                .writeRaw(NAME_PREFIX)
-                .writeString(caller)
-                .write(contentHash)
-                .toBytes();
-        List<Bytes> names = new ArrayList<>();
-        database.scan(Table.CURSORS, prefix, (name, _) -> name.startsWith(prefix) && names.add(name));
-        names.removeIf(claimedNames::contains);
-        if (names.isEmpty()) {
-            names.add(new Encoder()
-                    .writeRaw(prefix)
-                    .writeString(UUID.randomUUID().toString())
-                    .toBytes());
-            // It is written before the request's entries, and so survives whenever they do.
-            var _ = putCursor.apply(names.getFirst(), NAME_PREFIX);
+        for (Iterator<Claim> claims = releasedClaims.iterator(); claims.hasNext(); ) {
+            Claim claim = claims.next();
+            if (claim.caller.equals(caller) && claim.contentHash.equals(contentHash)) {
+                claims.remove();
+                return claim;
+            }
         }
-        claimedNames.add(names.getFirst());
-        return new Claim(names.getFirst());
+        return new Claim(caller, contentHash);
     }
 }

@@ -8,6 +8,7 @@ import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
@@ -153,6 +154,50 @@ final class GatewayStoreIT {
 
         try (GatewayProcess restored = new GatewayProcess(cluster, 1, "data_directory = 'earlier'").start()) {
             waitUntil("the gap entry", () -> restored.readGapCauses("gateway").contains("store_lost"));
+        }
+    }
+
+    @Test
+    void givesAnEqualBatchWithoutIdsItsOwnEntryAfterARestore() throws Exception {
+        List<NodeId> half = cluster.selectNodes(node -> node.member() < 2);
+        try (GatewayProcess gateway = new GatewayProcess(
+                        cluster, 0, "data_directory = 'unanswered'", "stream = 6000", "http.timeout_seconds = 1")
+                .start()) {
+            Callable<HttpResponse<String>> postWithoutIds = () -> gateway.post(
+                    "/v1/batches?id_pointer=/id&on_invalid=save", "{}", "Content-Type", "application/x-ndjson");
+            saveBatch(gateway, "first");
+            cluster.pause(half);
+            try {
+                waitUntil(
+                        "the batch is spooled",
+                        () -> postWithoutIds.call().body().contains("stay spooled"));
+                gateway.kill();
+            } finally {
+                cluster.resume(half);
+                cluster.waitUntilReady(cluster.getNodes(), Duration.ofMinutes(2));
+            }
+            Commands.runSuccessfully(gateway.getFile(""), "cp", "-a", "unanswered", "unanswered-copy");
+
+            List<Long> indexes = new ArrayList<>();
+            for (String directory : List.of("unanswered", "unanswered-copy")) {
+                try (GatewayProcess copy = new GatewayProcess(
+                                cluster, 0, "data_directory = '" + directory + "'", "http.timeout_seconds = 60")
+                        .start()) {
+                    waitUntil("the backlog is saved", () -> copy.readMetric("spool_bytes{spool=\"http\"}") == 0);
+                    indexes.add(GatewayProcess.JSON
+                            .readTree(postWithoutIds.call().body())
+                            .get("index")
+                            .asLong());
+                }
+            }
+
+            assertThat(indexes).as("the indexes of two confirmed batches").doesNotHaveDuplicates();
+        } finally {
+            try (GatewayProcess original = new GatewayProcess(
+                    cluster, 0, "data_directory = 'gateway-data'", "stream = 1024", "http.timeout_seconds = 15")) {
+                // Another test searches this member's log for timeouts.
+                Files.deleteIfExists(original.getFile("gateway.log"));
+            }
         }
     }
 
