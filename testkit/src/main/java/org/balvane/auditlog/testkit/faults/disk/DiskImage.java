@@ -45,6 +45,12 @@ public record DiskImage(Path mountPoint) {
     /** Replays the file system's journal, as a boot does. */
     public void remount() throws IOException, InterruptedException {
         unmount();
+        // A mount namespace that another process created meanwhile keeps the file system, and mount would reuse it.
+        if (!runProgram("losetup", "--associated", getImageFile()).isBlank()) {
+            Path copy = mountPoint.resolveSibling("disk-copy.img");
+            runProgram("cp", "--sparse=always", getImageFile(), copy);
+            Files.move(copy, getImageFile(), StandardCopyOption.REPLACE_EXISTING);
+        }
         mount();
     }
 
