@@ -2,6 +2,7 @@ package org.balvane.auditlog.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.balvane.auditlog.format.ExpectedFailure;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -49,6 +50,36 @@ final class SendWindowTest {
         model.run(60_000);
 
         assertThat(model.maxEntryWaitMillis).as("longest wait of an entry").isLessThan(RESUME_LIMIT_MILLIS);
+    }
+
+    /** Returns the longest wait of an entry if a shard with a latency of 1,780 ms takes none of the producer's bundles for 8 s. */
+    private static long measureWaitWithDelayedForwarding(int entriesPerSecond) {
+        SendWindowModel model = startModel(1, entriesPerSecond);
+        model.blockIntervalMillis = 100;
+        model.latencyMillis = 1780;
+        model.run(4000);
+        long usualBytesPerSecond = model.bytesPerSecond;
+        model.bytesPerSecond = 0;
+        model.run(8000);
+        model.bytesPerSecond = usualBytesPerSecond;
+
+        model.run(30_000);
+
+        return model.maxEntryWaitMillis;
+    }
+
+    @Test
+    void lightProducerResumesAfterDelayedForwarding() {
+        assertThat(measureWaitWithDelayedForwarding(10)).isLessThan(RESUME_LIMIT_MILLIS);
+    }
+
+    /** Each stall timeout halves the window, which then regrows over several round trips (journal/delayed-leader-stalls-a-busy-client.md). */
+    @Test
+    @ExpectedFailure(message = "(?s).*longest wait of an entry.*")
+    void busyProducerResumesAfterDelayedForwarding() {
+        assertThat(measureWaitWithDelayedForwarding(300))
+                .as("longest wait of an entry")
+                .isLessThan(RESUME_LIMIT_MILLIS);
     }
 
     @Test

@@ -20,6 +20,8 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.Decoder;
+import org.balvane.auditlog.format.ExpectedFailure;
+import org.balvane.auditlog.format.Limits;
 import org.balvane.auditlog.format.MemberSet;
 import org.balvane.auditlog.format.Mutations;
 import org.balvane.auditlog.transport.Connection;
@@ -88,6 +90,18 @@ class DatagramPathTest {
         sender.send(1, TrafficClass.CHUNK, message);
         assertThat(takeNext(receiver.messages).message()).isEqualTo(message);
         assertThat(sender.getCount(Counter.FALLBACK_MESSAGES)).isEqualTo(1);
+    }
+
+    /** With 400 ms of delay and 2% loss, TCP takes seconds for it (journal/delayed-leader-stalls-a-busy-client.md). */
+    @Test
+    @ExpectedFailure(message = "(?s).*messages that fell back to TCP.*")
+    void forwardsTheLargestEntryAsDatagrams() throws Exception {
+        Bytes message = createRandomBytes(Limits.MAX_ENTRY_BYTES);
+        sender.send(1, TrafficClass.FORWARD, message);
+        assertThat(takeNext(receiver.messages).message()).isEqualTo(message);
+        assertThat(sender.getCount(Counter.FALLBACK_MESSAGES))
+                .as("messages that fell back to TCP")
+                .isZero();
     }
 
     @Test
