@@ -18,7 +18,7 @@ over 5.2 s. Once the delayed node won, and the wait was 15.7 s. The times are th
 | 22.5 to 28.4 | The window doubles with each round trip of 1.8 s, while the backlog waits unsigned |
 
 A fourth run delayed the link of a node that was already the leader, and also traced the nodes. The wait was 16.2 s. A bundle of 181,797 bytes reached the leader as datagrams
-in 0.43 s. A bundle of 262,476 bytes went over TCP and took 4.6 s, and meanwhile four nodes sent six more copies of it.
+in 0.43 s. A bundle of 262,476 bytes went over TCP and took 4.6 s, and meanwhile four nodes sent seven more copies of it.
 
 ## Causes
 
