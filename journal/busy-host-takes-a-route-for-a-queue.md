@@ -18,4 +18,4 @@ Simulator, 16 members, each pausing every 400 ms for an exponential time with a 
 | Several samples before the step | 1 of 12 |
 | The median path's route delay covers a path that missed it | 0 of 12 |
 
-The last four rows have not run with 45 processes.
+With all five changes, among other fixes, 45 processes passed the schedule in [three runs of three](cost-of-fixes.md#faults) on a machine that ran nothing else. The last four rows have not run there one by one.

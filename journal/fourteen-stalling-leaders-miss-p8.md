@@ -25,6 +25,8 @@ Two to five liars led, no election was split, and no honest successor was depose
 
 Fourteen leaders that take escalations late led for 10.4 and 10.1 s. On the test's seed an honest member now leads after 5.0 and 4.1 s.
 
+With 45 processes on a machine that ran nothing else, `stalling-after-term-start` kept P8 in three runs of three, and 95175ef4 in none ([figures](cost-of-fixes.md#faults)).
+
 One run of `stalling-after-escalated-bundles` with 45 processes had an honest leader in term 3 instead of 15, about 9 s after the lie. It still violated P8, with 19.7 s: other jobs kept the load average at 140 to 160,
 appends took 7 s before any lie, and the backlog took 9 s more. No node logged an invalid ticket.
 
@@ -48,7 +50,7 @@ appends took 7 s before any lie, and the backlog took 9 s more. No node logged a
 
 ## Why real processes differ
 
-Each node logged its timers at every change of state. The runs had strict timeouts and 32 virtual cores to themselves, except for a few idle JVMs.
+Each node logged its timers at every change of state. The runs had strict timeouts, no lottery, and 32 virtual cores to themselves, except for a few idle JVMs.
 
 | Schedule | Longest wait, s | Until the honest leader's term, s | A faulty term after the second, s |
 |---|---|---|---|
@@ -56,7 +58,7 @@ Each node logged its timers at every change of state. The runs had strict timeou
 | `stalling-after-second-block` | 23.6 | About 19 | 0.9 to 1.6 |
 | `stalling-after-escalated-bundles` | 26.2 | About 22 | 1.0 to 1.9 |
 
-These are worse than the 15 to 19 s of 95175ef4, which were measured on another day; the two builds did not run side by side.
+These are worse than the 15 to 19 s of 95175ef4, which were measured on another day; the two builds did not run side by side. In [later alternating runs](cost-of-fixes.md#faults) of the first schedule, 3c68c7b7 paused for 1.5 to 2 s less than 95175ef4.
 
 - **The processors are saturated.** The run queue held 100 to 160 threads, with 5 to 8% of steal time. Appends from 2.7 s before the first lie were still unsaved at the lie.
 - **So the median hop is 80 to 150 ms**, against 35 in the simulator and 40 in the same cluster once the load stops. About 45 ms of it are a computation and a sync.
