@@ -38,6 +38,7 @@ final class GatewayProcess implements AutoCloseable {
     private final int member;
     private final int shardCount;
     private boolean mayReadAnyFile = true;
+    private boolean logsNodeChanges;
     private Process process;
 
     /** {@code settings} are TOML documents that override those that {@code cluster up} wrote. */
@@ -95,6 +96,12 @@ final class GatewayProcess implements AutoCloseable {
         return Files.readString(getFile(caller + ".token")).strip();
     }
 
+    /** Makes each producer log the nodes that it joins and leaves. */
+    GatewayProcess logNodeChanges() {
+        logsNodeChanges = true;
+        return this;
+    }
+
     /** Makes file permissions apply to the gateway also if the tests run as root. */
     GatewayProcess enforcePermissions() {
         mayReadAnyFile = false;
@@ -107,6 +114,13 @@ final class GatewayProcess implements AutoCloseable {
 
     GatewayProcess start() throws Exception {
         ProcessBuilder builder = Auditlog.createProcess("gateway", "--config", getSettingsFile());
+        if (logsNodeChanges) {
+            builder.environment()
+                    .merge(
+                            "AUDITLOG_JAVA_OPTIONS",
+                            "-Dorg.slf4j.simpleLogger.log.org.balvane.auditlog.client.AppendLink=debug",
+                            (inherited, added) -> inherited + " " + added);
+        }
         List<String> command = new ArrayList<>(builder.command());
         if (System.getProperty("user.name").equals("root") && !mayReadAnyFile) {
             command.addAll(0, List.of("setpriv", "--bounding-set=-dac_override,-dac_read_search", "--inh-caps=-all"));

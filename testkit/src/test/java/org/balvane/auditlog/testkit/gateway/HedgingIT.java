@@ -75,7 +75,7 @@ final class HedgingIT {
                 return shim.getCommandPrefix(node.member());
             }
         });
-        gateway = new GatewayProcess(cluster, HOME).start();
+        gateway = new GatewayProcess(cluster, HOME).logNodeChanges().start();
         clients = new ClientPool(cluster.getDirectory(), MemberSet.ofAll(MEMBER_COUNT), ClientOptions.DEFAULT, 2);
     }
 
@@ -130,6 +130,7 @@ final class HedgingIT {
     @Test
     void pausedHomeNodeIsHedged() throws Exception {
         for (int round = 0; round < 3; round++) {
+            waitUntil("the gateway's producers use their home node", () -> countGatewayProducersAtHome() >= 2);
             long libraryHedgeCount = clients.getClient(HOME).getHedgeCount();
             double gatewayHedgeCount = gateway.readMetric("hedges_total");
             cluster.pause(HOME_NODE);
@@ -207,6 +208,16 @@ final class HedgingIT {
             hedgeCount += clients.getClient(member).getHedgeCount();
         }
         return hedgeCount;
+    }
+
+    private static long countGatewayProducersAtHome() throws IOException {
+        List<String> lines = gateway.readLog().lines().toList();
+        return lines.stream()
+                        .filter(line -> line.contains("appending to member " + HOME + " "))
+                        .count()
+                - lines.stream()
+                        .filter(line -> line.contains("leaving member " + HOME + " "))
+                        .count();
     }
 
     private static int getLeader() throws IOException {
