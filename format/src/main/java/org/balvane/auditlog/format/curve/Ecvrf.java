@@ -1,14 +1,11 @@
 package org.balvane.auditlog.format.curve;
 
-import java.math.BigInteger;
 import java.nio.ByteBuffer;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.Encoder;
 import org.balvane.auditlog.format.Hash;
 import org.balvane.auditlog.format.PublicKey;
 import org.balvane.auditlog.format.VrfOutput;
-import org.bouncycastle.util.Arrays;
-import org.bouncycastle.util.BigIntegers;
 
 /**
  * ECVRF-EDWARDS25519-SHA512-TAI of RFC 9381 on an Ed25519 key. The value is the first 8 bytes of the RFC's output.
@@ -37,14 +34,13 @@ public final class Ecvrf {
 
         CurvePoint inputPoint = hashToPoint(key, input);
         CurvePoint gamma = inputPoint.multiply(secret);
-        Bytes nonce = encodeScalar(decodeScalar(computeDigest(new Encoder()
+        Bytes nonce = Scalars.reduce(computeDigest(new Encoder()
                 .writeRaw(NONCE_PREFIX)
                 .writeRaw(expanded.slice(SCALAR_LENGTH, SCALAR_LENGTH))
-                .writeRaw(inputPoint.encode()))));
+                .writeRaw(inputPoint.encode())));
         Bytes challenge =
                 computeChallenge(key, inputPoint, gamma, CurvePoint.BASE.multiply(nonce), inputPoint.multiply(nonce));
-        Bytes response =
-                encodeScalar(decodeScalar(nonce).add(decodeScalar(challenge).multiply(decodeScalar(secret))));
+        Bytes response = Scalars.multiplyAdd(challenge, secret, nonce);
         return new VrfOutput(
                 computeValue(gamma),
                 new Encoder()
@@ -62,7 +58,7 @@ public final class Ecvrf {
         CurvePoint gamma = CurvePoint.decode(output.proof().slice(0, CurvePoint.ENCODING_LENGTH));
         if (keyPoint == null
                 || gamma == null
-                || decodeScalar(response).compareTo(CurvePoint.GROUP_ORDER) >= 0
+                || !Scalars.reduce(response).equals(response)
                 || output.value() != computeValue(gamma)) {
             return false;
         }
@@ -112,15 +108,5 @@ public final class Ecvrf {
 
     private static Bytes computeDigest(Encoder content) {
         return Bytes.wrap(Hash.createDigest("SHA-512").digest(content.toBytes().toByteArray()));
-    }
-
-    private static BigInteger decodeScalar(Bytes littleEndian) {
-        return new BigInteger(1, Arrays.reverse(littleEndian.toByteArray()));
-    }
-
-    /** Returns {@code scalar} modulo the group order, little-endian. */
-    private static Bytes encodeScalar(BigInteger scalar) {
-        return Bytes.wrap(
-                Arrays.reverse(BigIntegers.asUnsignedByteArray(SCALAR_LENGTH, scalar.mod(CurvePoint.GROUP_ORDER))));
     }
 }
