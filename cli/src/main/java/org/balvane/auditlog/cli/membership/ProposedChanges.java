@@ -15,6 +15,7 @@ import org.balvane.auditlog.format.Configuration;
 import org.balvane.auditlog.format.ConfigurationChain;
 import org.balvane.auditlog.format.FormatException;
 import org.balvane.auditlog.format.Member;
+import org.balvane.auditlog.format.PublicKey;
 import picocli.CommandLine.Option;
 
 /** The options of {@code configuration propose}, and the successor that they describe. */
@@ -81,18 +82,20 @@ final class ProposedChanges {
     private static Member applyDescriptor(ConfigurationChain chain, int number, Path file) throws IOException {
         Member described = Descriptors.readMember(file);
         Member current = chain.getNewest().members().get(number);
-        if (described.isReplacementOf(current)) {
-            return described;
-        }
-        for (int epoch = chain.getEpoch(); epoch > 0 && !described.adminKey().equals(current.adminKey()); epoch--) {
-            if (chain.getConfiguration(epoch - 1)
-                    .members()
-                    .get(number)
-                    .adminKey()
-                    .equals(described.adminKey())) {
-                throw new FormatException(file + " names an admin key that was retired in epoch " + epoch
-                        + "; its member must run 'configuration fetch' and then 'member rotate' again");
+        boolean isReplacement = described.isReplacementOf(current);
+        String remedy = isReplacement
+                ? "a newcomer needs new keys from 'member create'"
+                : "its member must run 'configuration fetch' and then 'member rotate' again";
+        for (Map.Entry<String, PublicKey> key : List.of(
+                Map.entry("a signing key", described.signingKey()), Map.entry("an admin key", described.adminKey()))) {
+            int lastEpoch = findLastEpoch(chain, key.getValue());
+            if (lastEpoch >= 0 && lastEpoch < chain.getEpoch()) {
+                throw new FormatException(file + " names " + key.getKey() + " that was retired in epoch "
+                        + (lastEpoch + 1) + "; " + remedy);
             }
+        }
+        if (isReplacement) {
+            return described;
         }
         return new Member(
                 current.name(),
@@ -100,6 +103,18 @@ final class ProposedChanges {
                 described.signingKey(),
                 current.tlsAuthority(),
                 current.addresses());
+    }
+
+    /** Returns the newest epoch in which any member has {@code key}, or -1. */
+    private static int findLastEpoch(ConfigurationChain chain, PublicKey key) {
+        int epoch = chain.getEpoch();
+        while (epoch >= 0
+                && chain.getConfiguration(epoch).members().stream()
+                        .noneMatch(member -> member.signingKey().equals(key)
+                                || member.adminKey().equals(key))) {
+            epoch--;
+        }
+        return epoch;
     }
 
     private List<Auditor> updateAuditors(Configuration current) throws IOException {

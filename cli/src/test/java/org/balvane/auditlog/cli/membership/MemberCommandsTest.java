@@ -27,6 +27,8 @@ import org.balvane.auditlog.transport.tls.Credentials;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The offline commands on the directory of member 0. */
 class MemberCommandsTest {
@@ -85,6 +87,24 @@ class MemberCommandsTest {
         runMemberCommand(0, "rotate");
 
         assertThat(proposeDescriptor(2, current)).contains("retired in epoch 1");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void oldDescriptorRestoresNoRetiredSigningKey(boolean isMemberReplaced) throws Exception {
+        Member first = Descriptors.readMember(home.resolve("descriptor.json"));
+        Member other = Descriptors.readMember(createMember(4));
+        Path current = writeChain(
+                isMemberReplaced
+                        ? other
+                        : new Member(
+                                first.name(),
+                                first.adminKey(),
+                                other.signingKey(),
+                                first.tlsAuthority(),
+                                first.addresses()));
+
+        assertThat(proposeDescriptor(2, current)).contains("signing key that was retired in epoch 1");
     }
 
     @Test
