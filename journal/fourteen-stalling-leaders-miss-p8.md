@@ -32,9 +32,9 @@ appends took 7 s before any lie, and the backlog took 9 s more. No node logged a
 
 - **Not removed:** The bound is a probability. With a hop of 100 ms about eight liars fit into 10 s, and six lotteries in a row go to liars about once in 1,000 attacks.
 - **Not removed either:** An independent tester (a model) calculated that liars who choose a rotation's last key can try 10^6 configuration hashes, and raise five wins in a row from 0.3% to about 70%, once per epoch.
-  Without the hash in the input, each liar could choose a key that wins one term. An input that is unknown when the keys are chosen, and on which all nodes agree, has not been built.
+  Without the hash in the input, each liar could choose a key that wins one term. An input that is unknown when the keys are chosen, and on which all nodes agree, [has not been built](key-rotation-biases-the-lottery.md).
 - **Costs:** One VRF evaluation and about four checks per node and failed term, and one short message to each peer per retransmission time for up to 5 s. Nodes that disagree on whether a lottery has begun or been cancelled lose one more term.
-  The scalar multiplication takes constant time, but the proof's last step uses `BigInteger`, which does not. The code has had no review by a cryptographer.
+  All arithmetic on secrets is written for [constant time](lottery-proof-leaks-timing.md). The code has had no review by a cryptographer.
   It is this project's own, on Bouncy Castle's field arithmetic, because neither that library nor the Corretto provider has a VRF class; no other library was evaluated. The test checks it against one example of the RFC.
 
 ## Simulator, with the ring alone

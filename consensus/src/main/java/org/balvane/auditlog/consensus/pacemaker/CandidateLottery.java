@@ -40,7 +40,7 @@ public final class CandidateLottery {
     private final NavigableSet<LotteryTicket> tickets = new TreeSet<>(TICKET_ORDER);
 
     private MemberSet participants = MemberSet.EMPTY;
-    private int epoch = -1;
+    private int epoch;
     private long term;
     private boolean isCancelled;
     private int winner = -1;
@@ -54,6 +54,9 @@ public final class CandidateLottery {
         this.head = head;
         this.convictions = convictions;
         this.timeouts = timeouts;
+        // A restart continues in the stored term, without a term change.
+        epoch = votes.get().epoch();
+        term = votes.getTerm();
     }
 
     /** Returns the candidate of the current term, or -1 if the ring decides. */

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.ClientCertificate;
@@ -42,7 +43,7 @@ public final class Consortium {
             adminKeys.add(new SimulatedKey(random));
             signingKeys.add(Stream.<Signer>generate(() -> new SimulatedKey(random))
                     .limit(MAX_EPOCH + 1)
-                    .toList());
+                    .collect(Collectors.toCollection(ArrayList::new)));
             members.add(createMember(member, 0, shardCount));
         }
         Hash nonce = ledgerVersion == LedgerVersion.OLDEST
@@ -91,18 +92,28 @@ public final class Consortium {
                 genesis.getGenesisHash(), client, key.getPublicKey(), adminKeys.get(client.member()));
     }
 
-    /** Signs a successor configuration in which {@code rotated} have new signing keys. */
-    void rotateKeys(MemberSet rotated) {
+    /** Selects the key that {@code member} gets if the next configuration rotates it. */
+    void setNextSigningKey(int member, Signer key) {
+        signingKeys.get(member).set(newest.getEpoch() + 1, key);
+    }
+
+    /** Returns the successor configuration in which {@code rotated} have new signing keys. */
+    Configuration createRotation(MemberSet rotated) {
         Configuration previous = newest.getNewest();
         List<Member> members = new ArrayList<>(previous.members());
         for (int member : rotated) {
             members.set(member, createMember(member, previous.epoch() + 1, previous.shardCount()));
         }
-        Configuration next = new Configuration(
+        return new Configuration(
                 previous.epoch() + 1, newest.getNewestHash(), previous.shardCount(), members, List.of(), List.of());
+    }
+
+    /** Signs the result of {@link #createRotation}. */
+    void rotateKeys(MemberSet rotated) {
+        Configuration next = createRotation(rotated);
         Bytes message = next.getSignedMessage();
         MemberSignatures signatures = new MemberSignatures(
-                MemberSet.ofAll(members.size()),
+                MemberSet.ofAll(next.getMemberCount()),
                 adminKeys.stream().map(key -> key.sign(message)).toList());
         try {
             newest = newest.extend(new SignedConfiguration(next, signatures));
