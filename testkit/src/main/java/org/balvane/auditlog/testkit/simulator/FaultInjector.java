@@ -16,7 +16,6 @@ import org.balvane.auditlog.consensus.message.Ballot;
 import org.balvane.auditlog.consensus.message.CheckpointVote;
 import org.balvane.auditlog.consensus.message.Commit;
 import org.balvane.auditlog.consensus.message.EarlyPrepare;
-import org.balvane.auditlog.consensus.message.LotteryTicket;
 import org.balvane.auditlog.consensus.message.Message;
 import org.balvane.auditlog.consensus.message.Prepare;
 import org.balvane.auditlog.consensus.message.Proposal;
@@ -64,9 +63,7 @@ final class FaultInjector {
 
     /** The voting types appear twice, because losing them leaves nodes with different locks and checkpoints. */
     private static final List<Class<?>> MESSAGE_TYPES = Stream.concat(
-                    VOTING_TYPES.stream(),
-                    // Most simulated shards are too small for a lottery.
-                    Arrays.stream(Message.class.getPermittedSubclasses()).filter(type -> type != LotteryTicket.class))
+                    VOTING_TYPES.stream(), Arrays.stream(Message.class.getPermittedSubclasses()))
             .toList();
 
     private static final int PROMOTION_INTERVAL_MILLIS = 400;
