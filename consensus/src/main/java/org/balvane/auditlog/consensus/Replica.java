@@ -32,6 +32,7 @@ import org.balvane.auditlog.consensus.message.DisseminationMessage;
 import org.balvane.auditlog.consensus.message.EarlyPrepare;
 import org.balvane.auditlog.consensus.message.Escalation;
 import org.balvane.auditlog.consensus.message.EscalationChunks;
+import org.balvane.auditlog.consensus.message.EvidenceRequest;
 import org.balvane.auditlog.consensus.message.Forward;
 import org.balvane.auditlog.consensus.message.ForwardRequest;
 import org.balvane.auditlog.consensus.message.HeaderOffer;
@@ -96,6 +97,7 @@ import org.balvane.auditlog.consensus.safety.StoredStateLoader;
 import org.balvane.auditlog.consensus.safety.TermKeeper;
 import org.balvane.auditlog.consensus.safety.VoteJournal;
 import org.balvane.auditlog.consensus.sync.BlockServer;
+import org.balvane.auditlog.consensus.sync.EvidenceSync;
 import org.balvane.auditlog.consensus.sync.StateSync;
 import org.balvane.auditlog.consensus.sync.StatusExchange;
 import org.balvane.auditlog.format.Block;
@@ -144,6 +146,7 @@ public final class Replica {
     private final InclusionTimers inclusion;
     private final RecordPool records;
     private final Convictions convictions;
+    private final EvidenceSync evidenceSync;
     private final EquivocationDetector equivocations;
     private final HeaderRegistry headers;
     private final BlockServer server;
@@ -198,6 +201,7 @@ public final class Replica {
         inclusion = new InclusionTimers(context, estimator, tree, votes, health, timeouts);
         records = new RecordPool(context, tree, votes, inclusion);
         convictions = new Convictions(context, tree, votes, records::publish);
+        evidenceSync = new EvidenceSync(context, peers, votes, convictions);
         equivocations = new EquivocationDetector(context, tree, convictions, timeouts::getRetransmissionMillis);
         equivocations.loadHeaders(stored.retainedHeaders(), votes.get().earlyHeaders());
         headers = new HeaderRegistry(context, convictions, equivocations);
@@ -398,6 +402,7 @@ public final class Replica {
             case VoteRequest _ -> retransmitter.onVoteRequest(sender);
             case ForwardRequest request -> forwarder.onForwardRequest(sender, request);
             case LockRequest request -> freshness.onRequest(sender, request);
+            case EvidenceRequest request -> evidenceSync.onRequest(sender, request);
             case HeaderRequest request -> server.onHeaderRequest(sender, request);
             case RangeRequest request -> server.onRangeRequest(sender, request);
             case PayloadRequest request -> server.onPayloadRequest(sender, request);
@@ -598,6 +603,7 @@ public final class Replica {
         context.schedule(Context.TICK_MILLIS, this::tick);
         context.selectSigner();
         equivocations.tick();
+        evidenceSync.tick();
         estimator.recordTick(context.getTimeMillis());
         boolean isQuorumCatchingUp = stragglers.isQuorumCatchingUp();
         health.tick(isQuorumCatchingUp, stragglers.areVotesLate());

@@ -18,6 +18,7 @@ public sealed interface Message extends Encodable
                 Escalation,
                 EscalationChunks,
                 RecordOffer,
+                EvidenceRequest,
                 Status,
                 Suspicion,
                 TermAnnouncement,
@@ -50,6 +51,7 @@ public sealed interface Message extends Encodable
             .register(7, Escalation.class, Escalation::readFrom, 2 * Limits.MAX_SUBMITTED_BUNDLE_BYTES)
             .register(60, EscalationChunks.class, EscalationChunks::readFrom, 2 * EscalationChunks.MAX_BATCH_BYTES)
             .register(8, RecordOffer.class, RecordOffer::readFrom, Limits.MAX_CONFIGURATION_BYTES)
+            .register(43, EvidenceRequest.class, EvidenceRequest::readFrom)
             .register(9, Status.class, Status::readFrom)
             .register(10, Suspicion.class, Suspicion::readFrom)
             .register(11, TermAnnouncement.class, TermAnnouncement::readFrom)
@@ -97,6 +99,7 @@ public sealed interface Message extends Encodable
             case Status _,
                     VoteRequest _,
                     LockRequest _,
+                    EvidenceRequest _,
                     RecoveryRequest _,
                     ForwardRequest _,
                     ChunkRequest _,

@@ -9,6 +9,7 @@ import org.balvane.auditlog.format.BlockHeader;
 import org.balvane.auditlog.format.ConfigurationChain;
 import org.balvane.auditlog.format.ControlRecord;
 import org.balvane.auditlog.format.Evidence;
+import org.balvane.auditlog.format.MemberSet;
 
 /** The members against whom this node holds evidence, or whom the log has banned. They get no vote of any kind. */
 public final class Convictions {
@@ -25,7 +26,16 @@ public final class Convictions {
     }
 
     public boolean isConvicted(int member) {
-        return tree.getRoot().getHeader().summary().banned().contains(member) || hasEvidence(member);
+        return getBanned().contains(member) || hasEvidence(member);
+    }
+
+    /** A snapshot lists the bans, but their evidence is in the blocks that it skips. */
+    public MemberSet findBansWithoutEvidence() {
+        MemberSet accused = getBanned();
+        for (Evidence evidence : votes.get().evidence()) {
+            accused = accused.without(evidence.getAccused());
+        }
+        return accused;
     }
 
     /** Also covers a ban that the block or one of its pending ancestors logs. */
@@ -35,7 +45,8 @@ public final class Convictions {
 
     /** Verifies evidence from {@code sender}, which may be this node. */
     public void accept(int sender, Evidence evidence) {
-        if (hasEvidence(evidence.getAccused()) || !tree.getRoot().isAdmissible(evidence)) {
+        if (hasEvidence(evidence.getAccused())
+                || !(tree.getRoot().isAdmissible(evidence) || isAboutBannedMember(evidence))) {
             return;
         }
         if (!tree.getRoot().isAuthentic(evidence)) {
@@ -68,6 +79,17 @@ public final class Convictions {
             votes.update(votes.get().withEvidence(retained));
         }
         retained.forEach(this::publish);
+    }
+
+    private MemberSet getBanned() {
+        return tree.getRoot().getHeader().summary().banned();
+    }
+
+    private boolean isAboutBannedMember(Evidence evidence) {
+        ConfigurationChain chain = tree.getRoot().getConfigurations();
+        return getBanned().contains(evidence.getAccused())
+                && evidence.getEpoch() <= chain.getEpoch()
+                && isAboutOccupant(chain, evidence);
     }
 
     private static boolean isAboutOccupant(ConfigurationChain chain, Evidence evidence) {

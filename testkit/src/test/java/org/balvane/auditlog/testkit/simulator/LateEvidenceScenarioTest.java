@@ -12,6 +12,7 @@ import org.balvane.auditlog.consensus.message.Proposal;
 import org.balvane.auditlog.consensus.runtime.Context;
 import org.balvane.auditlog.format.Block;
 import org.balvane.auditlog.format.BlockHeader;
+import org.balvane.auditlog.format.Evidence;
 import org.balvane.auditlog.format.ExpectedFailure;
 import org.balvane.auditlog.format.Handover;
 import org.balvane.auditlog.format.Hash;
@@ -76,6 +77,29 @@ class LateEvidenceScenarioTest {
         sendHeader(witness, fork);
 
         assertLiarIsBanned();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void nodeThatPassesABanBySnapshotObtainsItsProof(boolean isDiskWiped) {
+        int absent = scenario.getFollowers(2).toArray()[1];
+        scenario.shard.crash(absent);
+        sendHeader(witness, forkHeader(scenario.shard.getNewestHeader(), 0));
+        scenario.waitUntil(() -> scenario.getStanding(liar).banned());
+        scenario.simulation.rotateKeys(MemberSet.of(liar));
+        waitForLongDistance();
+        if (isDiskWiped) {
+            scenario.shard.wipeDisk(absent);
+        }
+
+        scenario.shard.start(absent);
+        scenario.waitUntil(() -> scenario.getStatus(absent).available());
+        scenario.runFor(5000);
+        restartNode(absent);
+
+        assertThat(scenario.getStatus(absent).evidence())
+                .extracting(Evidence::getAccused)
+                .containsExactly(liar);
     }
 
     @Test
