@@ -8,7 +8,6 @@ These come from the project's own records. In most, two cases that need opposite
 | After an interrupted `append`, a new input that repeats a submitted line is refused | An edited input and a new one with an equal line are the same bytes. Accepting them stores the first's lines twice, for good; refusing them loses nothing, and names the way to continue | `AmbiguousInputTest.newInputMayRepeatALineOfAnInterruptedOne`, expected to fail; `ClientCommandsIT.changedCommandCannotContinueAnInterruptedAppend` holds the opposite case |
 | A rerun repeats an `append` that was killed between the deletion of its marker and its exit | No step is atomic with the exit. A marker that outlived the exit would make a deliberate second append of the same input save nothing | `AmbiguousInputTest.appendThatWasKilledAfterItsSummaryContinues`, expected to fail; `ClientCommandsIT.linesComeBackAndRepeatedInputIsAppendedAgain` holds the opposite case |
 | A producer that dies inside a line leaves a fragment | A pipe does not carry its writer's exit code, so that is the same input as a last line without a newline, which is an entry | `AmbiguousInputTest.fragmentOfADeadProducerIsNoEntry`, expected to fail |
-| A successor's copy of its predecessor's sealed entry opens | A banned member rejoins under a new name, and then delivers its spool: the same bytes under the same configuration | `LookupTest.copyOfAnEntryOfSealVersion1DoesNotOpen` shows the related case |
 | A read that presents a receipt covers only that receipt | It must answer without a quorum, and then no node can know of later receipts | `ClientCommandsIT.withoutAQuorumOnlyAPresentedReceiptIsServed` holds that promise |
 
 ## Attempts

@@ -3,9 +3,24 @@
 - **Found by:** an independent tester (a model).
 - **Symptom:** An auditor's disclosure of member 3's entry showed member 0's text and patient.
 - **Cause:** Nothing in a sealed entry named its member.
-- **Fix:** Seal version 2 ends the content with the cluster and member number, which readers and `verify content` compare with the leaf. Two cases stay open. Stored version 1 entries name no author and must still open. And a successor has its predecessor's number: binding the name too would make a spool unreadable once its organization rejoins under a new name.
-- **Tried later:** Refusing version 1 entries stops the copy, but no entry of an earlier release then opens; two other cases of `LookupTest` failed. Such an entry holds nothing by which a reader could tell its sealer from a copier.
-- **Why version 1 has no fix:** HPKE's base mode does not authenticate its sender, so the sealed bytes have the same distribution whichever member produces them. The tag is outside them, and a copier can choose it.
-- **Not built for successors:** Binding the name, and having a rejoined gateway add a MAC of its new name under a key derived from the session key, would separate the two cases. It needs a third seal version and that key in the spool, where it would open every spooled entry of a gateway that has no identity. Stored version 2 entries would stay copyable. It has not been tried.
-- **Test:** `LookupTest.copyOfAnotherMembersSealedEntryDoesNotOpen`; `copyOfAnEntryOfSealVersion1DoesNotOpen` and `copyOfAPredecessorsSealedEntryDoesNotOpen` are expected to fail.
-- **Cost:** 10 bytes per entry. Earlier releases show version 2 entries as `invalid`, so readers are upgraded first.
+- **Fix:** Seal version 2 ends the content with its author, which readers and `verify content` compare with the leaf. At first that was the cluster and the member number; [a successor](successor-copy-opens-as-its-own.md) needed more.
+- **Test:** `LookupTest.copyOfAnotherMembersSealedEntryDoesNotOpen`; `copyOfAnEntryOfSealVersion1DoesNotOpen` is expected to fail.
+- **Cost:** 16 bytes per entry. Earlier releases show version 2 entries as `invalid`, so readers are upgraded first.
+
+## Version 1 has no fix
+
+Stored version 1 entries name no author, and must still open. Take members A and B, an auditor that both name, and two histories:
+
+1. A seals a record to the bytes `c` and appends them. B reads `c` in the log and appends it.
+2. B seals the same record to `c` and submits it. A's node receives that bundle before it is ordered, and A appends `c` first.
+
+Sealing uses only public keys and randomness, since HPKE's base mode does not authenticate its sender, so `c` has the same distribution in both. The tags are outside `c`:
+a copier that guesses the routing key, such as a known patient, attaches its own true tag. The logs, the configurations and all of the auditor's keys are then equal.
+B's entry must be refused in the first history and must open in the second, so no reader can be right in both.
+
+| Rule considered | Why it fails |
+|---|---|
+| Refuse version 1 (built) | No entry of an earlier release opens; two other cases of `LookupTest` failed |
+| Only the first member that used a session's header owns it | History 2: a liar makes an honest member's entries unreadable. A disclosure could not prove it either |
+| Refuse version 1 after some ledger version or date | Spools and resumed appends of an earlier release deliver version 1 at any later time, and earlier copies stay |
+| Require the appender's own tag | The copier chooses the tag, and an escrow identity must open entries without any tag secret |

@@ -119,7 +119,7 @@ public final class ClientConfig {
         this.sealingDirectory = new SealingDirectory(
                 file.resolveSibling(settings.sealingDirectory()),
                 identity instanceof Identity.Client || identity instanceof Identity.Operator
-                        ? new Author(configurations.getGenesisHash(), getHomeMember())
+                        ? getAuthor()
                         : null);
     }
 
@@ -198,6 +198,11 @@ public final class ClientConfig {
             default ->
                 Math.floorMod(identity.hashCode(), configurations.getNewest().getMemberCount());
         };
+    }
+
+    /** Returns the member that issued this credential, which must be a client's or an operator's. */
+    public Author getAuthor() {
+        return Author.fromEpoch(configurations, configurations.getEpoch(), getHomeMember());
     }
 
     public Instant getTlsExpiry() {

@@ -16,14 +16,16 @@ public final class LogEntry {
     private final Bytes data;
     private final BlockHeader header;
     private final CertifiedRange headers;
+    private final ConfigurationChain configurations;
 
-    LogEntry(ProvenRun run, long index, Leaf leaf, Bytes data, BlockHeader header, CertifiedRange headers) {
+    LogEntry(ProvenRun run, long index, Leaf leaf, Bytes data, BlockHeader header, CertifiedRange headers, ConfigurationChain configurations) {
         this.run = run;
         this.index = index;
         this.leaf = leaf;
         this.data = data;
         this.header = header;
         this.headers = headers;
+        this.configurations = configurations;
     }
 
     public int getShard() {
@@ -41,9 +43,7 @@ public final class LogEntry {
 
     /** Returns the member that appended the entry. */
     public Author getAuthor() {
-        return new Author(
-                run.certified().checkpoint().origin().genesisHash(),
-                leaf.producer().member());
+        return Author.fromEpoch(configurations, header.epoch(), leaf.producer().member());
     }
 
     public Bytes getData() {

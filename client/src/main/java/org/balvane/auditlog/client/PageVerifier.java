@@ -75,6 +75,7 @@ public final class PageVerifier {
         Iterator<BlockHeader> headers = verifyHeaders(excerpt.headers(), firstIndex, firstIndex + leaves.size())
                 .iterator();
         BlockHeader header = headers.next();
+        ConfigurationChain configurations = verified.getConfigurations();
         List<LogEntry> entries = new ArrayList<>(leaves.size());
         for (LogExcerpt.Run run : excerpt.runs()) {
             for (Entry entry : run.entries()) {
@@ -83,7 +84,7 @@ public final class PageVerifier {
                     header = headers.next();
                 }
                 entries.add(new LogEntry(
-                        proven, index, leaves.get(entries.size()), entry.data(), header, excerpt.headers()));
+                        proven, index, leaves.get(entries.size()), entry.data(), header, excerpt.headers(), configurations));
             }
         }
         return Collections.unmodifiableList(entries);

@@ -1,5 +1,7 @@
 package org.balvane.auditlog.client;
 
+import org.balvane.auditlog.transport.tls.CertificateAuthority;
+import org.balvane.auditlog.client.seal.SpooledSeal;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -230,24 +232,45 @@ final class LookupTest extends ClientTestBase {
     }
 
     @Test
-    @ExpectedFailure(message = "the successor's copy")
     void copyOfAPredecessorsSealedEntryDoesNotOpen(@TempDir Path directory) throws Exception {
-        SealingDirectory keys =
-                createKeys(new SealingDirectory(directory, new Author(shard.chain.getGenesisHash(), 1)));
-        Entry sealed = keys.createSealer(1).seal(createEntry("g"));
+        Author predecessor = Author.fromEpoch(shard.chain, 0, 1);
+        SealingDirectory keys = createKeys(new SealingDirectory(directory, predecessor));
+        Entry spooled = keys.createSealer(1).sealForSpool(createEntry("g"));
+        Entry sealed = SpooledSeal.bindAuthor(spooled, predecessor.computeId());
+        shard.addEntries(OTHER_PRODUCER, List.of(sealed));
+        Bytes successorId = replaceMember("successor").computeId();
+        Entry transferred = SpooledSeal.bindAuthor(spooled, successorId);
+        shard.addEntries(OTHER_PRODUCER, List.of(sealed, transferred));
+        shard.addEntries(new ProducerId(2, 0, 0), List.of(transferred));
+        Opener opener = keys.createOpener();
+
+        List<LogEntry> entries = new ArrayList<>();
+        try (LogReader reader = client.read(0, ReadOptions.from(6))) {
+            while (entries.size() < 4) {
+                entries.addAll(reader.readNext());
+            }
+        }
+
+        assertThat(entries)
+                .extracting(entry -> entry.findMemberName(shard.chain) + " " + opener.open(entry).seal())
+                .containsExactly("member-1 OPENED", "successor INVALID", "successor OPENED", "member-2 INVALID");
+        assertThatThrownBy(() -> Disclosure.format(entries.get(1), opener, shard.chain))
+                .hasMessageContaining("sealed by another member");
+        for (LogEntry entry : List.of(entries.get(0), entries.get(2))) {
+            assertThat(Disclosure.verify(Bytes.fromUtf8(Disclosure.format(entry, opener, shard.chain)), shard.chain)
+                            .entry())
+                    .isEqualTo(createEntry("g"));
+        }
+    }
+
+    /** Returns the new occupant of member number 1. */
+    private Author replaceMember(String name) throws Exception {
         List<Member> members = new ArrayList<>(shard.chain.getNewest().members());
         Member old = members.get(1);
-        members.set(1, new Member("successor", old.adminKey(), old.signingKey(), old.tlsAuthority(), old.addresses()));
+        Bytes authority = CertificateAuthority.create(name).getEncodedCertificate();
+        members.set(1, new Member(name, old.adminKey(), old.signingKey(), authority, old.addresses()));
         shard.chain = shard.network.createSuccessor(members, List.of());
-        shard.addEntries(OTHER_PRODUCER, List.of(sealed));
-
-        try (LogReader reader = client.read(0, ReadOptions.from(6))) {
-            LogEntry copy = reader.readNext().getFirst();
-            assertThat(copy.findMemberName(shard.chain)).isEqualTo("successor");
-            assertThat(keys.createOpener().open(copy).seal())
-                    .as("the successor's copy")
-                    .isEqualTo(EntryView.Seal.INVALID);
-        }
+        return Author.fromEpoch(shard.chain, shard.chain.getEpoch(), 1);
     }
 
     @Test
@@ -368,7 +391,7 @@ final class LookupTest extends ClientTestBase {
                         keys,
                         isEarlierRelease
                                 ? null
-                                : new Author(shard.chain.getOrigin(0).genesisHash(), 1))
+                                : Author.fromEpoch(shard.chain, 0, 1))
                 .createSealer(1);
         shard.addEntries(
                 GATEWAY_PRODUCER, List.of(sealer.seal(new Entry(Bytes.fromUtf8("caller"), Bytes.fromUtf8(record)))));

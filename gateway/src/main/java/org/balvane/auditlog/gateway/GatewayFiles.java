@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A gateway.toml with the keys, tokens and certificates that it names, loaded and checked. Loading changes nothing.
  *
- * @param sealing the identity function if the settings choose plaintext
+ * @param sealing returns the form of an entry that a spool takes; the identity function if the settings choose plaintext
  */
 public record GatewayFiles(
         Path file,
@@ -59,7 +59,7 @@ public record GatewayFiles(
                 client,
                 settings.plaintext()
                         ? GatewayFiles::checkPlaintext
-                        : client.getSealingDirectory().createSealer(shardCount)::seal,
+                        : client.getSealingDirectory().createSealer(shardCount)::sealForSpool,
                 new Callers(file, settings.callers()),
                 http.useTls() ? ServerTls.createForHttp(file, settings.tls()) : null,
                 settings.syslog().port() == 0 ? null : ServerTls.createForSyslog(file, settings.tls()));

@@ -1,5 +1,6 @@
 package org.balvane.auditlog.cli.source;
 
+import org.balvane.auditlog.format.ConfigurationChain;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.stream.LongStream;
@@ -59,7 +60,7 @@ final class SegmentSearch {
                                 shard.getConfigurations(),
                                 shard.getHead().origin().shard(),
                                 file,
-                                block -> scanBlock(block, method)));
+                                block -> scanBlock(block, method, shard.getConfigurations())));
             } else {
                 LongStream.of(segments.findKeyCandidates(range, matcher.getStoredKeys()))
                         .filter(index -> index >= nextIndex && index < endIndex)
@@ -85,7 +86,7 @@ final class SegmentSearch {
         }
     }
 
-    private void scanBlock(Block block, LookupVerdict.Method method) {
+    private void scanBlock(Block block, LookupVerdict.Method method, ConfigurationChain chain) {
         long index = block.getFirstIndex();
         for (Bundle bundle : block.payload().bundles()) {
             for (Entry entry : bundle.getEntries()) {
@@ -94,8 +95,8 @@ final class SegmentSearch {
                     if (method == LookupVerdict.Method.SCAN) {
                         classifyEntry(
                                 index,
-                                new Author(
-                                        block.header().origin().genesisHash(),
+                                Author.fromEpoch(
+                                        chain, block.header().epoch(),
                                         bundle.getProducer().member()),
                                 bundle.getProducer().stream(),
                                 entry);

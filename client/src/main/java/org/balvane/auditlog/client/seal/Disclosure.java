@@ -1,5 +1,6 @@
 package org.balvane.auditlog.client.seal;
 
+import java.util.stream.IntStream;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import java.util.Collections;
 import java.util.List;
@@ -52,8 +53,9 @@ public record Disclosure(
                     + ": the entry is not sealed for any of this client's identities");
         }
         Receipt receipt = stored.getReceipt();
+        Entry entry = openContent(receipt, data, entryKey, List.of(stored.getAuthor()), chain);
         return Bytes.wrap(Json.formatLine(new Document(
-                        deriveDetails(receipt, openContent(receipt, data, entryKey, chain), stored.getHeaders(), chain),
+                        deriveDetails(receipt, entry, stored.getHeaders(), chain),
                         new Proof(
                                 Domain.FORMAT_VERSION,
                                 ReceiptJson.Line.createWithConfigurations(receipt, chain),
@@ -69,27 +71,36 @@ public record Disclosure(
         ConfigurationChain chain = SignedNote.extendChain(proof.receipt().checkpoint(), genesis);
         Receipt receipt = new ReceiptJson().parse(Bytes.wrap(Json.formatLine(proof.receipt())), chain);
         receipt.verify(chain);
-        Entry entry =
-                openContent(receipt, Bytes.fromBase64(proof.storedEntry()), Bytes.fromBase64(proof.entryKey()), chain);
+        Bytes storedData = Bytes.fromBase64(proof.storedEntry());
+        Bytes entryKey = Bytes.fromBase64(proof.entryKey());
+        int member = receipt.leaf().producer().member();
         Map<?, ?> fields = Json.parse(json, Map.class);
         if (Collections.disjoint(fields.keySet(), DETAIL_FIELDS)) {
-            return new Disclosure(receipt, entry, null);
+            // Without headers the entry's epoch is unknown, and the disclosure names no occupant of the member number.
+            List<Author> occupants = IntStream.rangeClosed(0, chain.getEpoch())
+                    .mapToObj(epoch -> Author.fromEpoch(chain, epoch, member))
+                    .toList();
+            return new Disclosure(receipt, openContent(receipt, storedData, entryKey, occupants, chain), null);
         }
         Details claimed = Json.parse(json, Details.class);
-        if (!claimed.equals(deriveDetails(
-                receipt,
-                entry,
-                Decoder.decode(Bytes.fromBase64(claimed.headers()), CertifiedRange::readFrom),
-                chain))) {
+        CertifiedRange range = Decoder.decode(Bytes.fromBase64(claimed.headers()), CertifiedRange::readFrom);
+        Author appender = Author.fromEpoch(chain, findCommittee(receipt, range, chain).configuration().epoch(), member);
+        Entry entry = openContent(receipt, storedData, entryKey, List.of(appender), chain);
+        if (!claimed.equals(deriveDetails(receipt, entry, range, chain))) {
             throw new VerificationException("time, member_name, key or entry is not what the disclosure proves");
         }
         return new Disclosure(receipt, entry, claimed);
     }
 
+    private static Committee findCommittee(Receipt receipt, CertifiedRange range, ConfigurationChain chain)
+            throws VerificationException {
+        return chain.findCommittee(
+                chain.getOrigin(receipt.getShard()), range.last().header().epoch());
+    }
+
     private static Details deriveDetails(Receipt receipt, Entry entry, CertifiedRange range, ConfigurationChain chain)
             throws VerificationException {
-        Committee committee = chain.findCommittee(
-                chain.getOrigin(receipt.getShard()), range.last().header().epoch());
+        Committee committee = findCommittee(receipt, range, chain);
         range.verify(committee);
         List<BlockHeader> later = range.getHeaders().stream()
                 .dropWhile(header -> header.treeSize() <= receipt.index())
@@ -110,18 +121,13 @@ public record Disclosure(
                 range.encode().toBase64());
     }
 
-    private static Entry openContent(Receipt receipt, Bytes storedData, Bytes entryKey, ConfigurationChain chain)
+    private static Entry openContent(Receipt receipt, Bytes storedData, Bytes entryKey, List<Author> appenders, ConfigurationChain chain)
             throws VerificationException {
         if (!Hash.compute(storedData).equals(receipt.leaf().entryHash())) {
             throw new VerificationException("the stored entry's SHA-256 is not the one in the receipt's leaf");
         }
         Entry entry = Entry.isSealed(storedData)
-                ? SealedData.parse(storedData)
-                        .open(
-                                entryKey,
-                                new Author(
-                                        chain.getGenesisHash(),
-                                        receipt.leaf().producer().member()))
+                ? SealedData.parse(storedData).open(entryKey, appenders)
                 : new Entry(receipt.leaf().key(), storedData);
         // Nodes see only the tag of a sealed entry. A complete lookup reads only the shard of the key.
         int keyShard = Entry.computeShard(entry.key(), chain.getNewest().shardCount());

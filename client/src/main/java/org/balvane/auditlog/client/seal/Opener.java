@@ -51,7 +51,7 @@ public final class Opener {
             if (entryKey == null) {
                 return new EntryView(EntryView.Seal.CLOSED, key, data);
             }
-            Entry original = sealed.open(entryKey, appender);
+            Entry original = sealed.open(entryKey, appender == null ? null : List.of(appender));
             return new EntryView(EntryView.Seal.OPENED, original.key(), original.data());
         } catch (FormatException | VerificationException e) {
             return new EntryView(EntryView.Seal.INVALID, key, data);

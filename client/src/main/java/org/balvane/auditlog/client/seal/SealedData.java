@@ -15,18 +15,21 @@ import org.jspecify.annotations.Nullable;
  * different contents, so the header commits to the key.
  *
  * @param hasAuthor whether the content ends with the identifier of its {@link Author}
- * @param header every byte before the ciphertext
+ * @param transferMac empty unless that author has let another one append the entry
+ * @param header every byte of the original entry before the ciphertext
  */
 record SealedData(
-        boolean hasAuthor, List<WrappedKey> wrappedKeys, Bytes salt, Bytes commitment, Bytes header, Bytes ciphertext) {
+        boolean hasAuthor, Bytes transferMac, List<WrappedKey> wrappedKeys, Bytes salt, Bytes commitment, Bytes header, Bytes ciphertext) {
     static final int MAX_RECIPIENT_COUNT = 16;
     static final int SALT_LENGTH = 16;
 
     private static final int VERSION_WITHOUT_AUTHOR = 1;
     private static final int VERSION_WITH_AUTHOR = 2;
+    private static final int VERSION_OF_TRANSFER = 3;
 
     private static final Bytes ENTRY_KEY_INFO = Bytes.fromUtf8("auditlog seal v1 entry key");
     private static final Bytes CIPHER_KEY_INFO = Bytes.fromUtf8("auditlog seal v1 cipher key");
+    private static final Bytes TRANSFER_KEY_INFO = Bytes.fromUtf8("auditlog seal v3 transfer key");
 
     /** Returns the start of the header, which all entries of a session share. */
     static Bytes encodeSessionHeader(List<WrappedKey> wrappedKeys, boolean hasAuthor) {
@@ -45,7 +48,16 @@ record SealedData(
     }
 
     static boolean namesAuthor(Bytes sessionHeader) {
-        return new Decoder(sessionHeader.slice(Entry.SEALED_PREFIX.length(), 1)).readU8() == VERSION_WITH_AUTHOR;
+        return readVersion(sessionHeader) != VERSION_WITHOUT_AUTHOR;
+    }
+
+    private static int readVersion(Bytes data) {
+        if (!Entry.isSealed(data)) {
+            throw new FormatException("the entry is not sealed");
+        }
+        Decoder decoder = new Decoder(data);
+        decoder.readRaw(Entry.SEALED_PREFIX.length());
+        return decoder.readU8();
     }
 
     static List<Bytes> listRecipientIds(Bytes sessionHeader) {
@@ -67,15 +79,33 @@ record SealedData(
         return Primitives.encrypt(key.aesKey(), header, plaintext);
     }
 
+    /** Returns the form of the sealed {@code data} that opens if the author with {@code appenderId} appends it. */
+    static Bytes encodeTransfer(Bytes data, Bytes transferKey, Bytes appenderId) {
+        return new Encoder()
+                .writeRaw(Entry.SEALED_PREFIX)
+                .writeU8(VERSION_OF_TRANSFER)
+                .writeRaw(Primitives.computeHmac(transferKey, appenderId))
+                .writeRaw(data)
+                .toBytes();
+    }
+
     static SealedData parse(Bytes data) {
-        if (!Entry.isSealed(data)) {
-            throw new FormatException("the entry is not sealed");
+        if (readVersion(data) != VERSION_OF_TRANSFER) {
+            return parseOriginal(data, VERSION_WITHOUT_AUTHOR, Bytes.EMPTY);
         }
         Decoder decoder = new Decoder(data);
-        decoder.readRaw(Entry.SEALED_PREFIX.length());
-        FormatException.checkRange("seal version", decoder.readU8(), VERSION_WITHOUT_AUTHOR, VERSION_WITH_AUTHOR);
+        decoder.readRaw(Entry.SEALED_PREFIX.length() + 1);
+        Bytes transferMac = decoder.readRaw(Primitives.KEY_LENGTH);
+        return parseOriginal(decoder.readRaw(decoder.getRemainingLength()), VERSION_WITH_AUTHOR, transferMac);
+    }
+
+    private static SealedData parseOriginal(Bytes data, int minVersion, Bytes transferMac) {
+        FormatException.checkRange("seal version", readVersion(data), minVersion, VERSION_WITH_AUTHOR);
+        Decoder decoder = new Decoder(data);
+        decoder.readRaw(Entry.SEALED_PREFIX.length() + 1);
         return new SealedData(
                 namesAuthor(data),
+                transferMac,
                 decoder.readList("recipient", MAX_RECIPIENT_COUNT, WrappedKey::readFrom),
                 decoder.readRaw(SALT_LENGTH),
                 decoder.readRaw(Primitives.KEY_LENGTH),
@@ -91,8 +121,12 @@ record SealedData(
                 Primitives.KEY_LENGTH);
     }
 
-    /** Returns the original key and data. Unless {@code appender} is null, an entry that names another author is refused. */
-    Entry open(Bytes entryKey, @Nullable Author appender) throws VerificationException {
+    static Bytes deriveTransferKey(Bytes entryKey) {
+        return Primitives.expandKey(entryKey, TRANSFER_KEY_INFO, Primitives.KEY_LENGTH);
+    }
+
+    /** Returns the original key and data. Unless {@code appenders} is null, an entry whose author is none of them is refused. */
+    Entry open(Bytes entryKey, @Nullable List<Author> appenders) throws VerificationException {
         FormatException.checkRange("entry key length", entryKey.length(), Primitives.KEY_LENGTH, Primitives.KEY_LENGTH);
         CipherKey key = CipherKey.derive(entryKey);
         if (!key.commitment().equals(commitment)) {
@@ -106,11 +140,20 @@ record SealedData(
         Entry entry = Entry.readFrom(content);
         int idLength = hasAuthor ? Author.ID_LENGTH : 0;
         FormatException.checkRange("author length", content.getRemainingLength(), idLength, idLength);
-        if (hasAuthor && appender != null && !content.readRaw(idLength).equals(appender.encodeId())) {
-            throw new VerificationException("member " + appender.member()
+        Bytes authorId = content.readRaw(idLength);
+        if (hasAuthor
+                && appenders != null
+                && appenders.stream().noneMatch(appender -> permitsAppender(appender.computeId(), authorId, entryKey))) {
+            throw new VerificationException("member " + appenders.getFirst().member()
                     + " appended an entry that was sealed by another member or in another cluster");
         }
         return entry;
+    }
+
+    private boolean permitsAppender(Bytes appenderId, Bytes authorId, Bytes entryKey) {
+        return transferMac.length() == 0
+                ? appenderId.equals(authorId)
+                : transferMac.equals(Primitives.computeHmac(deriveTransferKey(entryKey), appenderId));
     }
 
     private record CipherKey(Bytes aesKey, Bytes commitment) {

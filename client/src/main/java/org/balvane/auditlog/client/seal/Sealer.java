@@ -40,8 +40,20 @@ public final class Sealer {
      * @throws UncheckedIOException while the directory's recipients are missing or unusable
      */
     public Entry seal(Entry entry) {
-        // With a counter, two copies of this process would seal equal entries to the same bytes, and get one receipt.
-        return requireCurrentSession().seal(entry, new Decoder(Primitives.generateRandom(Long.BYTES)).readI64());
+        return requireCurrentSession().seal(entry, generateOrdinal());
+    }
+
+    /**
+     * Like {@link #seal(Entry)}, for a durable queue that its organization may deliver after it has rejoined the cluster as a new
+     * member. Append only what {@link SpooledSeal#bindAuthor} returns for the result.
+     */
+    public Entry sealForSpool(Entry entry) {
+        return requireCurrentSession().sealForSpool(entry, generateOrdinal());
+    }
+
+    /** With a counter, two copies of this process would seal equal entries to the same bytes, and get one receipt. */
+    private static long generateOrdinal() {
+        return new Decoder(Primitives.generateRandom(Long.BYTES)).readI64();
     }
 
     /**

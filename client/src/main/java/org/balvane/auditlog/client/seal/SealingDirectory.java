@@ -95,7 +95,7 @@ public record SealingDirectory(Path path, @Nullable Author author) {
     }
 
     Bytes encodeAuthorId() {
-        return author == null ? Bytes.EMPTY : author.encodeId();
+        return author == null ? Bytes.EMPTY : author.computeId();
     }
 
     List<Bytes> readRecipients() throws IOException {

@@ -56,6 +56,16 @@ public final class SealingSession {
         return new Entry(tagger.computeTag(entry.key()), SealedData.seal(sessionHeader, sessionKey, salt, plaintext));
     }
 
+    /** Returns the {@link SpooledSeal} of {@link #seal}. An entry without an author needs no transfer key. */
+    Entry sealForSpool(Entry entry, long ordinal) {
+        Entry sealed = seal(entry, ordinal);
+        if (authorId.length() == 0) {
+            return sealed;
+        }
+        Bytes entryKey = SealedData.deriveEntryKey(sessionKey, sealed.data().slice(sessionHeader.length(), SealedData.SALT_LENGTH));
+        return SpooledSeal.encodeEntry(sealed, authorId, SealedData.deriveTransferKey(entryKey));
+    }
+
     /** Returns whether {@code data} starts with this session's header. */
     public boolean hasSealed(Bytes data) {
         return data.startsWith(sessionHeader);

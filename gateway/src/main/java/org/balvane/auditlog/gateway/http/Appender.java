@@ -1,5 +1,7 @@
 package org.balvane.auditlog.gateway.http;
 
+import org.balvane.auditlog.format.Bytes;
+import org.balvane.auditlog.client.seal.SpooledSeal;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -54,6 +56,7 @@ public final class Appender {
     private final AuditLogClient client;
     private final Spool spool;
     private final ReceiptStore receipts;
+    private final Bytes authorId;
     private final AppendFailures failures = new AppendFailures();
 
     public Appender(GatewayFiles files, AuditLogClient client, Spool spool, ReceiptStore receipts) {
@@ -61,6 +64,7 @@ public final class Appender {
         this.client = client;
         this.spool = spool;
         this.receipts = receipts;
+        this.authorId = client.getConfig().getAuthor().computeId();
     }
 
     AppendFailures getFailures() {
@@ -185,7 +189,7 @@ public final class Appender {
     private CompletableFuture<Receipt> appendUnspooled(Entry entry) {
         long deadlineNanos = admitRequest();
         return convertFailure(
-                appendDirectly(sealEntry(entry))
+                appendDirectly(SpooledSeal.bindAuthor(sealEntry(entry), authorId))
                         .whenComplete((_, failure) -> failures.recordResult(client.computeShard(entry.key()), failure))
                         .thenCompose(saved -> limitWait(
                                 receipts.store(saved),

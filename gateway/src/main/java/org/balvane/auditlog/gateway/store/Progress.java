@@ -27,6 +27,11 @@ record Progress(Position next, ProducerId producer, ProducerState state) impleme
         return encodeKey("store-tag", spool, shard);
     }
 
+    /** Returns the key of the identifier of the author that appends under the stored numbering. Earlier releases stored none. */
+    static Bytes encodeAuthorKey(int spool, int shard) {
+        return encodeKey("numbering-author", spool, shard);
+    }
+
     /** Returns the key of the {@link ProducerState} at which this store stopped using {@code producer}. */
     static Bytes encodeFinalStateKey(ProducerId producer, int shard) {
         return new Encoder()

@@ -1,5 +1,7 @@
 package org.balvane.auditlog.gateway.store;
 
+import org.balvane.auditlog.client.seal.SpooledSeal;
+import org.balvane.auditlog.client.seal.Author;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -58,6 +60,7 @@ final class ShardQueue {
     private final int shard;
     private final IntConsumer onBytesFreed;
     private final long recoveredByteCount;
+    private final Bytes currentAuthorId;
 
     /**
      * The end of the entries that an earlier process may have sent. Later ones get a new session nonce, because a copy of
@@ -67,6 +70,9 @@ final class ShardQueue {
 
     /** Used by the delivery thread only: whether this process has called {@link #startNumbering}. */
     private boolean hasOwnNumbering;
+
+    /** Used by the delivery thread only. The bytes of a sealed entry depend on it, so it changes only with the numbering. */
+    private Bytes numberingAuthorId;
 
     /** Used by the spool's writer thread only. */
     private long assignedEnd;
@@ -104,6 +110,9 @@ final class ShardQueue {
         this.spool = spool;
         this.shard = shard;
         this.onBytesFreed = onBytesFreed;
+        currentAuthorId = client.getConfig().getAuthor().computeId();
+        numberingAuthorId = Objects.requireNonNullElse(
+                database.find(Table.DEFAULT, Progress.encodeAuthorKey(spool, shard)), currentAuthorId);
         Bytes stored = database.find(Table.DEFAULT, Progress.encodeKey(spool, shard));
         progress = stored == null ? null : Decoder.decode(stored, Progress::readFrom);
         savedEnd = progress == null ? 0 : progress.next().number();
@@ -117,7 +126,7 @@ final class ShardQueue {
             byteCount.add(value.length());
             return true;
         });
-        // A sealed entry opens only under the member for which it was sealed.
+        // Another member would be recorded as the source of these entries.
         if (progress != null
                 && savedEnd < assignedEnd
                 && progress.producer().member() != stream.getId().member()) {
@@ -256,7 +265,10 @@ final class ShardQueue {
             return Objects.requireNonNull(stored);
         }
         if (stored != null && stored.next().number() < recoveredEnd) {
-            if (stored.producer().equals(stream.getId())) {
+            if (!numberingAuthorId.equals(currentAuthorId)) {
+                requireReplacementActive();
+                recoverReceipts(stored);
+            } else if (stored.producer().equals(stream.getId())) {
                 Throwable problem = deliverRange(stream, stored, recoveredEnd);
                 if (problem != null) {
                     throw new ExecutionException(problem);
@@ -266,6 +278,23 @@ final class ShardQueue {
             }
         }
         return startNumbering();
+    }
+
+    /** Once the shard has replaced the member that signed the recovered entries, no node can commit them any more. */
+    private void requireReplacementActive() throws ExecutionException, InterruptedException {
+        try {
+            int epoch = client.fetchCheckpoint(shard).checkpoint().epoch();
+            if (!Author.fromEpoch(client.getConfigurations(), epoch, stream.getId().member()).equals(client.getConfig().getAuthor())) {
+                throw new IOException("the shard's epoch is " + epoch + ", in which this client's member is not active");
+            }
+        } catch (IOException | VerificationException e) {
+            throw new ExecutionException(e);
+        }
+    }
+
+    /** Returns the entry that the current numbering appends for the spool's value {@code encoded}. */
+    private Entry decodeEntry(Bytes encoded) {
+        return SpooledSeal.bindAuthor(Decoder.decode(encoded, Entry::readFrom), numberingAuthorId);
     }
 
     private synchronized @Nullable Progress getProgress() {
@@ -366,8 +395,7 @@ final class ShardQueue {
         for (long number = start.next().number();
                 number < recoveredEnd && state.nextSequence() < end.nextSequence();
                 number++) {
-            Entry entry =
-                    Decoder.decode(database.get(Table.SPOOL, getPosition(number).encode()), Entry::readFrom);
+            Entry entry = decodeEntry(database.get(Table.SPOOL, getPosition(number).encode()));
             leaves.add(new Leaf(
                     start.producer(),
                     state.nextSequence(),
@@ -389,7 +417,7 @@ final class ShardQueue {
                 return false;
             }
             encoded = database.get(Table.SPOOL, position.encode());
-            Entry entry = Decoder.decode(encoded, Entry::readFrom);
+            Entry entry = decodeEntry(encoded);
             if (!entry.key().equals(leaf.key())
                     || !Hash.compute(entry.data()).equals(leaf.entryHash())
                     || !Objects.requireNonNull(progress).state().lastLeafHash().equals(leaf.previousLeafHash())) {
@@ -430,10 +458,12 @@ final class ShardQueue {
             if (state.withSessionNonce(nonce).equals(state)) {
                 batch.put(Table.DEFAULT, Progress.encodeTagKey(spool, shard), tag.encode());
             }
+            batch.put(Table.DEFAULT, Progress.encodeAuthorKey(spool, shard), currentAuthorId);
             start.putInto(batch);
             batch.delete(Table.DEFAULT, Progress.encodeEndKey(spool, shard));
         });
         database.sync();
+        numberingAuthorId = currentAuthorId;
         hasOwnNumbering = true;
         return start;
     }
@@ -531,7 +561,7 @@ final class ShardQueue {
         int length = encoded.length();
         CompletableFuture<SavedEntry> result;
         try {
-            result = producer.append(producer.getNextSequence(), Decoder.decode(encoded, Entry::readFrom));
+            result = producer.append(producer.getNextSequence(), decodeEntry(encoded));
         } catch (AppendException e) {
             result = CompletableFuture.failedFuture(e);
         }

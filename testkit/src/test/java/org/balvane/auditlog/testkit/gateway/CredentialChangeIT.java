@@ -1,5 +1,9 @@
 package org.balvane.auditlog.testkit.gateway;
 
+import org.balvane.auditlog.launcher.HostAssignment;
+import org.balvane.auditlog.launcher.ClusterGenerator;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.balvane.auditlog.testkit.gateway.GatewayProcess.waitUntil;
 
@@ -114,6 +118,27 @@ final class CredentialChangeIT {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void rejoinedMemberDeliversItsSpoolOnceAndItOpens(boolean wasSaved) throws Exception {
+        if (wasSaved) {
+            deliverAsEarlierProducer();
+        }
+        MemberDirectory predecessor = cluster.getDirectory().getMember(0);
+        Path home = root.resolve("rejoined");
+        String address = "127.0.0.1:" + ClusterGenerator.findFreeBasePort(HostAssignment.createLoopback(4, 1));
+        Auditlog.runSuccessfully("member", "create", "--directory", home, "--name", "rejoined", "--address", address);
+        submitDescriptor(home);
+        Path clientFile = root.resolve("ward/client.toml");
+        issueCredential(home, 0, clientFile);
+        Commands.runSuccessfully(predecessor.path(), "sh", "-c", "cp sealing/*.identity \"$0\"", clientFile.resolveSibling("sealing").toString());
+
+        try (GatewayProcess rejoined = startOnCopy(clientFile)) {
+            assertThat(readIndexes(postBatch(rejoined, "b\nc"))).hasSize(2);
+            assertThat(readEntries(rejoined)).containsExactly("a", "b", "c");
+        }
+    }
+
     @Test
     void findsTheReceiptsOfPrunedEntries() throws Exception {
         List<Long> originalIndexes = deliverAsEarlierProducer();
@@ -196,8 +221,14 @@ final class CredentialChangeIT {
 
     private void rotateAdminKey(MemberDirectory member) throws Exception {
         Path genesis = cluster.getDirectory().getGenesisFile();
-        Path proposal = root.resolve("proposal.json");
         Auditlog.runSuccessfully("member", "rotate", "--directory", member.path(), "--genesis", genesis, "--admin-key");
+        submitDescriptor(member.path());
+    }
+
+    /** Activates the descriptor in {@code memberDirectory} as member 0. */
+    private void submitDescriptor(Path memberDirectory) throws Exception {
+        Path genesis = cluster.getDirectory().getGenesisFile();
+        Path proposal = root.resolve("proposal.json");
         String output = Auditlog.runSuccessfully(
                 "configuration",
                 "propose",
@@ -205,7 +236,7 @@ final class CredentialChangeIT {
                 genesis,
                 "--output",
                 proposal,
-                "--member=0=" + member.path().resolve("descriptor.json"));
+                "--member=0=" + memberDirectory.resolve("descriptor.json"));
         List<Object> submission = new ArrayList<>(List.of(
                 "configuration",
                 "submit",
@@ -231,24 +262,31 @@ final class CredentialChangeIT {
     private Path issueCredential(int number, String fileName) throws Exception {
         MemberDirectory member = cluster.getDirectory().getMember(0);
         Path clientFile = member.getClientFile().resolveSibling(fileName);
+        issueCredential(member.path(), number, clientFile);
+        return clientFile;
+    }
+
+    private void issueCredential(Path memberDirectory, int number, Path clientFile) throws Exception {
         Auditlog.runSuccessfully(
                 "member",
                 "client",
                 "--directory",
-                member.path(),
+                memberDirectory,
                 "--genesis",
                 cluster.getDirectory().getGenesisFile(),
                 "--number",
                 number,
                 "--output",
                 clientFile);
-        return clientFile;
+    }
+
+    private GatewayProcess startWithNewCredential() throws Exception {
+        return startOnCopy(issueCredential(77));
     }
 
     /** Uses the settings file and the port of member 1's gateway, so that it can run beside the original. */
-    private GatewayProcess startWithNewCredential() throws Exception {
+    private GatewayProcess startOnCopy(Path clientFile) throws Exception {
         MemberDirectory member = cluster.getDirectory().getMember(0);
-        Path clientFile = issueCredential(77);
         return new GatewayProcess(
                         cluster,
                         1,
