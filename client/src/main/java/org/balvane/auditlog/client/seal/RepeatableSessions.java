@@ -14,26 +14,40 @@ final class RepeatableSessions {
     private final NavigableMap<Long, SealingSession> sessionsByFirstOrdinal = new TreeMap<>();
     private long highestOrdinal = Long.MIN_VALUE;
 
-    /** An export lacks any later session, so none may start. */
+    /** Another process may repeat any ordinal from the export, so only the caller can tell where a later session may start. */
     private boolean isExported;
 
     synchronized SealingSession selectSession(long ordinal, Supplier<SealingSession> currentSession) {
         startFirstSession(currentSession);
-        if (!isExported && ordinal > highestOrdinal) {
+        if (ordinal > highestOrdinal) {
             SealingSession current = currentSession.get();
-            if (!current.hasSameRecipients(getSession(ordinal))) {
-                sessionsByFirstOrdinal.put(highestOrdinal + 1, current);
+            if (isExported && !current.hasSameRecipients(getSession(ordinal))) {
+                throw new IllegalStateException("the recipients have changed since the session of ordinal " + ordinal
+                        + " was exported; call exportSession(firstNewOrdinal) and store its result");
             }
+            startSession(highestOrdinal + 1, current);
             highestOrdinal = ordinal;
         }
         return getSession(ordinal);
     }
 
-    /** Returns the first session's secret, followed by the first ordinal and the secret of each later session. */
     synchronized Bytes exportSecrets(Supplier<SealingSession> currentSession) {
-        if (!isExported && highestOrdinal < Long.MAX_VALUE) {
-            var _ = selectSession(highestOrdinal + 1, currentSession);
-        }
+        return isExported || highestOrdinal == Long.MAX_VALUE
+                ? encodeSecrets()
+                : exportSecrets(highestOrdinal + 1, currentSession);
+    }
+
+    synchronized Bytes exportSecrets(long firstNewOrdinal, Supplier<SealingSession> currentSession) {
+        SealingSession current = currentSession.get();
+        startFirstSession(() -> current);
+        highestOrdinal = Math.max(firstNewOrdinal, Long.MIN_VALUE + 1) - 1;
+        sessionsByFirstOrdinal.tailMap(highestOrdinal + 1, false).clear();
+        startSession(highestOrdinal + 1, current);
+        return encodeSecrets();
+    }
+
+    /** Returns the first session's secret, followed by the first ordinal and the secret of each later session. */
+    private Bytes encodeSecrets() {
         isExported = true;
         Encoder encoder = new Encoder().writeRaw(getSession(Long.MIN_VALUE).exportSecret());
         sessionsByFirstOrdinal
@@ -49,7 +63,15 @@ final class RepeatableSessions {
         while (decoder.getRemainingLength() > 0) {
             sessionsByFirstOrdinal.put(decoder.readI64(), importer.apply(readSecret(decoder)));
         }
+        highestOrdinal = Math.max(sessionsByFirstOrdinal.lastKey(), Long.MIN_VALUE + 1) - 1;
         isExported = true;
+    }
+
+    /** Does nothing if {@code firstOrdinal} has the recipients of {@code session} already. */
+    private void startSession(long firstOrdinal, SealingSession session) {
+        if (!session.hasSameRecipients(getSession(firstOrdinal))) {
+            sessionsByFirstOrdinal.put(firstOrdinal, session);
+        }
     }
 
     private void startFirstSession(Supplier<SealingSession> currentSession) {

@@ -58,8 +58,10 @@ public final class Sealer {
 
     /**
      * Like {@link SealingSession#seal}. An {@code ordinal} above all earlier ones is sealed for the current recipients, and any
-     * other in its original session. After {@link #exportSession} or {@link #resumeSession} the sessions are fixed, because
-     * another process must repeat the same bytes from that export; a new {@code Sealer} has the current recipients.
+     * other in its original session.
+     *
+     * @throws IllegalStateException if the recipients have changed since {@link #exportSession()} or the export that this sealer
+     *     resumes, and {@code ordinal} may be new; call {@link #exportSession(long)}
      */
     public Entry seal(Entry entry, long ordinal) {
         return sessions.selectSession(ordinal, this::requireCurrentSession).seal(entry, ordinal);
@@ -68,6 +70,14 @@ public final class Sealer {
     /** Returns the input of {@link #resumeSession}. It opens every entry of {@link #seal(Entry, long)}, so it is a secret. */
     public Bytes exportSession() {
         return sessions.exportSecrets(this::requireCurrentSession);
+    }
+
+    /**
+     * Moves the ordinals from {@code firstNewOrdinal} on to the current recipients; earlier ones repeat their bytes. No process may
+     * have submitted such an ordinal, and the caller must store the result before it submits one.
+     */
+    public Bytes exportSession(long firstNewOrdinal) {
+        return sessions.exportSecrets(firstNewOrdinal, this::requireCurrentSession);
     }
 
     /** Returns a sealer with this one's tags whose {@link #seal(Entry, long)} continues {@code session}. */

@@ -1,5 +1,7 @@
 package org.balvane.auditlog.client.seal;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -16,7 +18,6 @@ import javax.crypto.spec.SecretKeySpec;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.Decoder;
 import org.balvane.auditlog.format.Entry;
-import org.balvane.auditlog.format.ExpectedFailure;
 import org.balvane.auditlog.format.Limits;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -138,10 +139,12 @@ class SealingTest {
     void resumedSealerRepeatsASealAfterARotation() throws IOException {
         Sealer original = hospital.createSealer(SHARD_COUNT);
         Bytes session = original.exportSession();
+        Entry submitted = original.seal(ENTRY, 7);
         hospital.createKeys("rotated");
         Sealer resumed = hospital.createSealer(SHARD_COUNT).resumeSession(session);
+        resumed.exportSession(8);
 
-        assertThat(resumed.seal(ENTRY, 7)).isEqualTo(original.seal(ENTRY, 7));
+        assertThat(resumed.seal(ENTRY, 7)).isEqualTo(submitted);
         assertThat(SealedData.parse(resumed.seal(ENTRY).data()).wrappedKeys())
                 .hasSize(SealedData.parse(resumed.seal(ENTRY, 7).data())
                                 .wrappedKeys()
@@ -175,16 +178,26 @@ class SealingTest {
         assertThat(resumed.exportSession()).isEqualTo(session.exportSecret());
     }
 
-    @Test
-    @ExpectedFailure(message = "the removed recipient's view")
-    void newOrdinalOfAResumedSealerFollowsARotation() throws IOException {
-        Bytes session = hospital.createSealer(SHARD_COUNT).exportSession();
-        replaceRecipient();
-        Entry sealed = hospital.createSealer(SHARD_COUNT).resumeSession(session).seal(ENTRY, 0);
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void newOrdinalOfAnExportedSessionIsNeverSealedForARemovedRecipient(boolean isResumed) throws IOException {
+        Files.setLastModifiedTime(hospital.path(), FileTime.fromMillis(0));
+        Sealer original = hospital.createSealer(SHARD_COUNT);
+        Entry before = original.seal(ENTRY, 7);
+        Bytes session = original.exportSession();
+        SealingDirectory next = replaceRecipient();
+        Sealer sealer = isResumed ? hospital.createSealer(SHARD_COUNT).resumeSession(session) : original;
 
-        assertThat(open(hospital, sealed).seal())
-                .as("the removed recipient's view")
-                .isEqualTo(EntryView.Seal.CLOSED);
+        assertThatThrownBy(() -> sealer.seal(ENTRY, 8)).hasMessageContaining("exportSession(firstNewOrdinal)");
+        Bytes updated = sealer.exportSession(8);
+        Entry after = sealer.seal(ENTRY, 8);
+
+        assertThat(open(hospital, after).seal()).isEqualTo(EntryView.Seal.CLOSED);
+        assertThat(open(next, after).data()).isEqualTo(ENTRY.data());
+        for (Sealer repeating : List.of(sealer, hospital.createSealer(SHARD_COUNT).resumeSession(updated))) {
+            assertThat(repeating.seal(ENTRY, 7)).isEqualTo(before);
+            assertThat(repeating.seal(ENTRY, 8)).isEqualTo(after);
+        }
     }
 
     /** Returns the keys of the new recipient. */
