@@ -118,9 +118,7 @@ public final class ClientConfig {
         this.producerCredential = settings.producerKey().isEmpty() ? null : readProducerCredential(settings);
         this.sealingDirectory = new SealingDirectory(
                 file.resolveSibling(settings.sealingDirectory()),
-                identity instanceof Identity.Client || identity instanceof Identity.Operator
-                        ? getAuthor()
-                        : null);
+                identity instanceof Identity.Client || identity instanceof Identity.Operator ? getAuthor() : null);
     }
 
     /** Loads {@code file}. A malformed file, or a credential of another cluster, is a {@link FormatException}. */

@@ -18,7 +18,14 @@ public final class LogEntry {
     private final CertifiedRange headers;
     private final ConfigurationChain configurations;
 
-    LogEntry(ProvenRun run, long index, Leaf leaf, Bytes data, BlockHeader header, CertifiedRange headers, ConfigurationChain configurations) {
+    LogEntry(
+            ProvenRun run,
+            long index,
+            Leaf leaf,
+            Bytes data,
+            BlockHeader header,
+            CertifiedRange headers,
+            ConfigurationChain configurations) {
         this.run = run;
         this.index = index;
         this.leaf = leaf;

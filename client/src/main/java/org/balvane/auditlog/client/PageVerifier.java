@@ -84,7 +84,13 @@ public final class PageVerifier {
                     header = headers.next();
                 }
                 entries.add(new LogEntry(
-                        proven, index, leaves.get(entries.size()), entry.data(), header, excerpt.headers(), configurations));
+                        proven,
+                        index,
+                        leaves.get(entries.size()),
+                        entry.data(),
+                        header,
+                        excerpt.headers(),
+                        configurations));
             }
         }
         return Collections.unmodifiableList(entries);

@@ -1,7 +1,5 @@
 package org.balvane.auditlog.client;
 
-import org.balvane.auditlog.transport.tls.CertificateAuthority;
-import org.balvane.auditlog.client.seal.SpooledSeal;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -22,11 +20,11 @@ import org.balvane.auditlog.client.lookup.LookupVerdict;
 import org.balvane.auditlog.client.seal.Author;
 import org.balvane.auditlog.client.seal.Disclosure;
 import org.balvane.auditlog.client.seal.EntryPrinter;
-import org.balvane.auditlog.client.seal.EntryView;
 import org.balvane.auditlog.client.seal.KeyRing;
 import org.balvane.auditlog.client.seal.Opener;
 import org.balvane.auditlog.client.seal.Sealer;
 import org.balvane.auditlog.client.seal.SealingDirectory;
+import org.balvane.auditlog.client.seal.SpooledSeal;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.Entry;
 import org.balvane.auditlog.format.ExpectedFailure;
@@ -34,6 +32,7 @@ import org.balvane.auditlog.format.Member;
 import org.balvane.auditlog.format.ProducerId;
 import org.balvane.auditlog.transport.api.RefusalReason;
 import org.balvane.auditlog.transport.api.Response;
+import org.balvane.auditlog.transport.tls.CertificateAuthority;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -252,7 +251,8 @@ final class LookupTest extends ClientTestBase {
         }
 
         assertThat(entries)
-                .extracting(entry -> entry.findMemberName(shard.chain) + " " + opener.open(entry).seal())
+                .extracting(entry -> entry.findMemberName(shard.chain) + " "
+                        + opener.open(entry).seal())
                 .containsExactly("member-1 OPENED", "successor INVALID", "successor OPENED", "member-2 INVALID");
         assertThatThrownBy(() -> Disclosure.format(entries.get(1), opener, shard.chain))
                 .hasMessageContaining("sealed by another member");
@@ -387,11 +387,7 @@ final class LookupTest extends ClientTestBase {
     void sealedJsonOfAnEarlierGatewayQualifiesTheVerdict(boolean isEarlierRelease, String record, boolean isComplete)
             throws Exception {
         Path keys = createKeys(client.getConfig().getSealingDirectory()).path();
-        Sealer sealer = new SealingDirectory(
-                        keys,
-                        isEarlierRelease
-                                ? null
-                                : Author.fromEpoch(shard.chain, 0, 1))
+        Sealer sealer = new SealingDirectory(keys, isEarlierRelease ? null : Author.fromEpoch(shard.chain, 0, 1))
                 .createSealer(1);
         shard.addEntries(
                 GATEWAY_PRODUCER, List.of(sealer.seal(new Entry(Bytes.fromUtf8("caller"), Bytes.fromUtf8(record)))));

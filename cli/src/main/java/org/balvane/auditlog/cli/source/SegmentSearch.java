@@ -1,6 +1,5 @@
 package org.balvane.auditlog.cli.source;
 
-import org.balvane.auditlog.format.ConfigurationChain;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.stream.LongStream;
@@ -11,6 +10,7 @@ import org.balvane.auditlog.client.lookup.LookupVerdict;
 import org.balvane.auditlog.client.seal.Author;
 import org.balvane.auditlog.format.Block;
 import org.balvane.auditlog.format.Bundle;
+import org.balvane.auditlog.format.ConfigurationChain;
 import org.balvane.auditlog.format.Entry;
 import org.balvane.auditlog.format.MemberSet;
 import org.balvane.auditlog.format.VerificationException;
@@ -96,7 +96,8 @@ final class SegmentSearch {
                         classifyEntry(
                                 index,
                                 Author.fromEpoch(
-                                        chain, block.header().epoch(),
+                                        chain,
+                                        block.header().epoch(),
                                         bundle.getProducer().member()),
                                 bundle.getProducer().stream(),
                                 entry);

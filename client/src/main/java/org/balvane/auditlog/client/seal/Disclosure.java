@@ -1,11 +1,11 @@
 package org.balvane.auditlog.client.seal;
 
-import java.util.stream.IntStream;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.balvane.auditlog.client.LogEntry;
 import org.balvane.auditlog.format.BlockHeader;
 import org.balvane.auditlog.format.Bytes;
@@ -84,7 +84,8 @@ public record Disclosure(
         }
         Details claimed = Json.parse(json, Details.class);
         CertifiedRange range = Decoder.decode(Bytes.fromBase64(claimed.headers()), CertifiedRange::readFrom);
-        Author appender = Author.fromEpoch(chain, findCommittee(receipt, range, chain).configuration().epoch(), member);
+        Author appender = Author.fromEpoch(
+                chain, findCommittee(receipt, range, chain).configuration().epoch(), member);
         Entry entry = openContent(receipt, storedData, entryKey, List.of(appender), chain);
         if (!claimed.equals(deriveDetails(receipt, entry, range, chain))) {
             throw new VerificationException("time, member_name, key or entry is not what the disclosure proves");
@@ -121,7 +122,8 @@ public record Disclosure(
                 range.encode().toBase64());
     }
 
-    private static Entry openContent(Receipt receipt, Bytes storedData, Bytes entryKey, List<Author> appenders, ConfigurationChain chain)
+    private static Entry openContent(
+            Receipt receipt, Bytes storedData, Bytes entryKey, List<Author> appenders, ConfigurationChain chain)
             throws VerificationException {
         if (!Hash.compute(storedData).equals(receipt.leaf().entryHash())) {
             throw new VerificationException("the stored entry's SHA-256 is not the one in the receipt's leaf");

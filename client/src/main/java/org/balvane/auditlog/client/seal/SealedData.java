@@ -19,7 +19,13 @@ import org.jspecify.annotations.Nullable;
  * @param header every byte of the original entry before the ciphertext
  */
 record SealedData(
-        boolean hasAuthor, Bytes transferMac, List<WrappedKey> wrappedKeys, Bytes salt, Bytes commitment, Bytes header, Bytes ciphertext) {
+        boolean hasAuthor,
+        Bytes transferMac,
+        List<WrappedKey> wrappedKeys,
+        Bytes salt,
+        Bytes commitment,
+        Bytes header,
+        Bytes ciphertext) {
     static final int MAX_RECIPIENT_COUNT = 16;
     static final int SALT_LENGTH = 16;
 
@@ -143,7 +149,8 @@ record SealedData(
         Bytes authorId = content.readRaw(idLength);
         if (hasAuthor
                 && appenders != null
-                && appenders.stream().noneMatch(appender -> permitsAppender(appender.computeId(), authorId, entryKey))) {
+                && appenders.stream()
+                        .noneMatch(appender -> permitsAppender(appender.computeId(), authorId, entryKey))) {
             throw new VerificationException("member " + appenders.getFirst().member()
                     + " appended an entry that was sealed by another member or in another cluster");
         }

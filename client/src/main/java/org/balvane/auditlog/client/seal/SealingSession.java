@@ -62,7 +62,8 @@ public final class SealingSession {
         if (authorId.length() == 0) {
             return sealed;
         }
-        Bytes entryKey = SealedData.deriveEntryKey(sessionKey, sealed.data().slice(sessionHeader.length(), SealedData.SALT_LENGTH));
+        Bytes entryKey = SealedData.deriveEntryKey(
+                sessionKey, sealed.data().slice(sessionHeader.length(), SealedData.SALT_LENGTH));
         return SpooledSeal.encodeEntry(sealed, authorId, SealedData.deriveTransferKey(entryKey));
     }
 

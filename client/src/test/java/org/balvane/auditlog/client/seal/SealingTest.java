@@ -1,7 +1,5 @@
 package org.balvane.auditlog.client.seal;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -22,6 +20,8 @@ import org.balvane.auditlog.format.Limits;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SealingTest {
     private static final int SHARD_COUNT = 12;
@@ -194,7 +194,8 @@ class SealingTest {
 
         assertThat(open(hospital, after).seal()).isEqualTo(EntryView.Seal.CLOSED);
         assertThat(open(next, after).data()).isEqualTo(ENTRY.data());
-        for (Sealer repeating : List.of(sealer, hospital.createSealer(SHARD_COUNT).resumeSession(updated))) {
+        for (Sealer repeating :
+                List.of(sealer, hospital.createSealer(SHARD_COUNT).resumeSession(updated))) {
             assertThat(repeating.seal(ENTRY, 7)).isEqualTo(before);
             assertThat(repeating.seal(ENTRY, 8)).isEqualTo(after);
         }

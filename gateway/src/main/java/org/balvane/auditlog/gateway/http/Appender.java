@@ -1,7 +1,5 @@
 package org.balvane.auditlog.gateway.http;
 
-import org.balvane.auditlog.format.Bytes;
-import org.balvane.auditlog.client.seal.SpooledSeal;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -21,6 +19,8 @@ import java.util.stream.Stream;
 import org.balvane.auditlog.client.AppendException;
 import org.balvane.auditlog.client.AuditLogClient;
 import org.balvane.auditlog.client.SavedEntry;
+import org.balvane.auditlog.client.seal.SpooledSeal;
+import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.Encoder;
 import org.balvane.auditlog.format.Entry;
 import org.balvane.auditlog.format.FormatException;

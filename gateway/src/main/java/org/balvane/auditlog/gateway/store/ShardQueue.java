@@ -1,7 +1,5 @@
 package org.balvane.auditlog.gateway.store;
 
-import org.balvane.auditlog.client.seal.SpooledSeal;
-import org.balvane.auditlog.client.seal.Author;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -22,6 +20,8 @@ import org.balvane.auditlog.client.Producer;
 import org.balvane.auditlog.client.ProducerStream;
 import org.balvane.auditlog.client.PrunedException;
 import org.balvane.auditlog.client.SavedEntry;
+import org.balvane.auditlog.client.seal.Author;
+import org.balvane.auditlog.client.seal.SpooledSeal;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.Decoder;
 import org.balvane.auditlog.format.Encoder;
@@ -284,8 +284,11 @@ final class ShardQueue {
     private void requireReplacementActive() throws ExecutionException, InterruptedException {
         try {
             int epoch = client.fetchCheckpoint(shard).checkpoint().epoch();
-            if (!Author.fromEpoch(client.getConfigurations(), epoch, stream.getId().member()).equals(client.getConfig().getAuthor())) {
-                throw new IOException("the shard's epoch is " + epoch + ", in which this client's member is not active");
+            if (!Author.fromEpoch(
+                            client.getConfigurations(), epoch, stream.getId().member())
+                    .equals(client.getConfig().getAuthor())) {
+                throw new IOException(
+                        "the shard's epoch is " + epoch + ", in which this client's member is not active");
             }
         } catch (IOException | VerificationException e) {
             throw new ExecutionException(e);
@@ -395,7 +398,8 @@ final class ShardQueue {
         for (long number = start.next().number();
                 number < recoveredEnd && state.nextSequence() < end.nextSequence();
                 number++) {
-            Entry entry = decodeEntry(database.get(Table.SPOOL, getPosition(number).encode()));
+            Entry entry =
+                    decodeEntry(database.get(Table.SPOOL, getPosition(number).encode()));
             leaves.add(new Leaf(
                     start.producer(),
                     state.nextSequence(),

@@ -1,9 +1,5 @@
 package org.balvane.auditlog.testkit.gateway;
 
-import org.balvane.auditlog.launcher.HostAssignment;
-import org.balvane.auditlog.launcher.ClusterGenerator;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.balvane.auditlog.testkit.gateway.GatewayProcess.waitUntil;
 
@@ -16,6 +12,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.balvane.auditlog.format.ExpectedFailure;
+import org.balvane.auditlog.launcher.ClusterGenerator;
+import org.balvane.auditlog.launcher.HostAssignment;
 import org.balvane.auditlog.launcher.LaunchHooks;
 import org.balvane.auditlog.launcher.LocalCluster;
 import org.balvane.auditlog.launcher.MemberDirectory;
@@ -25,6 +23,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * A gateway starts with a new credential, without the earlier one, and with the entries b and c in its spool. The data directory
@@ -131,7 +131,12 @@ final class CredentialChangeIT {
         submitDescriptor(home);
         Path clientFile = root.resolve("ward/client.toml");
         issueCredential(home, 0, clientFile);
-        Commands.runSuccessfully(predecessor.path(), "sh", "-c", "cp sealing/*.identity \"$0\"", clientFile.resolveSibling("sealing").toString());
+        Commands.runSuccessfully(
+                predecessor.path(),
+                "sh",
+                "-c",
+                "cp sealing/*.identity \"$0\"",
+                clientFile.resolveSibling("sealing").toString());
 
         try (GatewayProcess rejoined = startOnCopy(clientFile)) {
             assertThat(readIndexes(postBatch(rejoined, "b\nc"))).hasSize(2);
