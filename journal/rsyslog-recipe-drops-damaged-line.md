@@ -4,7 +4,7 @@
 
 **Cause.** The program logged a line with a wrong checksum only locally, and then deleted its file.
 
-**Fix.** It sends the RELP command `gap` for such a file, and deletes the file after the receipt of the gap entry. A file's name is now the time before its first write, at which the period starts.
+**Fix.** It sends the RELP command `gap` for such a file, and deletes the file after the receipt of the gap entry. A file's name has [the start of the period](rsyslog-gap-starts-after-damaged-message.md).
 A write that fails, as on a full disk, is truncated away, so that its retry causes no gap entry. Breaking the session was rejected: that period starts with the connection, after the outage in which the line was spooled.
 
 **Test.** `ShipperRecipesIT.rsyslogReportsADamagedLineOfItsSpool`.

@@ -13,8 +13,25 @@ timing, and works while the program is blocked. System calls access the page, be
 
 **Cost.** A file that is rewritten from a truncation with its old lines is now always shipped again, not only if a poll saw it empty.
 
-**Still open, with no possible fix:** the same while the program is not running (`syslogNgsProgramShipsAFileThatIsRefilledIdenticallyWhileItIsStopped`). Only the file remains then, and appending the last
-line alone gives the same file. A rotated copy is no evidence either, since a copy without a truncation leaves the same two files. Shipping the file again would repeat every line at each start.
+**A truncation that keeps the file's start,** found by an independent tester (a model). Linux discards only the pages wholly beyond the new size, so the marker is now in the page of the last shipped byte.
+A truncation that removes only unshipped bytes never discards that page. Rotated files keep their marker, and a renamed file no longer takes the seed that is meant for a copy, so a refill that is renamed before
+the next poll is shipped too. Tests: `syslogNgsProgramShipsAnIdenticalRefillAfterAPartialTruncation`, `...ThatIsRenamedBeforeThePoll` and `syslogNgsProgramRepeatsNothingAfterATruncationOfUnshippedBytes`.
 
-**Also open,** found by an independent tester (a model): a truncation that keeps the file's start (`syslogNgsProgramShipsAnIdenticalRefillAfterAPartialTruncation`). Linux discards only pages wholly beyond the new size,
-so a truncation within the last page leaves no trace. A marker in the last page would show the deeper ones; that was not tried.
+**While the program is stopped.** An earlier version of this entry called that impossible, because only the file remains. But a file has more than its bytes. The state now has the inode's generation, which shows a
+replacement, and on ext4 the disk address of the last shipped byte, which a refill changes unless it gets the same block again. Other file systems can move a block when it is appended to, so their
+addresses are not used. Test: `syslogNgsProgramShipsAFileOnExt4ThatIsRefilledOrReplacedWhileItIsStopped`. Cost: a file that is defragmented and written between its last shipped line and the next start is shipped again.
+
+**Tried and rejected:** a block that `fallocate(FALLOC_FL_KEEP_SIZE)` reserves far beyond the end of the file. Every truncation frees it, also during a stop. One run of each case on ext4:
+
+| Case | Reserved block freed | First block moved |
+|---|---|---|
+| Append | No | No |
+| Truncation to 0 and refill, also with a sync between | Yes | Yes |
+| Truncation of the last line and refill | Yes | No |
+| The writer truncates its own unfinished line | Yes | No |
+| An append fails on a full disk | Yes | No |
+
+The last two are ordinary, and would save the whole file twice. It also needs write access to the log.
+
+**Still open:** a truncation within the page of the last shipped byte (`syslogNgsProgramShipsAnIdenticalRefillWithinTheLastPage`), which in the table equals the two ordinary cases, and a refill during a stop without
+a changed address (`syslogNgsProgramShipsAFileThatIsRefilledIdenticallyWhileItIsStopped`, on tmpfs). A changed modification time at an equal size would show some of those, but `touch` would then repeat the file.

@@ -5,6 +5,8 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.time.Instant;
+import java.time.OffsetDateTime;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
@@ -108,6 +110,18 @@ final class Rsyslog implements AutoCloseable {
             }
         }
         return false;
+    }
+
+    /** Returns the time in the syslog header of the spooled {@code message}, which is when rsyslog read it. */
+    Instant readSpooledTime(String message) throws IOException {
+        for (Path segment : listSegments()) {
+            for (String line : Files.readAllLines(segment)) {
+                if (line.contains(message)) {
+                    return OffsetDateTime.parse(line.split(" ", -1)[2]).toInstant();
+                }
+            }
+        }
+        throw new AssertionError("the spool lacks " + message);
     }
 
     List<Path> listSegments() throws IOException {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.BufferedReader;
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -24,6 +25,8 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** The documented settings of rsyslog and syslog-ng, under faults on the sender's side. */
 class ShipperRecipesIT {
+    private static final int REFILL_LINE_COUNT = 20_000;
+
     @TempDir
     static Path root;
 
@@ -97,11 +100,13 @@ class ShipperRecipesIT {
     void rsyslogReportsADamagedLineOfItsSpool() throws Exception {
         try (GatewayProcess gateway = new GatewayProcess(cluster, 3)) {
             long spooledMillis;
+            long receivedMillis;
             try (Rsyslog rsyslog = Rsyslog.startRelp(directory, gateway, gateway.getFile("sender.pem"))) {
                 rsyslog.sendMessages(List.of("to be damaged", "after the damage"));
                 GatewayProcess.waitUntil("the spooled messages", () -> rsyslog.hasSpooled("after the damage"));
                 spooledMillis = System.currentTimeMillis();
                 rsyslog.terminate();
+                receivedMillis = rsyslog.readSpooledTime("to be damaged").toEpochMilli();
                 for (Path segment : rsyslog.listSegments()) {
                     Files.writeString(segment, Files.readString(segment).replace("to be damaged", "is now broken"));
                 }
@@ -112,6 +117,7 @@ class ShipperRecipesIT {
 
                 assertThat(readMessages(gateway)).doesNotContain("is now broken");
                 assertThat(gateway.readGapCauses("syslog")).contains("record_torn");
+                SyslogGapsIT.waitUntilCovered(gateway, "record_torn", receivedMillis);
                 SyslogGapsIT.waitUntilCovered(gateway, "record_torn", spooledMillis);
             }
         }
@@ -352,19 +358,45 @@ class ShipperRecipesIT {
         }
     }
 
-    /** See journal/syslog-ng-recipe-misses-identical-refill.md. */
+    /** ext4 reuses a freed block only after a commit of its journal, and allocates the new one when the refill is closed. */
+    @Test
+    void syslogNgsProgramShipsAFileOnExt4ThatIsRefilledOrReplacedWhileItIsStopped() throws Exception {
+        ExternalPrograms.requireCondition(Files.isWritable(Path.of("/dev/loop-control")), "needs loop devices");
+        ExternalPrograms.requireProgram("mkfs.ext4", "e2fsprogs");
+        DiskImage disk = new DiskImage(Files.createDirectory(directory.resolve("disk")));
+        disk.create(32);
+        try {
+            Path input = Files.write(disk.mountPoint().resolve("audit.jsonl"), List.of("same"));
+            String original = shipFirstLine(input);
+            Files.write(input, List.of("appended"), StandardOpenOption.APPEND);
+            assertThat(shipFirstLine(input)).as("the id after an append").isEqualTo(original);
+
+            Files.write(input, List.of("same", "appended"));
+            String refilled = shipFirstLine(input);
+            Files.delete(input);
+            String replaced = shipFirstLine(Files.write(input, List.of("same", "appended")));
+
+            assertThat(List.of(original, refilled, replaced))
+                    .allMatch(line -> parseText(line).equals("same"))
+                    .doesNotHaveDuplicates();
+        } finally {
+            disk.convertToDirectory();
+        }
+    }
+
+    /** A tmpfs has no disk addresses. See journal/syslog-ng-recipe-misses-identical-refill.md. */
     @Test
     @ExpectedFailure(message = "the id of the refilled line")
     void syslogNgsProgramShipsAFileThatIsRefilledIdenticallyWhileItIsStopped() throws Exception {
+        Path input = Files.createTempDirectory(Path.of("/dev/shm"), "shipper").resolve("audit.jsonl");
         List<String> shippedLines = new ArrayList<>();
-        for (int run = 0; run < 2; run++) {
-            Files.write(directory.resolve("audit.jsonl"), List.of("same"));
-            Process program = startSyslogNgProgram();
-            try (BufferedReader output = program.inputReader()) {
-                shippedLines.add(output.readLine());
-            } finally {
-                program.destroyForcibly().waitFor();
+        try {
+            for (int run = 0; run < 2; run++) {
+                shippedLines.add(shipFirstLine(Files.write(input, List.of("same"))));
             }
+        } finally {
+            Files.deleteIfExists(input);
+            Files.delete(input.getParent());
         }
 
         assertThat(shippedLines).allMatch(line -> parseText(line).equals("same"));
@@ -419,24 +451,104 @@ class ShipperRecipesIT {
         }
     }
 
-    /** The program has read all lines and blocks on the pipe. See journal/syslog-ng-recipe-misses-identical-refill.md. */
+    @Test
+    void syslogNgsProgramShipsAnIdenticalRefillAfterAPartialTruncation() throws Exception {
+        assertThat(countIdsAfterRefill(15_000, 0, "audit.jsonl")).isEqualTo(2 * REFILL_LINE_COUNT);
+    }
+
+    @Test
+    void syslogNgsProgramShipsAnIdenticalRefillThatIsRenamedBeforeThePoll() throws Exception {
+        assertThat(countIdsAfterRefill(REFILL_LINE_COUNT, 0, "audit.jsonl.1")).isEqualTo(2 * REFILL_LINE_COUNT);
+    }
+
+    @Test
+    void syslogNgsProgramRepeatsNothingAfterATruncationOfUnshippedBytes() throws Exception {
+        assertThat(countIdsAfterRefill(0, 10_000, "audit.jsonl")).isEqualTo(REFILL_LINE_COUNT);
+    }
+
+    /** See journal/syslog-ng-recipe-misses-identical-refill.md. */
     @Test
     @ExpectedFailure(message = "the ids after a partial truncation")
-    void syslogNgsProgramShipsAnIdenticalRefillAfterAPartialTruncation() throws Exception {
-        List<String> lines = Collections.nCopies(20_000, "same");
-        Path input = Files.write(directory.resolve("audit.jsonl"), lines);
+    void syslogNgsProgramShipsAnIdenticalRefillWithinTheLastPage() throws Exception {
+        assertThat(countIdsAfterRefill(1, 0, "audit.jsonl"))
+                .as("the ids after a partial truncation")
+                .isGreaterThan(REFILL_LINE_COUNT);
+    }
+
+    @Test
+    void syslogNgsProgramShipsEachLineOfAPreallocatedFileOnce() throws Exception {
+        Process program = startSyslogNgProgram();
+        try (BufferedReader output = program.inputReader();
+                RandomAccessFile input =
+                        new RandomAccessFile(directory.resolve("audit.jsonl").toFile(), "rw")) {
+            input.setLength(5 << 20);
+            input.writeBytes("first\nsec");
+            assertThat(parseText(output.readLine())).isEqualTo("first");
+            input.writeBytes("ond\n");
+            assertThat(parseText(output.readLine())).isEqualTo("second");
+            input.writeBytes("third\n");
+            assertThat(parseText(output.readLine())).isEqualTo("third");
+        } finally {
+            program.destroyForcibly().waitFor();
+        }
+    }
+
+    @Test
+    void syslogNgsProgramSkipsAFileWhoseNameContinuesWithoutASeparator() throws Exception {
+        Files.write(directory.resolve("audit.jsonl1"), List.of("other"));
+
+        assertThat(parseText(shipFirstLine(Files.write(directory.resolve("audit.jsonl"), List.of("own")))))
+                .isEqualTo("own");
+    }
+
+    /** A writer without O_APPEND leaves such a hole after copytruncate. Each line crosses a multiple of the line limit. */
+    @Test
+    void syslogNgsProgramShipsTheLinesAfterAHoleWhole() throws Exception {
+        try (RandomAccessFile input =
+                new RandomAccessFile(directory.resolve("audit.jsonl").toFile(), "rw")) {
+            input.seek((2 << 20) - 2);
+            input.writeBytes("first\n");
+            input.seek(input.getFilePointer() + (1 << 20) - 2);
+            input.writeBytes("second\nlast\n");
+        }
+        Process program = startSyslogNgProgram();
+        try (BufferedReader output = program.inputReader()) {
+            assertThat(output.lines().map(ShipperRecipesIT::parseText).takeWhile(text -> !text.equals("last")))
+                    .containsExactly("first", "second");
+        } finally {
+            program.destroyForcibly().waitFor();
+        }
+    }
+
+    /**
+     * Truncates {@code lineCount} lines and an unterminated line of {@code fragmentBytes} away, writes the lines again, and renames the file to
+     * {@code fileName}. Meanwhile the program has read all lines and blocks on the pipe. Returns the count of distinct ids of those lines.
+     */
+    private long countIdsAfterRefill(int lineCount, int fragmentBytes, String fileName) throws Exception {
+        Path input = Files.writeString(
+                directory.resolve("audit.jsonl"), "same\n".repeat(REFILL_LINE_COUNT) + "x".repeat(fragmentBytes));
         Process program = startSyslogNgProgram();
         try (BufferedReader output = program.inputReader()) {
             assertThat(parseText(output.readLine())).isEqualTo("same");
-            FollowedSource.truncateFile(input, Files.size(input) - "same\n".length());
-            Files.write(input, List.of("same", "last"), StandardOpenOption.APPEND);
+            FollowedSource.truncateFile(input, (long) (REFILL_LINE_COUNT - lineCount) * "same\n".length());
+            Files.writeString(input, "same\n".repeat(lineCount) + "last\n", StandardOpenOption.APPEND);
+            Files.move(input, input.resolveSibling(fileName));
 
-            assertThat(1
-                            + output.lines()
-                                    .takeWhile(line -> !parseText(line).equals("last"))
-                                    .count())
-                    .as("the ids after a partial truncation")
-                    .isGreaterThan(lines.size());
+            return 1
+                    + output.lines()
+                            .takeWhile(line -> !parseText(line).equals("last"))
+                            .distinct()
+                            .count();
+        } finally {
+            program.destroyForcibly().waitFor();
+        }
+    }
+
+    /** Runs the program until its first message, and returns that. */
+    private String shipFirstLine(Path input) throws Exception {
+        Process program = startSyslogNgProgram(input.getParent());
+        try (BufferedReader output = program.inputReader()) {
+            return output.readLine();
         } finally {
             program.destroyForcibly().waitFor();
         }
@@ -448,13 +560,17 @@ class ShipperRecipesIT {
     }
 
     private Process startSyslogNgProgram() throws Exception {
+        return startSyslogNgProgram(directory);
+    }
+
+    private Process startSyslogNgProgram(Path logDirectory) throws Exception {
         ExternalPrograms.requireProgram("python3", "python3");
         String recipe = Documentation.readCodeBlock("gateway.md", "use-uniqid");
         return new ProcessBuilder(
                         "python3",
                         "-c",
                         recipe.substring(recipe.indexOf("import "), recipe.indexOf("END'"))
-                                .replace("/var/log/ehr", directory.toString())
+                                .replace("/var/log/ehr", logDirectory.toString())
                                 .replace("/var/lib/syslog-ng", directory.toString()))
                 .redirectErrorStream(true)
                 .start();
