@@ -79,10 +79,10 @@ final class LegacyCursors {
         Map<String, FileTime> lastReadTimes = new HashMap<>();
         listings.stream()
                 .filter(readFiles::contains)
-                .forEach(listing -> lastReadTimes.put(
-                        SourceDirectory.removeRotationSuffix(listing.getName()), listing.modifiedTime()));
+                .forEach(listing ->
+                        lastReadTimes.put(directory.removeRotationSuffix(listing.getName()), listing.modifiedTime()));
         for (FileListing listing : unknownFiles) {
-            FileTime lastReadTime = lastReadTimes.get(SourceDirectory.removeRotationSuffix(listing.getName()));
+            FileTime lastReadTime = lastReadTimes.get(directory.removeRotationSuffix(listing.getName()));
             Cursor cursor = cursorsByInode.get(listing.identity().inode());
             if ((cursor != null && cursor.offset() == 0)
                     || (lastReadTime != null && listing.modifiedTime().compareTo(lastReadTime) >= 0)) {

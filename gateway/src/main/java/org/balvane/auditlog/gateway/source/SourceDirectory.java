@@ -24,8 +24,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Lists the files of one source. A bad entry is a problem of its own, and hides no other. */
 public final class SourceDirectory {
-    /** A name with a rotation number or date appended, such as app.log.1 or app.log-20270108. */
-    private static final Pattern ROTATED_NAME = Pattern.compile("(.*[^0-9._-][0-9]*)[._-][0-9][0-9._-]*");
+    /** A rotation number or date, as in app.log.1 or app.log-20270108. */
+    private static final Pattern ROTATION_SUFFIX = Pattern.compile("[._-][0-9][0-9._-]*");
 
     /**
      * @param files oldest first, with one name per file
@@ -76,14 +76,19 @@ public final class SourceDirectory {
         return pattern.matches(name) || isRotatedName(name.toString());
     }
 
-    static String removeRotationSuffix(String name) {
-        Matcher rotated = ROTATED_NAME.matcher(name);
-        return rotated.matches() ? rotated.group(1) : name;
+    /** Returns the shortest matching name of which {@code name} is a rotated form, or else {@code name}. That may end in a number too. */
+    String removeRotationSuffix(String name) {
+        Matcher suffix = ROTATION_SUFFIX.matcher(name);
+        for (int length = 1; length < name.length(); length++) {
+            if (suffix.region(length, name.length()).matches() && pattern.matches(Path.of(name.substring(0, length)))) {
+                return name.substring(0, length);
+            }
+        }
+        return name;
     }
 
     private boolean isRotatedName(String name) {
-        Matcher rotated = ROTATED_NAME.matcher(name);
-        return rotated.matches() && pattern.matches(Path.of(rotated.group(1)));
+        return !removeRotationSuffix(name).equals(name);
     }
 
     Path getPath() {

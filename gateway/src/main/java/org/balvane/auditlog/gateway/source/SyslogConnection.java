@@ -49,8 +49,15 @@ final class SyslogConnection {
         this.context = context;
         input = new BufferedInputStream(socket.getInputStream(), 16 * 1024);
         subject = session.subject;
+        key = computeKey(subject);
+    }
+
+    /** Returns the routing key of {@code subject}. No subject equals the hashed form, since that has no equals sign. */
+    static Bytes computeKey(String subject) {
         Bytes encoded = Bytes.fromUtf8(subject);
-        key = encoded.slice(0, Math.min(encoded.length(), Limits.MAX_KEY_BYTES));
+        return encoded.length() <= Limits.MAX_KEY_BYTES
+                ? encoded
+                : Bytes.fromUtf8("sha256:" + Hash.compute(encoded).toBytes().toHex());
     }
 
     /** Returns a stream that supports {@link InputStream#mark}. */
