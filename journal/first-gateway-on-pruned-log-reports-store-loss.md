@@ -12,9 +12,11 @@ if another member has used the same plaintext key.
 **A replacement member** still got the gap entry, because the list has its predecessor's producers. `PredecessorSearch` now looks for a readable entry from before the member joined, by bisection. If there
 is one, all pruned entries are the predecessor's, and the search starts there (`GatewayEpochIT.aNewcomerReportsNoLossForItsPredecessorsEntries`).
 
-**Still open,** if the log is pruned beyond the join and the list has another spool: `reportsNoLossForANewSourceIfAnotherGatewaysEntriesArePruned` is expected to fail.
-No query to the nodes can decide it. Take two histories in which that spool and another member each append one entry, and swap the two keys. The index of keys has no producer, and the state has no keys.
-After pruning, the nodes' data differs only in positions, times and hashes, none of which the new gateway can relate to a producer. One history needs the gap entry and the other does not. Only an archive
-has the difference, and the gateway has no access to one. It reports the doubt, since silence would hide real losses.
+**A member's second gateway** still got it if another member had used the same plaintext key. An earlier version of this entry argued that no query could decide that, because the index of keys has no producer.
+That was wrong: the index of a pruned segment also has the producer of each bundle. `Request.FindProducerKey` joins the two tables on the node. Joining them in the gateway with `FindKey` and `FindLeaf` was rejected, since it
+takes a bisection for each entry of the other member. The answer has no proof, so it comes from the nodes that an index lookup trusts (`CredentialChangeIT.reportsNoLossForANewSourceIfAnotherGatewaysEntriesArePruned`).
 
-**Cost.** One request type.
+**Still open,** for a replacement member if no entry from before its join is readable (`GatewayEpochIT.aNewcomerReportsNoLossIfEveryEntryBeforeItsJoinIsPruned`): the index names the producer, which both members share, and no
+request gives the epoch of a pruned entry. The gateway also reports the doubt if the nodes lack the index, since silence would hide real losses.
+
+**Cost.** Two request types.

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Gatherers;
@@ -20,6 +21,7 @@ import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.CertifiedCheckpoint;
 import org.balvane.auditlog.format.CertifiedRange;
 import org.balvane.auditlog.format.Checkpoint;
+import org.balvane.auditlog.format.ProducerId;
 import org.balvane.auditlog.format.VerificationException;
 import org.balvane.auditlog.transport.api.Freshness;
 import org.balvane.auditlog.transport.api.LogExcerpt;
@@ -140,6 +142,23 @@ public final class KeyLookup {
             }
         }
         return filter.getVerdict();
+    }
+
+    /**
+     * Returns the first index under the query's key, at any time, that {@code member} appended on a reserved stream other than as one of
+     * {@code excludedProducers}. It reads no entry, so it works after pruning. It asks the same nodes as {@link #searchIndex}, and
+     * the result has no proof.
+     *
+     * @throws PrunedException if those nodes lack a part of the index
+     */
+    public OptionalLong findReservedStreamMatch(int member, List<ProducerId> excludedProducers)
+            throws IOException, VerificationException, InterruptedException {
+        boolean hasTags = matcher.getTagCount() > 0;
+        if (hasTags && !homeKeys.containsAll(matcher.getStoredKeys())) {
+            throw new PrunedException("no node may search its index for the tag of another member");
+        }
+        return new ReservedStreamSearch(shard, getTreeSize(), member, excludedProducers, hasTags)
+                .findFirstIndex(matcher.getStoredKeys());
     }
 
     private LookupFilter startFilter(RangeStart start, LookupVerdict.Method method) {

@@ -1,10 +1,11 @@
 package org.balvane.auditlog.client;
 
 import java.security.SecureRandom;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.balvane.auditlog.format.ProducerId;
 import org.balvane.auditlog.format.ProducerState;
 import org.balvane.auditlog.transport.api.Request;
@@ -47,16 +48,22 @@ final class ProducerStateQuery {
         return AgreementQuery.start(shard, question, _ -> {}, () -> false);
     }
 
-    static CompletableFuture<Boolean> fetchHasReservedProducer(
-            ShardContext shard, int member, Predicate<ProducerId> isExcluded) {
-        AgreementQuery.Question<Boolean> question = new AgreementQuery.Question<>(
+    /** No producer is ever removed, so one that is added between two pages can only repeat another. */
+    static CompletableFuture<List<ProducerId>> fetchReservedProducers(ShardContext shard, int member, int skipCount) {
+        AgreementQuery.Question<List<ProducerId>> question = new AgreementQuery.Question<>(
                 "the producers of member " + member,
                 connection -> connection
                         .call(
-                                new Request.ListProducers(member, ProducerStream.FIRST_RESERVED_STREAM),
+                                new Request.ListProducers(member, ProducerStream.FIRST_RESERVED_STREAM, skipCount),
                                 Response.ProducerList.class)
-                        .thenApply(list -> !list.producers().stream().allMatch(isExcluded)));
-        return AgreementQuery.start(shard, question, _ -> {}, () -> false);
+                        .thenApply(Response.ProducerList::producers));
+        return AgreementQuery.start(shard, question, _ -> {}, () -> false)
+                .thenCompose(page -> page.size() < Response.ProducerList.MAX_COUNT
+                        ? CompletableFuture.completedFuture(page)
+                        : fetchReservedProducers(shard, member, skipCount + page.size())
+                                .thenApply(rest -> Stream.concat(page.stream(), rest.stream())
+                                        .distinct()
+                                        .toList()));
     }
 
     private static CompletableFuture<ProducerState> start(

@@ -1,11 +1,11 @@
 package org.balvane.auditlog.client;
 
 import java.io.IOException;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.IntFunction;
-import java.util.function.Predicate;
 import org.balvane.auditlog.format.ClientId;
 import org.balvane.auditlog.format.ProducerId;
 import org.balvane.auditlog.format.ProducerState;
@@ -67,12 +67,9 @@ public final class ProducerStream implements AutoCloseable {
         return ProducerStateQuery.fetchCredentialEnded(shards.apply(shard), producer);
     }
 
-    /**
-     * Asks f+1 nodes whether this member has appended on a reserved stream, other than as a producer that {@code isExcluded} accepts.
-     * That may accept at most 15.
-     */
-    public CompletableFuture<Boolean> fetchHasReservedProducer(int shard, Predicate<ProducerId> isExcluded) {
-        return ProducerStateQuery.fetchHasReservedProducer(shards.apply(shard), id.member(), isExcluded);
+    /** Asks f+1 nodes for the producers of this member that have appended on a reserved stream, also if their entries are pruned. */
+    public CompletableFuture<List<ProducerId>> fetchReservedProducers(int shard) {
+        return ProducerStateQuery.fetchReservedProducers(shards.apply(shard), id.member(), 0);
     }
 
     /**

@@ -277,6 +277,27 @@ public final class LogHistory implements SubtreeSource {
         return matches;
     }
 
+    /** Like {@link #findKey}, for the first leaf of a producer that {@code isSelected} accepts. Only the key's checksum is compared. */
+    public OptionalLong findProducerKey(Bytes key, Predicate<ProducerId> isSelected, long firstIndex, long endIndex) {
+        for (long next = firstIndex; next < endIndex; ) {
+            long first = next;
+            Map.Entry<Long, OptionalLong> match = segments.queryCeiling(findSegmentOfLeaf(first), (segment, index) -> {
+                checkLeafPresent(segment.range(), first);
+                return Map.entry(
+                        segment.range().endIndex(),
+                        index.findKeyCandidates(key)
+                                .filter(leaf ->
+                                        leaf >= first && leaf < endIndex && isSelected.test(index.findProducer(leaf)))
+                                .findFirst());
+            });
+            if (match.getValue().isPresent()) {
+                return match.getValue();
+            }
+            next = match.getKey();
+        }
+        return OptionalLong.empty();
+    }
+
     private @Nullable Block readUnlessPruned(long leafIndex) {
         try {
             return readBlockOfLeaf(leafIndex);

@@ -123,6 +123,13 @@ record SegmentIndex(
                 .filter(index -> index < end.header().treeSize());
     }
 
+    /** Returns the producer of the leaf at {@code index}, which must be in this segment. */
+    ProducerId findProducer(long index) {
+        LongList table = getTable(IndexTable.BUNDLES);
+        int nextRow = LongList.findFirstRow(table.size() / 4, row -> table.get(4 * row + 2) > index);
+        return ProducerId.fromLong(table.get(4 * (nextRow - 1)));
+    }
+
     LongList getTable(IndexTable table) {
         return Objects.requireNonNull(tables.get(table));
     }

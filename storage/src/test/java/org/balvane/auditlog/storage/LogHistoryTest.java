@@ -257,6 +257,18 @@ class LogHistoryTest {
                 .toList();
         assertThat(history.findKey(key, 100, size, size)).isNotEmpty().isEqualTo(expected);
         assertThat(history.findKey(key, 100, size, 3)).isEqualTo(expected.subList(0, 3));
+        for (long index : expected) {
+            ProducerId producer = chain.leaves.get((int) index).producer();
+            assertThat(history.findProducerKey(key, producer::equals, 100, size))
+                    .hasValue(expected.stream()
+                            .filter(other -> chain.leaves
+                                    .get(other.intValue())
+                                    .producer()
+                                    .equals(producer))
+                            .findFirst()
+                            .orElseThrow());
+        }
+        assertThat(history.findProducerKey(key, _ -> false, 0, size)).isEmpty();
         assertUnavailable(Reason.NOT_COMMITTED, () -> history.readBlock(chain.getHeight() + 1));
         assertUnavailable(Reason.NOT_COMMITTED, () -> history.getSubtreeRoot(0, size));
     }

@@ -5,6 +5,7 @@ import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -69,6 +70,10 @@ public final class EarlierProducers {
                 }
             }
         }
+    }
+
+    List<ProducerId> listCurrent() {
+        return List.copyOf(currentProducers);
     }
 
     /** Returns whether one of the spools now appends as {@code producer}. */

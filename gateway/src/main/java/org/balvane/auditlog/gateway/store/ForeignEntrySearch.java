@@ -2,6 +2,7 @@ package org.balvane.auditlog.gateway.store;
 
 import java.io.IOException;
 import java.time.Instant;
+import java.util.OptionalLong;
 import java.util.concurrent.ExecutionException;
 import org.balvane.auditlog.client.AuditLogClient;
 import org.balvane.auditlog.client.KeyLookup;
@@ -34,7 +35,7 @@ public record ForeignEntrySearch(
         }
     }
 
-    /** Returns whether the first entry under {@code key} of an earlier spool producer has no receipt in this store, or may be pruned and older than this store. */
+    /** Returns whether the first entry under {@code key} of an earlier spool producer has no receipt in this store, or may be lost with a part of the index, and older than this store. */
     public boolean hasForeignEntry(Bytes key) throws IOException, VerificationException, InterruptedException {
         int shard = client.computeShard(key);
         try {
@@ -48,13 +49,13 @@ public record ForeignEntrySearch(
                 return hasForeignEntryFrom(key, beforeJoin.getIndex());
             }
         } catch (PrunedException _) {
-            return hasEarlierSpool(shard) && !hasPrunedReceipt(shard);
+            return hasEarlierSpool(shard) && !hasPrunedReceipt(shard) && mayHaveForeignIndex(key);
         }
     }
 
     private boolean hasForeignEntryFrom(Bytes key, long firstIndex)
             throws IOException, VerificationException, InterruptedException {
-        KeyLookup lookup = client.openLookup(KeyQuery.create(key, Instant.EPOCH, Instant.MAX));
+        KeyLookup lookup = openLookup(key);
         lookup.resumeFrom(new LookupCursor(firstIndex, 0, 0, 0, MemberSet.EMPTY, MemberSet.EMPTY));
         try {
             var _ = lookup.searchIndex(entries -> {
@@ -71,10 +72,25 @@ public record ForeignEntrySearch(
         }
     }
 
+    /** A node's index keeps the key's checksum and the producer of each pruned entry. */
+    private boolean mayHaveForeignIndex(Bytes key) throws IOException, VerificationException, InterruptedException {
+        try {
+            OptionalLong index =
+                    openLookup(key).findReservedStreamMatch(client.getClientId().member(), producers.listCurrent());
+            return index.isPresent() && receipts.find(client.computeShard(key), index.getAsLong()) == null;
+        } catch (PrunedException _) {
+            return true;
+        }
+    }
+
+    private KeyLookup openLookup(Bytes key) throws IOException, VerificationException, InterruptedException {
+        return client.openLookup(KeyQuery.create(key, Instant.EPOCH, Instant.MAX));
+    }
+
     /** The shard's state keeps its producers when their entries are pruned. */
     private boolean hasEarlierSpool(int shard) throws IOException, InterruptedException {
         try {
-            return stream.fetchHasReservedProducer(shard, producers::isCurrent).get();
+            return !stream.fetchReservedProducers(shard).get().stream().allMatch(producers::isCurrent);
         } catch (ExecutionException e) {
             throw new IOException(e.getMessage(), e);
         }

@@ -74,6 +74,9 @@ final class ShardQueue {
     /** Used by the delivery thread only. The bytes of a sealed entry depend on it, so it changes only with the numbering. */
     private Bytes numberingAuthorId;
 
+    /** Completes with the queue's tag once this process has stored its own numbering. */
+    private final CompletableFuture<StoreTag> numberedTag = new CompletableFuture<>();
+
     /** Used by the spool's writer thread only. */
     private long assignedEnd;
 
@@ -249,6 +252,11 @@ final class ShardQueue {
         }
     }
 
+    /** Runs beside the delivery, which need not wait for its queries. */
+    void checkForRollback() throws InterruptedException {
+        new RollbackCheck(database, client, stream, earlierProducers, spool, shard).checkProducers(numberedTag.join());
+    }
+
     private void recordRejection(DeliveryRejection newRejection) {
         List<CompletableFuture<Receipt>> waiters;
         synchronized (this) {
@@ -384,7 +392,7 @@ final class ShardQueue {
         }
     }
 
-    /** Only pruning is permanent. After any other {@code failure} the recovery is retried, or entries would be saved twice. */
+    /** Only pruning is permanent. After any other {@code failure} the caller is retried, or it would repeat entries or report a false loss. */
     static void rethrowUnlessPruned(Exception failure) throws ExecutionException {
         if (!(failure instanceof PrunedException)) {
             throw new ExecutionException(failure);
@@ -469,6 +477,7 @@ final class ShardQueue {
         database.sync();
         numberingAuthorId = currentAuthorId;
         hasOwnNumbering = true;
+        numberedTag.complete(tag);
         return start;
     }
 
@@ -516,11 +525,12 @@ final class ShardQueue {
         }
     }
 
-    private boolean isUnusedByThisMember(ProducerState state) throws InterruptedException {
+    private boolean isUnusedByThisMember(ProducerState state) throws ExecutionException, InterruptedException {
         try {
             return state.nextSequence() == 0
                     || new ProducerHistory(client, shard, stream.getId(), state.nextSequence()).isOfReplacedMember();
         } catch (IOException | VerificationException e) {
+            rethrowUnlessPruned(e);
             LOG.warn("Shard {}: cannot read the last entry of producer {}: {}", shard, stream.getId(), e.getMessage());
             return false;
         }

@@ -113,6 +113,7 @@ public final class Spool {
         maxBytesWithReserve = Math.max(maxBytes, byteCount + maxBytes / RESERVE_DIVISOR);
         for (int shard = 0; shard < shardCount; shard++) {
             supervisor.start("spool-" + spool + "-shard-" + shard, shards.get(shard)::deliverForever);
+            supervisor.start("spool-" + spool + "-rollback-" + shard, shards.get(shard)::checkForRollback);
         }
         supervisor.startDraining("spool-" + spool, submissions, this::writeSubmissions);
         supervisor.startDraining("spool-" + spool + "-sync", unsynced, this::syncBatches);

@@ -202,7 +202,7 @@ public final class ClientService implements Acceptor, AutoCloseable {
                         _ -> session.respond(
                                 requestId,
                                 new Response.ClientState(replica.getState().hasCredentialEnded(producer))));
-            case Request.ListProducers(int member, int firstStream) ->
+            case Request.ListProducers(int member, int firstStream, int skipCount) ->
                 gate.admit(
                         session,
                         requestId,
@@ -213,6 +213,7 @@ public final class ClientService implements Acceptor, AutoCloseable {
                                 new Response.ProducerList(replica.getState()
                                         .streamProducers(member)
                                         .filter(producer -> producer.stream() >= firstStream)
+                                        .skip(skipCount)
                                         .limit(Response.ProducerList.MAX_COUNT)
                                         .toList())));
             case Request.Read read ->
@@ -241,6 +242,12 @@ public final class ClientService implements Acceptor, AutoCloseable {
                         requestId,
                         new Freshness(find.treeSize(), false),
                         _ -> KeySearch.findMatches(context.history(), find));
+            case Request.FindProducerKey find ->
+                serveProof(
+                        session,
+                        requestId,
+                        new Freshness(find.treeSize(), false),
+                        _ -> KeySearch.findProducerMatch(context.history(), find));
             case Request.FindTime(long treeSize, long timeMillis) ->
                 serveProof(
                         session,

@@ -1,6 +1,7 @@
 package org.balvane.auditlog.node.service;
 
 import java.util.List;
+import java.util.OptionalLong;
 import org.balvane.auditlog.format.CertifiedHeader;
 import org.balvane.auditlog.format.CertifiedRange;
 import org.balvane.auditlog.storage.LogHistory;
@@ -26,6 +27,14 @@ public final class KeySearch {
                 .toList();
         long nextIndex = indexes.size() == Response.KeyMatches.MAX_INDEX_COUNT ? indexes.getLast() + 1 : searchedEnd;
         return new Response.KeyMatches(startIndex, indexes, nextIndex >= endIndex ? request.treeSize() : nextIndex);
+    }
+
+    static Response.KeyMatches findProducerMatch(LogHistory history, Request.FindProducerKey request) {
+        long startIndex = Math.min(request.firstIndex(), request.treeSize());
+        long searchedEnd = Math.min(request.treeSize(), startIndex + MAX_SEARCHED_ENTRY_COUNT);
+        OptionalLong match = history.findProducerKey(request.key(), request::isSelected, startIndex, searchedEnd);
+        return new Response.KeyMatches(
+                startIndex, match.stream().boxed().toList(), match.isPresent() ? match.getAsLong() + 1 : searchedEnd);
     }
 
     public static Response.TimeBoundary findTimeBoundary(

@@ -14,6 +14,7 @@ import java.util.stream.IntStream;
 import org.balvane.auditlog.format.ExpectedFailure;
 import org.balvane.auditlog.launcher.ClusterGenerator;
 import org.balvane.auditlog.launcher.HostAssignment;
+
 import org.balvane.auditlog.launcher.LaunchHooks;
 import org.balvane.auditlog.launcher.LocalCluster;
 import org.balvane.auditlog.launcher.MemberDirectory;
@@ -158,7 +159,6 @@ final class CredentialChangeIT {
     }
 
     @Test
-    @ExpectedFailure(message = "the log of a member's second gateway")
     void reportsNoLossForANewSourceIfAnotherGatewaysEntriesArePruned() throws Exception {
         deliverAsEarlierProducer();
         pruneAllEntries();
@@ -166,6 +166,18 @@ final class CredentialChangeIT {
         assertThat(followNewSource(0, "data_directory = 'second'", "stream = 2000"))
                 .as("the log of a member's second gateway")
                 .doesNotContain("store_lost");
+        assertThat(followNewSource(3, "data_directory = 'second'", "stream = 2000"))
+                .as("the log of a gateway whose key an earlier spool has used")
+                .contains("store_lost");
+
+        for (int member : List.of(0, 3)) {
+            // Without a tag secret, f+1 nodes answer instead of the member's own.
+            Files.delete(cluster.getDirectory().getMember(member).path().resolve("sealing/tag.secret"));
+            assertThat(followNewSource(member, "data_directory = 'third'", "stream = 3000")
+                            .contains("store_lost"))
+                    .as("whether member %d reports a loss without a tag secret", member)
+                    .isEqualTo(member == 3);
+        }
     }
 
     @Test
@@ -195,8 +207,10 @@ final class CredentialChangeIT {
 
     /** Returns the gateway's log once it has searched for earlier records of the source. */
     private String followNewSource(int member, String... settings) throws Exception {
-        new GatewayProcess(cluster, member, settings).close();
-        FollowedSource source = SourcePool.createSource(root, "new", "lines");
+        try (GatewayProcess earlier = new GatewayProcess(cluster, member, settings)) {
+            Files.deleteIfExists(earlier.getFile("gateway.log"));
+        }
+        FollowedSource source = SourcePool.createSource(Files.createTempDirectory(root, "source"), "new", "lines");
         try (GatewayProcess gateway = new GatewayProcess(
                         cluster, member, FollowedSource.formatSettings(List.of(source)), "plaintext = true")
                 .start()) {

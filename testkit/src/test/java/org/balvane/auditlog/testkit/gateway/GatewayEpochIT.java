@@ -4,11 +4,28 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.balvane.auditlog.client.AuditLogClient;
+import org.balvane.auditlog.client.ClientConfig;
+import org.balvane.auditlog.client.ClientOptions;
+import org.balvane.auditlog.client.ProducerStream;
+import org.balvane.auditlog.format.Bytes;
+import org.balvane.auditlog.format.Entry;
+import org.balvane.auditlog.format.ExpectedFailure;
 import org.balvane.auditlog.format.json.Toml;
+import org.balvane.auditlog.gateway.Supervisor;
+import org.balvane.auditlog.gateway.store.Database;
+import org.balvane.auditlog.gateway.store.EarlierProducers;
+import org.balvane.auditlog.gateway.store.Position;
+import org.balvane.auditlog.gateway.store.ReceiptStore;
+import org.balvane.auditlog.gateway.store.Spool;
+import org.balvane.auditlog.gateway.store.StoredConfigurations;
 import org.balvane.auditlog.launcher.ClusterGenerator;
 import org.balvane.auditlog.launcher.HostAssignment;
 import org.balvane.auditlog.launcher.LaunchHooks;
@@ -48,6 +65,18 @@ final class GatewayEpochIT {
 
     @Test
     void aNewcomerReportsNoLossForItsPredecessorsEntries() throws Exception {
+        assertThat(runNewcomer(true)).doesNotContain("store_lost");
+    }
+
+    /** See journal/first-gateway-on-pruned-log-reports-store-loss.md. */
+    @Test
+    @ExpectedFailure(message = "the log of a newcomer")
+    void aNewcomerReportsNoLossIfEveryEntryBeforeItsJoinIsPruned() throws Exception {
+        assertThat(runNewcomer(false)).as("the log of a newcomer").doesNotContain("store_lost");
+    }
+
+    /** Replaces member 3 after its gateway has saved entries, and returns the log of the newcomer's gateway. */
+    private String runNewcomer(boolean keepsReadableEntry) throws Exception {
         try (LocalCluster cluster = LocalCluster.startNew(root.resolve("cluster"), 4, 1, LaunchHooks.NONE)) {
             FollowedSource source = SourcePool.createSource(root, "followed", "lines");
             source.appendText("a.log", "pruned\n");
@@ -61,10 +90,12 @@ final class GatewayEpochIT {
                 predecessor.expectEntries(source.name(), List.of("pruned"));
                 // Only the last entry of the other spool stays readable.
                 Pruning.pruneAllNodes(cluster, root, 1);
-                assertThat(predecessor
-                                .post("/v1/entries", "a", "Idempotency-Key", "a")
-                                .statusCode())
-                        .isEqualTo(201);
+                if (keepsReadableEntry) {
+                    assertThat(predecessor
+                                    .post("/v1/entries", "a", "Idempotency-Key", "a")
+                                    .statusCode())
+                            .isEqualTo(201);
+                }
             }
             Path home = root.resolve("newcomer");
             int port = ClusterGenerator.findFreeBasePort(HostAssignment.createLoopback(4, 1));
@@ -84,6 +115,10 @@ final class GatewayEpochIT {
                     "--output",
                     clientFile);
 
+            if (keepsReadableEntry) {
+                expectNoLossAfterAFailedRead(clientFile);
+            }
+
             // With a tag secret, the search would wait for the newcomer's own node, which does not run.
             Files.delete(home.resolve("sealing/tag.secret"));
             Files.delete(
@@ -101,8 +136,46 @@ final class GatewayEpochIT {
                                 && newcomer.readMetric("receipts_total") >= 2);
                 newcomer.terminate();
 
-                assertThat(newcomer.readLog()).doesNotContain("store_lost");
+                return newcomer.readLog();
             }
+        }
+    }
+
+    /** The queries of the spool's stream succeed, and every read of the log times out. */
+    private void expectNoLossAfterAFailedRead(Path clientFile) throws Exception {
+        ClientConfig config = ClientConfig.read(clientFile);
+        try (AuditLogClient client = AuditLogClient.open(config, ClientOptions.DEFAULT);
+                AuditLogClient failingClient =
+                        AuditLogClient.open(config, ClientOptions.DEFAULT.withTimeout(Duration.ofMillis(1)));
+                ProducerStream stream = client.lockStream(ProducerStream.FIRST_RESERVED_STREAM)) {
+            // The spool's threads outlive this method, so the database stays open.
+            Database database = new Database(
+                    root.resolve("database"), client.getConfigurations().getGenesisHash());
+            Supervisor supervisor = new Supervisor();
+            Spool spool = new Spool(
+                    database,
+                    new ReceiptStore(
+                            database,
+                            new StoredConfigurations(root.resolve("configurations"), List.of(client)),
+                            supervisor),
+                    0,
+                    failingClient,
+                    stream,
+                    new EarlierProducers(root.resolve("credentials"), client, Set.of()),
+                    1,
+                    1 << 20,
+                    supervisor);
+            List<Position> positions = spool.put(List.of(new Entry(Bytes.EMPTY, Bytes.fromUtf8("waiting"))), Map.of())
+                    .get();
+
+            GatewayProcess.waitUntil(
+                    "the result of the read",
+                    () -> spool.getByteCount() == 0
+                            || spool.describeLastProblem(positions).contains("within 1 ms"));
+
+            assertThat(spool.findCursor(Database.DISCONTINUITY_CURSOR))
+                    .as("the request for a store_lost gap entry")
+                    .isNull();
         }
     }
 

@@ -55,7 +55,11 @@ public sealed interface Request extends Encodable {
             .register(16, GetClientState.class, decoder -> new GetClientState(ProducerId.readFrom(decoder)))
             .register(17, GetHistoryStatus.class, decoder -> new GetHistoryStatus())
             .register(18, GetHeaders.class, decoder -> new GetHeaders(decoder.readU64()))
-            .register(19, ListProducers.class, decoder -> new ListProducers(decoder.readU16(), decoder.readU16()));
+            .register(
+                    19,
+                    ListProducers.class,
+                    decoder -> new ListProducers(decoder.readU16(), decoder.readU16(), decoder.readU32()))
+            .register(20, FindProducerKey.class, FindProducerKey::readFrom);
 
     /**
      * The first request of a connection. The node sends each epoch after {@code knownEpoch} as a {@link
@@ -104,13 +108,13 @@ public sealed interface Request extends Encodable {
     }
 
     /**
-     * Asks for the {@link Response.ProducerList} of {@code member}'s first producers whose stream is at least {@code firstStream}. The
-     * node confirms freshness first.
+     * Asks for the {@link Response.ProducerList} of {@code member}'s producers whose stream is at least {@code firstStream}, after the
+     * first {@code skipCount}. The node confirms freshness first.
      */
-    record ListProducers(int member, int firstStream) implements Request {
+    record ListProducers(int member, int firstStream, int skipCount) implements Request {
         @Override
         public void writeTo(Encoder encoder) {
-            encoder.writeU16(member).writeU16(firstStream);
+            encoder.writeU16(member).writeU16(firstStream).writeU32(skipCount);
         }
     }
 
@@ -188,6 +192,40 @@ public sealed interface Request extends Encodable {
         @Override
         public void writeTo(Encoder encoder) {
             encoder.writeI64(treeSize).write(producer).writeI64(sequence);
+        }
+    }
+
+    /**
+     * Asks for {@link Response.KeyMatches} with the first leaf under {@code key}, pruned or not, of a producer of {@code member} whose
+     * stream is at least {@code firstStream}, and that is not one of {@code excludedProducers}.
+     */
+    record FindProducerKey(
+            long treeSize, long firstIndex, Bytes key, int member, int firstStream, List<ProducerId> excludedProducers)
+            implements Request {
+        static FindProducerKey readFrom(Decoder decoder) {
+            return new FindProducerKey(
+                    decoder.readU64(),
+                    decoder.readU64(),
+                    decoder.readBytes("key", Limits.MAX_KEY_BYTES),
+                    decoder.readU16(),
+                    decoder.readU16(),
+                    decoder.readList("producer", Response.ProducerList.MAX_COUNT, ProducerId::readFrom));
+        }
+
+        public boolean isSelected(ProducerId producer) {
+            return producer.member() == member
+                    && producer.stream() >= firstStream
+                    && !excludedProducers.contains(producer);
+        }
+
+        @Override
+        public void writeTo(Encoder encoder) {
+            encoder.writeI64(treeSize)
+                    .writeI64(firstIndex)
+                    .write(key)
+                    .writeU16(member)
+                    .writeU16(firstStream)
+                    .writeList(excludedProducers);
         }
     }
 
