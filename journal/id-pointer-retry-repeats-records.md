@@ -19,6 +19,16 @@ batches shared one entry (`GatewayStoreIT.givesAnEqualBatchWithoutIdsItsOwnEntry
 The documents of 95175ef4 promised to recognize each record but the first by its predecessor, which that release did not do. It would confirm the second batch without saving it, which is
 [the loss that a Boolean id caused](boolean-id-merges-records.md), so the gateway keeps the data. The tester's script retries after a 200, and still fails.
 
-**Test.** `BatchParserTest.keepsTheKeyAndIdOfAnOversizeRecord` and `identifiesLeadingRecordsByTheFirstId`; `AppenderIT.savesABatchWithoutIdsOnceForEachSuccess`. `savesABatchWithoutIdsOnceIfItsResponseIsLost` is expected to fail.
+No rule passes that script and saves each confirmed batch. The script expects 200 twice, with the same indexes for all records but the first. A caller with two distinct equal batches sends the same bytes, so it gets
+those answers too, and all but one of its second batch's records are confirmed without being saved. The other rules that were considered:
+
+| Rule | Why not |
+|---|---|
+| Merge, with an `assumed_duplicate` gap entry | It passes the script, but a lookup of the second event's time finds nothing. A repeated record loses nothing |
+| Refuse a batch without ids, or its repetition | It fails the script, and `on_invalid=save` exists for senders that discard a refused batch or block on it. A caller that can handle a refusal has `on_invalid=refuse` |
+| After a restart, keep the identity if the log does not have the batch yet | It is safe, since no 200 precedes the receipts. But nodes that hold the batch commit it as soon as they have a quorum, before the gateway can ask. Not built |
+
+**Test.** `BatchParserTest.keepsTheKeyAndIdOfAnOversizeRecord` and `identifiesLeadingRecordsByTheFirstId`; `AppenderIT.savesABatchWithoutIdsOnceForEachSuccess`. `savesABatchWithoutIdsOnceIfItsResponseIsLost` and
+`GatewayStoreIT.savesABatchWithoutIdsOnceIfTheGatewayRestartsBeforeItsRetry` are expected to fail.
 
 **Cost.** An oversize record or malformed array that was saved before the upgrade and is retried after it is saved once more. If the sender of a batch without ids gives up after a 503, the next equal batch gets the earlier entries.

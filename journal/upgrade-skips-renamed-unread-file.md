@@ -9,3 +9,4 @@
 **Test.** `FileRecordsIT.readsTheRotatedCopyOfAFileThatWasEmptyBeforeAnUpgrade`, which now covers no cursor, a copy and a rename.
 
 **Cost.** None. A *copy* that is older than the store's last write equals one that was saved; the upgrade's `not_watching` gap entry covers it.
+So does a renamed file without a cursor. Reading such files would repeat every rotated file that 0.2.0 saved. `readsAnUnreadRotatedFileThatIsOlderThanTheUpgradedStore` is expected to fail.

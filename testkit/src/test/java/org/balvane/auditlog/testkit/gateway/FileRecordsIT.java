@@ -375,7 +375,9 @@ class FileRecordsIT {
         FollowedSource unknown = SourcePool.createSource(root, "unknown", "lines");
         FollowedSource copied = SourcePool.createSource(root, "copied", "lines");
         FollowedSource renamed = SourcePool.createSource(root, "renamed", "lines");
-        List<FollowedSource> sources = List.of(unknown, copied, renamed);
+        FollowedSource alwaysEmpty = SourcePool.createSource(root, "always-empty", "lines");
+        alwaysEmpty.appendText("a.log", "");
+        List<FollowedSource> sources = List.of(unknown, copied, renamed, alwaysEmpty);
         for (FollowedSource source : sources) {
             Files.setLastModifiedTime(source.appendText("a.log.2", "saved earlier\n"), FileTime.fromMillis(1000));
         }
@@ -393,7 +395,8 @@ class FileRecordsIT {
                 Files.move(renamed.appendText("a.log", "one\n"), renamed.getFile("a.log.1")),
                 FileTime.fromMillis(2000));
         renamed.appendText("a.log", "two\n");
-        for (FollowedSource source : List.of(unknown, copied)) {
+        Files.move(alwaysEmpty.getFile("a.log"), alwaysEmpty.getFile("a.log.1"));
+        for (FollowedSource source : List.of(unknown, copied, alwaysEmpty)) {
             FileTime rotationTime = Files.getLastModifiedTime(source.appendText("a.log.1", "one\n"));
             Files.setLastModifiedTime(
                     source.appendText("a.log", "two\n"), FileTime.fromMillis(rotationTime.toMillis() + 1));
@@ -409,6 +412,34 @@ class FileRecordsIT {
                         .as(source.name())
                         .containsExactly("one", "two");
             }
+        }
+    }
+
+    /** The rotated file is older than the store's last write, as after a backlog. See journal/upgrade-skips-renamed-unread-file.md. */
+    @Test
+    @ExpectedFailure(message = "the records of an undated rotated file")
+    void readsAnUnreadRotatedFileThatIsOlderThanTheUpgradedStore() throws Exception {
+        FollowedSource source = SourcePool.createSource(root, "undated", "lines");
+        Files.setLastModifiedTime(source.appendText("a.log.1", "one\n"), FileTime.fromMillis(1000));
+        try (GatewayProcess earlier = new GatewayProcess(cluster, 3, "files = []").start()) {
+            earlier.kill();
+            PreviousStore.writeCursors(
+                    earlier.getFile("gateway-data/database"),
+                    source.name(),
+                    Map.of(source.appendText("a.log", "two\n"), ""));
+        }
+
+        try (GatewayProcess upgraded =
+                new GatewayProcess(cluster, 3, FollowedSource.formatSettings(List.of(source))).start()) {
+            waitUntil(
+                    "the last record",
+                    () -> upgraded.readOwnEntries(source.name()).contains("two"));
+            waitUntil(
+                    "the gap entry", () -> upgraded.readGapCauses(source.name()).contains("not_watching"));
+
+            assertThat(upgraded.readOwnEntries(source.name()))
+                    .as("the records of an undated rotated file")
+                    .contains("one");
         }
     }
 

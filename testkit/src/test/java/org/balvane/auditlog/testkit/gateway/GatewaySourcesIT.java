@@ -283,9 +283,12 @@ class GatewaySourcesIT {
             sendRelp(socket, "syslog", "<13>no id");
             sendRelp(socket, "close", "");
         }
+        // One more for the abandoned session, one for its replacement, and one for the invalid frame.
+        expectBrokenConnectionCount(gateway, 2);
         long sentMillis;
         try (SSLSocket socket = openRelp(gateway, credentials)) {
             sendRelp(socket, "syslog", "<13>no id");
+            expectBrokenConnectionCount(gateway, 3);
             sentMillis = System.currentTimeMillis();
             socket.getOutputStream().write("9 syslog 3 too long\n".getBytes(StandardCharsets.UTF_8));
             assertThat(socket.getInputStream().read()).isNegative();
@@ -295,6 +298,13 @@ class GatewaySourcesIT {
                 "CN=client-14,O=gateway",
                 List.of("<13>same", "<13>same", "<13>reused id", "<13>third", "<13>no id", "<13>no id"));
         SyslogGapsIT.waitUntilCovered(gateway, "connection_broken", sentMillis);
+        expectBrokenConnectionCount(gateway, 4);
+    }
+
+    private static void expectBrokenConnectionCount(GatewayProcess gateway, int expectedCount) throws Exception {
+        Callable<Integer> readCount = () -> Collections.frequency(gateway.readGapCauses("syslog"), "connection_broken");
+        GatewayProcess.waitUntil(expectedCount + " gap entries", () -> readCount.call() >= expectedCount);
+        assertThat(readCount.call()).isEqualTo(expectedCount);
     }
 
     @Test

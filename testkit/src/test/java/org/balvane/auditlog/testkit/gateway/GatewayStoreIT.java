@@ -13,12 +13,22 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.balvane.auditlog.client.AuditLogClient;
+import org.balvane.auditlog.client.ClientConfig;
+import org.balvane.auditlog.client.ClientOptions;
+import org.balvane.auditlog.client.Producer;
+import org.balvane.auditlog.client.ProducerStream;
+import org.balvane.auditlog.format.Bytes;
+import org.balvane.auditlog.format.Entry;
+import org.balvane.auditlog.format.ExpectedFailure;
 import org.balvane.auditlog.format.ExternalPrograms;
+import org.balvane.auditlog.format.ProducerState;
 import org.balvane.auditlog.launcher.LaunchHooks;
 import org.balvane.auditlog.launcher.LocalCluster;
 import org.balvane.auditlog.launcher.NodeId;
 import org.balvane.auditlog.testkit.Auditlog;
 import org.balvane.auditlog.testkit.faults.disk.DiskImage;
+import org.balvane.auditlog.transport.api.Response;
 import org.balvane.auditlog.transport.tls.Credentials;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -70,15 +80,28 @@ final class GatewayStoreIT {
                     () -> gateway.post("/v1/entries", "a", "Routing-Key", "full", "Idempotency-Key", "a")
                             .statusCode();
             saveBatch(gateway, "before");
+            Path smallPlaceholder = Files.write(disk.mountPoint().resolve("placeholder"), new byte[8 << 20]);
+            fillDisk(gateway, disk);
+
+            assertThat(sendEntry.call()).isEqualTo(503);
+            waitUntil("the cause", () -> gateway.get("", "/ready").body().contains("bytes free"));
+            Files.delete(smallPlaceholder);
+            assertThat(sendEntry.call()).as("the status with 8 MiB free").isEqualTo(503);
+            disk.free();
+
+            waitUntil("the entry is saved", () -> sendEntry.call() == 201);
+            assertThat(gateway.readOwnEntries("full")).containsExactly("a");
+
             cluster.pause(half);
             try {
                 waitUntil(
                         "the batch is spooled",
                         () -> postBatch(gateway, "backlog").body().contains("stay spooled"));
-                gateway.kill();
                 // Less than the reserve stays free, but enough for receipts.
                 Path placeholder = Files.write(disk.mountPoint().resolve("placeholder"), new byte[60 << 20]);
-                disk.fill();
+                fillDisk(gateway, disk);
+                assertThat(postBatch(gateway, "backlog").statusCode()).isEqualTo(503);
+                gateway.kill();
                 Files.delete(placeholder);
                 gateway.start();
             } finally {
@@ -86,18 +109,10 @@ final class GatewayStoreIT {
                 cluster.waitUntilReady(cluster.getNodes(), Duration.ofMinutes(2));
             }
             waitUntil("the backlog is saved", () -> gateway.readMetric("spool_bytes{spool=\"http\"}") == 0);
-            // With 8 MiB free no write starts, and one that has passed its check of the free space still has room.
-            Files.write(
-                    disk.mountPoint().resolve("placeholder"),
-                    new byte[Math.toIntExact(Files.getFileStore(data).getUsableSpace() - (8 << 20))]);
-            assertThat(sendEntry.call()).isEqualTo(503);
-            disk.fill();
-
-            assertThat(sendEntry.call()).isEqualTo(503);
-            waitUntil("the cause", () -> gateway.get("", "/ready").body().contains("bytes free"));
             disk.free();
 
-            waitUntil("the entry is saved", () -> sendEntry.call() == 201);
+            saveBatch(gateway, "after");
+            waitUntil("the original receipt", () -> sendEntry.call() == 201);
             assertThat(gateway.readOwnEntries("full")).containsExactly("a");
         } finally {
             disk.convertToDirectory();
@@ -157,25 +172,87 @@ final class GatewayStoreIT {
         }
     }
 
+    /** The member has more producers than one page lists, and the one that the later version used is the last. */
+    @Test
+    void reportsARestoredCopyThatReturnsToItsEarlierProducer() throws Exception {
+        try (AuditLogClient client = AuditLogClient.open(
+                ClientConfig.read(cluster.getDirectory().getMember(3).getClientFile()), ClientOptions.DEFAULT)) {
+            for (int number = 8000; number < 8000 + Response.ProducerList.MAX_COUNT; number++) {
+                try (ProducerStream stream = client.lockStream(number);
+                        Producer producer = stream.openProducer(
+                                client.computeShard(Bytes.fromUtf8("rollback")), ProducerState.INITIAL)) {
+                    producer.append(0, new Entry(Bytes.fromUtf8("rollback"), Bytes.fromUtf8("other")))
+                            .get();
+                }
+            }
+        }
+        try (GatewayProcess gateway = new GatewayProcess(
+                cluster, 3, "data_directory = 'current'", "stream = 9000", "http.timeout_seconds = 60")) {
+            Callable<Integer> sendEntry =
+                    () -> gateway.post("/v1/batches", "a", "Content-Type", "text/plain", "Routing-Key", "rollback")
+                            .statusCode();
+            gateway.start();
+            assertThat(sendEntry.call()).isEqualTo(200);
+            gateway.kill();
+            Commands.runSuccessfully(gateway.getFile(""), "cp", "-a", "current", "rolled-back");
+            try (GatewayProcess changed = new GatewayProcess(cluster, 3, "stream = 10000").start()) {
+                assertThat(sendEntry.call()).isEqualTo(200);
+                assertThat(changed.readGapCauses("gateway")).isEmpty();
+            }
+
+            try (GatewayProcess restored =
+                    new GatewayProcess(cluster, 3, "data_directory = 'rolled-back'", "stream = 9000").start()) {
+                waitUntil(
+                        "the gap entry", () -> restored.readGapCauses("gateway").contains("store_lost"));
+            }
+        } finally {
+            try (GatewayProcess original = new GatewayProcess(
+                    cluster, 3, "data_directory = 'gateway-data'", "stream = 1024", "http.timeout_seconds = 15")) {
+                // Another test searches this member's log for gap entries.
+                Files.deleteIfExists(original.getFile("gateway.log"));
+            }
+        }
+    }
+
+    /** See journal/id-pointer-retry-repeats-records.md. */
+    @Test
+    @ExpectedFailure(message = "after the retry of a batch that a restart interrupted")
+    void savesABatchWithoutIdsOnceIfTheGatewayRestartsBeforeItsRetry() throws Exception {
+        try (GatewayProcess gateway = new GatewayProcess(
+                        cluster, 2, "data_directory = 'restarted'", "stream = 7000", "http.timeout_seconds = 1")
+                .start()) {
+            Callable<HttpResponse<String>> postWithoutIds = () -> gateway.post(
+                    "/v1/batches?id_pointer=/id&on_invalid=save",
+                    "{}",
+                    "Content-Type",
+                    "application/x-ndjson",
+                    "Routing-Key",
+                    "restarted");
+            saveBatch(gateway, "first");
+            spoolAndKill(gateway, postWithoutIds);
+
+            gateway.start();
+            waitUntil("the retry succeeds", () -> postWithoutIds.call().statusCode() == 200);
+
+            assertThat(gateway.readOwnEntries("restarted"))
+                    .as("after the retry of a batch that a restart interrupted")
+                    .containsExactly("{}");
+        } finally {
+            new GatewayProcess(
+                            cluster, 2, "data_directory = 'gateway-data'", "stream = 1024", "http.timeout_seconds = 15")
+                    .close();
+        }
+    }
+
     @Test
     void givesAnEqualBatchWithoutIdsItsOwnEntryAfterARestore() throws Exception {
-        List<NodeId> half = cluster.selectNodes(node -> node.member() < 2);
         try (GatewayProcess gateway = new GatewayProcess(
                         cluster, 0, "data_directory = 'unanswered'", "stream = 6000", "http.timeout_seconds = 1")
                 .start()) {
             Callable<HttpResponse<String>> postWithoutIds = () -> gateway.post(
                     "/v1/batches?id_pointer=/id&on_invalid=save", "{}", "Content-Type", "application/x-ndjson");
             saveBatch(gateway, "first");
-            cluster.pause(half);
-            try {
-                waitUntil(
-                        "the batch is spooled",
-                        () -> postWithoutIds.call().body().contains("stay spooled"));
-                gateway.kill();
-            } finally {
-                cluster.resume(half);
-                cluster.waitUntilReady(cluster.getNodes(), Duration.ofMinutes(2));
-            }
+            spoolAndKill(gateway, postWithoutIds);
             Commands.runSuccessfully(gateway.getFile(""), "cp", "-a", "unanswered", "unanswered-copy");
 
             List<Long> indexes = new ArrayList<>();
@@ -253,6 +330,29 @@ final class GatewayStoreIT {
             assertThat(gateway.readLog()).doesNotContain("within 1000 ms");
         } finally {
             cluster.resume(home);
+            cluster.waitUntilReady(cluster.getNodes(), Duration.ofMinutes(2));
+        }
+    }
+
+    /**
+     * Takes all free space in one step, as the running gateway sees it. A gradual shortage would start a compaction, and the gateway
+     * exits if the disk fills during one.
+     */
+    private static void fillDisk(GatewayProcess gateway, DiskImage disk) throws Exception {
+        gateway.sendSignal("STOP");
+        disk.fill();
+        gateway.sendSignal("CONT");
+    }
+
+    /** Kills {@code gateway} while its spool holds the batch of {@code post}, for which the shards have no quorum. */
+    private static void spoolAndKill(GatewayProcess gateway, Callable<HttpResponse<String>> post) throws Exception {
+        List<NodeId> half = cluster.selectNodes(node -> node.member() < 2);
+        cluster.pause(half);
+        try {
+            waitUntil("the batch is spooled", () -> post.call().body().contains("stay spooled"));
+            gateway.kill();
+        } finally {
+            cluster.resume(half);
             cluster.waitUntilReady(cluster.getNodes(), Duration.ofMinutes(2));
         }
     }
