@@ -148,11 +148,20 @@ final class RelpReceiver {
                     SUCCESS + "\nrelp_version=" + (offers.contains("relp_version=0") ? 0 : 1)
                             + "\nrelp_software=auditlog\ncommands=syslog";
                 case "close" -> SUCCESS;
-                case "gap" -> {
+                case "gap", "crash" -> {
                     if (!GAP_START.matcher(offers).matches()) {
                         yield "500 expected a Unix time in milliseconds";
                     }
-                    positions = List.of(reportDamagedMessages(Long.parseLong(offers)));
+                    positions = List.of(
+                            command.equals("gap")
+                                    ? reportSenderLoss(
+                                            Cause.RECORD_TORN,
+                                            Long.parseLong(offers),
+                                            "has damaged messages in its queue")
+                                    : reportSenderLoss(
+                                            Cause.CONNECTION_BROKEN,
+                                            Long.parseLong(offers),
+                                            "has restarted after a crash"));
                     yield SUCCESS;
                 }
                 default -> "500 unknown command";
@@ -163,12 +172,10 @@ final class RelpReceiver {
         return command.equals("close");
     }
 
-    private CompletableFuture<Position> reportDamagedMessages(long fromMillis) throws InterruptedException {
+    private CompletableFuture<Position> reportSenderLoss(Cause cause, long fromMillis, String detail)
+            throws InterruptedException {
         return new SourceBatch(context, SyslogListener.SOURCE)
-                .addGap(
-                        Cause.RECORD_TORN,
-                        Math.min(fromMillis, System.currentTimeMillis()),
-                        connection.getSubject() + " has damaged messages in its queue")
+                .addGap(cause, Math.min(fromMillis, System.currentTimeMillis()), connection.getSubject() + " " + detail)
                 .submitForPositions()
                 .thenApply(List::getFirst);
     }

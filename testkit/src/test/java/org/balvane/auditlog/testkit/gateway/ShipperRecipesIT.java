@@ -124,6 +124,24 @@ class ShipperRecipesIT {
     }
 
     @Test
+    void aKillOfRsyslogThatHasNotReachedTheGatewayHasAGapEntry() throws Exception {
+        try (GatewayProcess gateway = new GatewayProcess(cluster, 1)) {
+            long receivedMillis;
+            try (Rsyslog rsyslog = Rsyslog.startRelp(directory, gateway, gateway.getFile("sender.pem"))) {
+                rsyslog.sendMessages(List.of("before the crash"));
+                GatewayProcess.waitUntil("the spooled message", () -> rsyslog.hasSpooled("before the crash"));
+                receivedMillis = System.currentTimeMillis();
+            }
+
+            try (Rsyslog rsyslog = Rsyslog.startRelp(directory, gateway.start(), gateway.getFile("sender.pem"))) {
+                rsyslog.sendMessages(List.of("after the crash"));
+
+                SyslogGapsIT.waitUntilCovered(gateway, "connection_broken", receivedMillis);
+            }
+        }
+    }
+
+    @Test
     void aKillOfRsyslogWithItsBuiltinActionHasAGapEntry() throws Exception {
         try (GatewayProcess gateway = new GatewayProcess(cluster, 3).start()) {
             long connectedMillis;
