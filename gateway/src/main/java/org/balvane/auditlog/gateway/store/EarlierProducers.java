@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import org.apache.commons.io.file.PathUtils;
@@ -35,6 +36,7 @@ public final class EarlierProducers {
     private final AuditLogClient client;
     private final Set<Path> retainedDirectories = ConcurrentHashMap.newKeySet();
     private final Set<ProducerId> currentProducers;
+    private final Map<Map.Entry<ProducerId, Integer>, CompletableFuture<Void>> releases = new ConcurrentHashMap<>();
     private final Map<ProducerId, ProducerStream> openStreams = new HashMap<>();
 
     /** Copies the credential of {@code client} into {@code directory}. */
@@ -70,6 +72,11 @@ public final class EarlierProducers {
                 }
             }
         }
+    }
+
+    /** Returns the future that the spool which has stored {@code producer} completes once it sends nothing more as that in {@code shard}. */
+    CompletableFuture<Void> getRelease(ProducerId producer, int shard) {
+        return releases.computeIfAbsent(Map.entry(producer, shard), _ -> new CompletableFuture<>());
     }
 
     List<ProducerId> listCurrent() {

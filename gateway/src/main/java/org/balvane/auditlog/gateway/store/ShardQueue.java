@@ -446,6 +446,7 @@ final class ShardQueue {
     }
 
     private Progress startNumbering() throws ExecutionException, InterruptedException {
+        exchangeProducers();
         Bytes encodedTag = database.find(Table.DEFAULT, Progress.encodeTagKey(spool, shard));
         StoreTag storedTag = encodedTag == null ? null : Decoder.decode(encodedTag, StoreTag::readFrom);
         StoreTag tag = Objects.requireNonNullElseGet(storedTag, StoreTag::generateTag);
@@ -479,6 +480,21 @@ final class ShardQueue {
         hasOwnNumbering = true;
         numberedTag.complete(tag);
         return start;
+    }
+
+    /** After a change of the stream by 1, another spool may still deliver its backlog as this one's new producer. */
+    private void exchangeProducers() throws ExecutionException, InterruptedException {
+        Progress stored = getProgress();
+        if (stored != null) {
+            earlierProducers.getRelease(stored.producer(), shard).complete(null);
+        }
+        for (int other = 0; other < earlierProducers.listCurrent().size(); other++) {
+            Bytes encoded = database.find(Table.DEFAULT, Progress.encodeKey(other, shard));
+            if (encoded != null
+                    && Decoder.decode(encoded, Progress::readFrom).producer().equals(stream.getId())) {
+                earlierProducers.getRelease(stream.getId(), shard).get();
+            }
+        }
     }
 
     /** Returns whether the entries of the stored and the current producer end in the log where they do in this store. */

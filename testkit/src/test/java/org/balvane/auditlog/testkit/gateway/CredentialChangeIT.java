@@ -193,6 +193,29 @@ final class CredentialChangeIT {
                 .doesNotContain("store_lost");
     }
 
+    @Test
+    void reportsNoLossIfOneSpoolTakesOverTheProducerOfTheOthersBacklog() throws Exception {
+        FollowedSource source = SourcePool.createSource(root, "backlog", "lines");
+        source.appendText("a.log", "one\n");
+        try (GatewayProcess gateway = new GatewayProcess(
+                        cluster, 2, FollowedSource.formatSettings(List.of(source)), "http.timeout_seconds = 100")
+                .start()) {
+            gateway.expectEntries(source.name(), List.of("one"));
+            cluster.kill(cluster.getNodes());
+            source.appendText("a.log", "two\n");
+            waitUntil("the backlog", () -> gateway.readMetric("spool_bytes{spool=\"sources\"}") > 0);
+            gateway.terminate();
+        }
+        startNodes();
+
+        try (GatewayProcess changed = new GatewayProcess(cluster, 2, "stream = 1025").start()) {
+            changed.expectEntries(source.name(), List.of("one", "two"));
+            assertThat(readIndexes(postBatch(changed, "d"))).hasSize(1);
+
+            assertThat(changed.readLog()).doesNotContain("store_lost");
+        }
+    }
+
     /** A gateway compares its store with the log before it sends a new entry, so the result has any warning about that. */
     private String saveEntryAndReadLog(Path clientFile, String dataDirectory, String text) throws Exception {
         try (GatewayProcess gateway = new GatewayProcess(
