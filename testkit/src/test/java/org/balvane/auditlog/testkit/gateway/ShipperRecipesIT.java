@@ -519,6 +519,32 @@ class ShipperRecipesIT {
                 .isEqualTo("own");
     }
 
+    @Test
+    void syslogNgsProgramFollowsAFileUnderAnyName() throws Exception {
+        Path input = Files.write(directory.resolve("audit.jsonl"), List.of("first"));
+        String first = shipFirstLine(input);
+        Path renamed = Files.write(
+                Files.move(input, directory.resolve("audit-1.jsonl")), List.of("second"), StandardOpenOption.APPEND);
+        Files.write(input, List.of("third"));
+        Process program = startSyslogNgProgram();
+        try (BufferedReader output = program.inputReader()) {
+            assertThat(output.readLine()).isEqualTo(first);
+            assertThat(parseText(output.readLine())).isEqualTo("second");
+            assertThat(parseText(output.readLine())).isEqualTo("third");
+
+            Path moved = Files.move(
+                    input, Files.createDirectory(directory.resolve("old")).resolve(renamed.getFileName()));
+            Files.write(moved, List.of("fourth"), StandardOpenOption.APPEND);
+            Files.write(input, List.of("last"));
+
+            assertThat(List.of(output.readLine(), output.readLine()))
+                    .map(ShipperRecipesIT::parseText)
+                    .containsExactlyInAnyOrder("fourth", "last");
+        } finally {
+            program.destroyForcibly().waitFor();
+        }
+    }
+
     /** A writer without O_APPEND leaves such a hole after copytruncate. Each line crosses a multiple of the line limit. */
     @Test
     void syslogNgsProgramShipsTheLinesAfterAHoleWhole() throws Exception {
