@@ -12,6 +12,7 @@
 | Case | Fix | Test | Cost |
 |---|---|---|---|
 | A forged index in an archive omitted a match | The default verifies every entry of the range and compares its stored key. `--trust-index` is the earlier behavior | `ArchiveQueryIT.aForgedIndexHidesNoEntry` | Time in proportion to the range, and on S3 its download. The same scan took 8 to 12 s as `--complete --tags-only`, where the index takes 1.4 to 2.2 s, for 10 million entries |
+| The default still searched a segment in cold storage through its index, and exited with 0 without the omitted match (a developer (a model), with a forged index on the mock S3 server) | The default requests the restore of every segment in the range and exits with 3, without a verdict | `ArchiveQueryIT.aForgedIndexHidesNoEntryInColdStorage` | The store's fee for those restores. `--trust-index` restores only the matches, and `restore_days = 0` requests none |
 
 ## Still open
 
@@ -20,7 +21,6 @@ A header commits to the leaves in index order and to no index of keys. A reader 
 | Case | Why | Test |
 |---|---|---|
 | With a tag secret, only the member's own node is asked | Asking other nodes failed, as described below. Reading the range needs entries that every node prunes, so a lookup without `--since` would fail on any pruned log, also if all its matches are held | `LookupTest.indexCannotOmitAMatch`, expected to fail |
-| A segment in cold storage is searched through its index | Its leaves cannot be read. A default lookup would have to restore the whole range, which `--complete` does. The verdict counts such segments | `ArchiveQueryIT.aLookupInS3RestoresAndReadsOnlyTheSegmentsThatMatch` holds that |
 
 ### What failed
 

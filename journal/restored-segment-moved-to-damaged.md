@@ -11,4 +11,4 @@ fills from the file in `damaged/`.
 
 **Test.** `DiskFaultTest.keepsAPrunedSegmentThatIsBeingCopiedBack`.
 
-**Cost.** A copy in progress can still cause one damage report.
+**Cost.** None. [A copy in progress](slow-copy-is-reported-as-damage.md) causes no damage report either.

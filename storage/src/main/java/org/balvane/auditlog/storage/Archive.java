@@ -55,11 +55,6 @@ public interface Archive extends Closeable {
 
     ReadableFile openFile(StoredFile file) throws IOException;
 
-    /** Returns whether reading a file needs a restore from cold storage, without requesting one. */
-    default boolean isCold(String key) throws IOException {
-        return false;
-    }
-
     /** Lists the keys below {@code prefix} that have any stored version, including those that {@link #listFiles} treats as deleted. */
     default List<String> listVersionedKeys(String prefix) throws IOException {
         return listFiles(prefix).stream().map(StoredFile::key).toList();

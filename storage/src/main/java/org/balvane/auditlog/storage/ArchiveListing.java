@@ -99,6 +99,45 @@ public final class ArchiveListing {
         return indexes.get(range);
     }
 
+    /**
+     * Returns the range under which this archive holds, or should hold, a node's segment of {@code range}. If {@code expiry} ends inside
+     * it, that range begins where the archive's unexpired segments do, since only there is the ledger state known.
+     */
+    public SegmentRange findUnexpiredPart(SegmentRange range, @Nullable Expiry expiry) {
+        long expiredHeight = expiry == null ? 0 : expiry.header().height();
+        if (range.firstHeight() > expiredHeight || segments.containsKey(range)) {
+            return range;
+        }
+        SegmentRange part = range;
+        for (SegmentRange held : segments.keySet()) {
+            if (held.firstHeight() > range.firstHeight()
+                    && held.firstHeight() <= Math.min(expiredHeight + 1, range.lastHeight())
+                    && held.lastHeight() > expiredHeight) {
+                part = new SegmentRange(held.firstHeight(), range.lastHeight(), held.firstIndex(), range.endIndex());
+                if (segments.containsKey(part)) {
+                    break;
+                }
+            }
+        }
+        return part;
+    }
+
+    /** Writes the {@code part} of {@code source} that {@link #findUnexpiredPart} returned to {@code output}, as an unverified segment. */
+    public void writeUnexpiredPart(SegmentFile source, SegmentRange part, Path output) throws IOException {
+        SegmentRange held = segments.keySet().stream()
+                .filter(range -> range.firstHeight() == part.firstHeight())
+                .findFirst()
+                .orElseThrow();
+        // An index begins with its segment's START record, and is not in cold storage.
+        Archive.StoredFile file =
+                readIndexedEnd(SegmentStart.read(source.path()).origin(), held) != null
+                        ? indexes.get(held)
+                        : segments.get(held);
+        try (ReadableFile input = archive.openFile(Objects.requireNonNull(file))) {
+            SegmentFiles.copyTail(source.path(), SegmentStart.read(input), output);
+        }
+    }
+
     /** Returns null unless the present version of the segment was verified. */
     public @Nullable Marker findMarker(SegmentRange range) {
         Archive.StoredFile segment = segments.get(range);

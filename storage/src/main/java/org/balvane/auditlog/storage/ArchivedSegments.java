@@ -114,10 +114,6 @@ public final class ArchivedSegments implements Closeable {
         access.query(range.lastHeight(), (segment, _) -> access.readFile(segment, 0, input -> input.read(0, 1)));
     }
 
-    public boolean isCold(SegmentRange range) throws IOException {
-        return archive.isCold(Archive.getKey(origin.shard(), range));
-    }
-
     public <T, E extends Exception> T useSegment(SegmentRange range, SegmentUser<T, E> user) throws IOException, E {
         return archive.<T, E>useFile(
                 Archive.getKey(origin.shard(), range), path -> user.apply(SegmentFile.ofSealed(path, range)));

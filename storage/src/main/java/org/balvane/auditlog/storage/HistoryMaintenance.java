@@ -5,12 +5,16 @@ import java.nio.channels.ClosedByInterruptException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.balvane.auditlog.format.Bytes;
@@ -30,12 +34,18 @@ public final class HistoryMaintenance {
     private static final int MAX_CHECKED_MARKER_COUNT = 4096;
     private static final int SCRUB_BUFFER_BYTES = 64 * 1024;
 
+    /** A copy into the data directory has stopped if its file was last written longer ago. */
+    private static final Duration COPY_IDLE_TIMEOUT = Duration.ofSeconds(30);
+
     private final SegmentCatalog catalog;
     private final StoreListener listener;
     private final Runnable requestSeal;
 
     /** The segments in which a read failed, by first height. An open segment's range ends too early. */
     private final NavigableMap<Long, SegmentRange> suspects = new ConcurrentSkipListMap<>();
+
+    /** The first heights of the suspects that were being copied in when they failed, and have not been reported. */
+    private final Set<Long> unreportedSuspects = ConcurrentHashMap.newKeySet();
 
     private final Object rebuildLock = new Object();
     private final AtomicBoolean gapsChanged = new AtomicBoolean(true);
@@ -248,6 +258,9 @@ public final class HistoryMaintenance {
 
     /** Returns the ends of a segment that {@link #scrub} found damaged, from its index. If that is damaged too, makes the segment a gap instead. */
     public @Nullable Bounds prepareRepair(SegmentRange range) throws IOException {
+        if (isBeingCopied(range)) {
+            throw new IOException("the segment is being copied back, and is incomplete");
+        }
         Path path = catalog.getLayout().getIndex(range);
         try {
             CertifiedHeader last =
@@ -297,10 +310,29 @@ public final class HistoryMaintenance {
     }
 
     void reportDamage(SegmentRange range, String description) {
-        if (!Thread.currentThread().isInterrupted()
-                && suspects.size() < MAX_SUSPECT_COUNT
-                && suspects.putIfAbsent(range.firstHeight(), range) == null) {
+        if (Thread.currentThread().isInterrupted() || suspects.size() >= MAX_SUSPECT_COUNT) {
+            return;
+        }
+        if (suspects.putIfAbsent(range.firstHeight(), range) == null) {
+            unreportedSuspects.add(range.firstHeight());
+        }
+        if (unreportedSuspects.contains(range.firstHeight())
+                && !isBeingCopied(range)
+                && unreportedSuspects.remove(range.firstHeight())) {
             listener.onDamage(description);
+        }
+    }
+
+    /** The node's own segments have an index and no prune marker, so only another program writes a file that differs in that. */
+    private boolean isBeingCopied(SegmentRange range) {
+        DataLayout layout = catalog.getLayout();
+        try {
+            Instant writtenAt =
+                    Files.getLastModifiedTime(layout.getSegment(range)).toInstant();
+            return Duration.between(writtenAt, Instant.now()).abs().compareTo(COPY_IDLE_TIMEOUT) < 0
+                    && (Files.exists(layout.getPruneMarker(range)) || Files.notExists(layout.getIndex(range)));
+        } catch (IOException _) {
+            return false;
         }
     }
 

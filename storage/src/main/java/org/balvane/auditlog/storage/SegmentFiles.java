@@ -1,9 +1,11 @@
 package org.balvane.auditlog.storage;
 
 import java.io.BufferedInputStream;
+import java.io.BufferedOutputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
 import java.nio.file.FileSystemException;
 import java.nio.file.FileVisitResult;
 import java.nio.file.Files;
@@ -17,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import org.balvane.auditlog.format.CertifiedHeader;
 import org.balvane.auditlog.format.FormatException;
 
 /** Finds segment files without locking or modifying anything. */
@@ -66,6 +69,30 @@ public final class SegmentFiles {
                     scan.getStart(),
                     scan.buildSealedIndex(range));
             return output.toByteArray();
+        }
+    }
+
+    /** Writes a segment of {@code start} and those blocks and checkpoints of the sealed {@code source} that follow it. */
+    static void copyTail(Path source, SegmentStart start, Path target) throws IOException {
+        try (ReadableFile input = ReadableFile.open(source);
+                OutputStream stream = new BufferedOutputStream(Files.newOutputStream(target))) {
+            RecordOutput output = bytes -> stream.write(bytes.array(), bytes.offset(), bytes.length());
+            output.append(start.toRecord());
+            for (long offset = 0; offset < input.getSize(); ) {
+                DiskRecord.Frame frame = DiskRecord.Frame.read(input, offset);
+                long height = switch (frame.type()) {
+                    case BLOCK -> BlockRecord.readHeader(input, frame).height();
+                    case CHECKPOINT ->
+                        frame.decodeBody(input, frame.type(), CertifiedHeader::readFrom)
+                                .header()
+                                .height();
+                    default -> 0;
+                };
+                if (height > start.getHeight()) {
+                    output.append(new DiskRecord(frame.type(), List.of(frame.readBody(input))));
+                }
+                offset = frame.getEndOffset();
+            }
         }
     }
 

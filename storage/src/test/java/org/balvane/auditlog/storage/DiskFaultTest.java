@@ -8,6 +8,7 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.util.Arrays;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.Semaphore;
@@ -192,6 +193,37 @@ class DiskFaultTest {
                     .hasMessageContaining("copied back");
             Files.write(file.path(), content);
             assertThat(test.maintenance.scrub(file.range(), _ -> {})).isTrue();
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void reportsAnIncompleteCopyAsDamageOnlyOnceItHasStopped(boolean isPruned) throws Exception {
+        SegmentFile file = TestStore.writeAll(root, chain).getFirst();
+        byte[] content = Files.readAllBytes(file.path());
+        if (isPruned) {
+            DataDirectory.open(root).prune(file.range(), "archive");
+        } else {
+            Files.delete(new DataLayout(root).getIndex(file.range()));
+        }
+
+        try (TestStore test = TestStore.open(root, chain)) {
+            Files.write(file.path(), Arrays.copyOf(content, content.length / 2));
+            assertThat(test.maintenance.scrub(file.range(), _ -> {})).isFalse();
+            assertThatThrownBy(() -> test.history.readBlock(file.range().lastHeight()))
+                    .isInstanceOf(HistoryUnavailableException.class);
+            assertThat(test.damageReports).isEmpty();
+            assertThatThrownBy(() -> test.maintenance.prepareRepair(file.range()))
+                    .hasMessageContaining("being copied");
+            assertThat(file.path()).exists();
+
+            Files.setLastModifiedTime(file.path(), FileTime.fromMillis(0));
+            assertThat(test.maintenance.scrub(file.range(), _ -> {})).isFalse();
+            assertThat(test.damageReports).hasSize(1);
+
+            Files.write(file.path(), content);
+            assertThat(test.maintenance.scrub(file.range(), _ -> {})).isTrue();
+            test.assertBlocks(1, file.range().lastHeight());
         }
     }
 

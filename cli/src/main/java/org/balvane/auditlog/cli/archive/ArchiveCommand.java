@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Callable;
 import org.balvane.auditlog.audit.Audit;
+import org.balvane.auditlog.audit.VerifiedSegment;
 import org.balvane.auditlog.cli.CommandException;
 import org.balvane.auditlog.cli.ExitCode;
 import org.balvane.auditlog.format.Snapshot;
@@ -85,9 +86,16 @@ public final class ArchiveCommand implements Callable<Integer> {
         for (SegmentFile file : files) {
             SegmentRange range = Objects.requireNonNull(file.range());
             if ((ownExpiry == null || !ownExpiry.covers(range)) && !lastArchived.contains(range)) {
-                transfer.copySegment(
-                        range, user -> user.accept(file, Audit.verifySegment(archive.getGenesis(), shard, file)));
-                lastArchived = transfer.isVerified(range) ? range : lastArchived;
+                SegmentRange part = transfer.getListing().findUnexpiredPart(range, ownExpiry);
+                transfer.copySegment(part, user -> {
+                    VerifiedSegment content = Audit.verifySegment(archive.getGenesis(), shard, file);
+                    if (part.equals(range)) {
+                        user.accept(file, content);
+                    } else {
+                        archive.useUnexpiredPart(shard, transfer.getListing(), file, part, user);
+                    }
+                });
+                lastArchived = transfer.isVerified(part) ? range : lastArchived;
             }
             expected = expected.extendTo(List.of(range));
         }

@@ -53,8 +53,11 @@ public final class DownloadCommand implements Callable<Integer> {
                 ArchiveListing listing = source.readListing(shard);
                 List<SegmentRange> ranges = listing.listSegments();
                 if (ranges.isEmpty()) {
+                    ArchiveListing copy = target.readListing(shard);
+                    List<SegmentRange> explained = new ArrayList<>(copy.listSegments());
+                    copy.readExpiries(source.getGenesis()).forEach(expiry -> explained.add(expiry.getRange()));
                     listing.getExpectedRange()
-                            .findGaps(target.readListing(shard).listSegments())
+                            .findGaps(explained)
                             .forEach(gap -> failures.add(createGapFailure(shard, gap)));
                     spec.commandLine().getOut().println("shard " + shard + ": " + source + " holds no segment");
                     continue;
@@ -83,10 +86,12 @@ public final class DownloadCommand implements Callable<Integer> {
                 if (end != null) {
                     transfer.checkHeader(end);
                 }
+                // The output directory may have records of its own, or from another source.
+                List<Expiry> copyExpiries = target.readListing(shard).readExpiries(source.getGenesis());
                 List<SegmentRange> gaps = transfer.printVerdict(
                         "downloaded",
                         listing.getExpectedRange(),
-                        expiries.isEmpty() ? null : expiries.getLast(),
+                        copyExpiries.isEmpty() ? null : copyExpiries.getLast(),
                         spec.commandLine().getOut());
                 failures.addAll(transfer.listFailures());
                 if (!gaps.isEmpty()) {

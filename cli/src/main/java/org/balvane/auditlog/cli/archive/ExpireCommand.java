@@ -121,7 +121,7 @@ public final class ExpireCommand implements Callable<Integer> {
         }
         // An earlier run may have stopped between the record and the last deletion.
         if (!cutoff.isAfter(expiry.header())) {
-            return expiry.toString();
+            return describeExpiry(archive, expiry);
         }
         if (delete) {
             return deleteExpiredFiles(archive, source, expiry);
@@ -129,8 +129,19 @@ public final class ExpireCommand implements Callable<Integer> {
         return archive.readListing(expiry.header().origin().shard())
                         .listExpiredKeys(expiry)
                         .isEmpty()
-                ? expiry.toString()
+                ? describeExpiry(archive, expiry)
                 : describeDeletion(archive, source, expiry);
+    }
+
+    /** Only whole segments are deleted, so this names the first one that still holds expired entries. */
+    private static String describeExpiry(VerifiedArchive archive, Expiry expiry) throws IOException {
+        return expiry
+                + archive.readListing(expiry.header().origin().shard()).listSegments().stream()
+                        .filter(range -> range.firstIndex() < expiry.header().treeSize())
+                        .findFirst()
+                        .map(range -> "; some of those from index " + range.firstIndex()
+                                + " remain until an expiry covers the whole segment of " + range)
+                        .orElse("");
     }
 
     /** Returns what {@link #deleteExpiredFiles} would do. */
@@ -175,7 +186,7 @@ public final class ExpireCommand implements Callable<Integer> {
             dependentNames.addAll(names);
         }
         if (dependentNames.isEmpty()) {
-            return expiry.toString();
+            return describeExpiry(archive, expiry);
         }
         return recordKeptSegments(expiry, describeDependents(archive, dependentNames));
     }

@@ -76,18 +76,19 @@ public final class PruneCommand implements Callable<Integer> {
             if (!cutoff.isAfter(end)) {
                 break;
             }
-            if (listing.findSegment(range) == null) {
-                throw new VerificationException("shard " + shard + ": " + archive + " lacks " + range
+            SegmentRange part = listing.findUnexpiredPart(range, expiry);
+            if (listing.findSegment(part) == null) {
+                throw new VerificationException("shard " + shard + ": " + archive + " lacks " + part
                         + ", so that segment and later ones were kept; run 'auditlog archive' first");
             }
-            archive.useVerifiedCopy(shard, range, file.path(), (copy, content) -> {
+            archive.useVerifiedCopy(shard, part, file.path(), (copy, content) -> {
                 if (!content.end().equals(end)) {
                     throw new VerificationException(
                             "shard " + shard + ": the copy of " + range + " in " + archive
                                     + " certifies other blocks than the node's segment, so that segment and later ones were kept; run 'auditlog verify log' on both");
                 }
                 listing.registerMember(expiries.memberName());
-                archive.syncCopy(shard, file);
+                archive.syncCopy(shard, file, part);
                 // These go first, because the archive may hold only the containing segment, which a repeated run would
                 // not list.
                 for (SegmentFile other : files) {
@@ -102,7 +103,7 @@ public final class PruneCommand implements Callable<Integer> {
                         directory.deleteContainedSegment(other.range());
                     }
                 }
-                directory.prune(range, copy.path(), archive.toString());
+                directory.prune(range, part.equals(range) ? copy.path() : file.path(), archive.toString());
             });
             spec.commandLine().getErr().println("shard " + shard + ": pruned " + range);
             prunedCount++;

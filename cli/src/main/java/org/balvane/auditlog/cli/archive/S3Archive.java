@@ -220,19 +220,6 @@ final class S3Archive implements Archive {
     }
 
     @Override
-    public boolean isCold(String key) throws IOException {
-        try {
-            client.getObjectAsBytes(
-                    request -> request.bucket(bucket).key(prefix + key).range("bytes=0-0"));
-            return false;
-        } catch (InvalidObjectStateException _) {
-            return true;
-        } catch (SdkException e) {
-            throw translateFailure(e);
-        }
-    }
-
-    @Override
     public List<String> listVersionedKeys(String keyPrefix) throws IOException {
         return Stream.concat(
                         Archive.super.listVersionedKeys(keyPrefix).stream(),

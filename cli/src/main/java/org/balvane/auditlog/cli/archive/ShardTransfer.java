@@ -173,16 +173,19 @@ final class ShardTransfer {
         } else if (!failures.isEmpty()) {
             verdict = "is not confirmed: " + failures.size() + " segments failed";
         } else {
-            verdict = expiry == null
-                    ? "holds every entry before index " + whole.endIndex()
-                    : "holds every entry from index " + whole.firstIndex() + " to before index " + whole.endIndex()
-                            + "; " + expiry;
+            String entries = expiry == null
+                    ? "every entry before index " + whole.endIndex()
+                    : "every entry from index " + whole.firstIndex() + " to before index " + whole.endIndex();
+            verdict = (unreadRanges.isEmpty() ? "holds " : "has a segment for ")
+                    + entries
+                    + (expiry == null ? "" : "; " + expiry);
         }
-        output.println("shard " + shard + ": " + verb + " " + copiedCount + " segments; " + target + " " + verdict);
-        if (!unreadRanges.isEmpty()) {
-            output.println("shard " + shard + ": earlier runs verified its other segments, and " + unreadRanges.size()
-                    + " of them were not read again; 'auditlog audit' reads all");
-        }
+        output.println(
+                "shard " + shard + ": " + verb + " " + copiedCount + " segments; " + target + " " + verdict
+                        + (unreadRanges.isEmpty()
+                                ? ""
+                                : "; this run cannot confirm " + unreadRanges.size()
+                                        + " segments, which earlier runs verified and it did not read; 'auditlog audit' reads all"));
         return gaps;
     }
 

@@ -29,6 +29,7 @@ import org.balvane.auditlog.storage.Expiry;
 import org.balvane.auditlog.storage.SegmentFile;
 import org.balvane.auditlog.storage.SegmentFiles;
 import org.balvane.auditlog.storage.SegmentRange;
+import org.balvane.auditlog.storage.TemporaryDirectory;
 import org.jspecify.annotations.Nullable;
 
 /** Moves segments to and from an archive, verifying each copy from genesis. */
@@ -124,11 +125,23 @@ final class VerifiedArchive implements Closeable {
         return archive.upload(Archive.getKey(shard, Objects.requireNonNull(file.range())), file.path());
     }
 
-    /** Throws unless the archived copy of {@code file} exists, is another file, and would survive a power loss. */
-    void syncCopy(int shard, SegmentFile file) throws IOException {
-        String key = Archive.getKey(shard, Objects.requireNonNull(file.range()));
+    /** Passes a verified temporary segment with the {@code part} of a node's {@code file} to {@code user}. */
+    void useUnexpiredPart(int shard, ArchiveListing listing, SegmentFile file, SegmentRange part, CopyUser user)
+            throws IOException, VerificationException {
+        try (TemporaryDirectory directory = TemporaryDirectory.create()) {
+            Path path = directory.path().resolve("unexpired.segment");
+            listing.writeUnexpiredPart(file, part, path);
+            verifyCopy(shard, SegmentFile.ofSealed(path, part), false, user);
+        } catch (FormatException e) {
+            throw new VerificationException(
+                    "cannot read the start of " + part + " in " + archive + ": " + e.getMessage(), e);
+        }
+    }
+
+    /** Throws unless the archived copy of the {@code part} of {@code file} exists, is another file, and would survive a power loss. */
+    void syncCopy(int shard, SegmentFile file, SegmentRange part) throws IOException {
         refuseSameFile(shard, file);
-        archive.syncFile(key);
+        archive.syncFile(Archive.getKey(shard, part));
     }
 
     /** Reads a segment back and verifies it. If {@code check} accepts it too, syncs it, and stores its index and then its marker. */

@@ -47,7 +47,6 @@ final class ArchiveLookup {
     private final NavigableMap<Long, Long> expiredRuns = new TreeMap<>();
 
     private @Nullable BlockHeader lastScanned;
-    private int coldSegmentCount;
 
     ArchiveLookup(ArchivedShard shard, KeyQuery query, KeyMatcher matcher, LookupVerdict.Method method)
             throws IOException, VerificationException, InterruptedException {
@@ -86,7 +85,10 @@ final class ArchiveLookup {
         }
         if (!coldSegments.isEmpty()) {
             throw new ColdStorageException(coldSegments.size() + " segments cannot be read yet: "
-                    + coldSegments.getFirst().getMessage());
+                    + coldSegments.getFirst().getMessage()
+                    + (method == LookupVerdict.Method.KEY_SCAN
+                            ? "; --trust-index needs only the segments in which an index names a match"
+                            : ""));
         }
         if (lastScanned != null) {
             shard.checkPrefix(lastScanned.toCheckpoint());
@@ -130,10 +132,6 @@ final class ArchiveLookup {
                     + ", since " + shard.describeExpiry(expiry);
         }
         return text
-                + (coldSegmentCount == 0
-                        ? ""
-                        : "; " + coldSegmentCount
-                                + " segments in cold storage were searched through unverified indexes, which can omit entries")
                 + (exceedsArchive ? "; the time range reaches beyond the archive, and that part was not searched" : "");
     }
 
@@ -182,7 +180,6 @@ final class ArchiveLookup {
         if (search.content != null) {
             extendScannedChain(search.range, search.content);
         }
-        coldSegmentCount += search.isCold ? 1 : 0;
         filter.addUnopened(search.unopenedCount, search.unopenedMembers);
         NavigableSet<Long> pending =
                 new TreeSet<>(search.candidates.build().boxed().toList());
@@ -196,7 +193,7 @@ final class ArchiveLookup {
     /** The segments were chosen by their file names, so this proves that they lie on one chain. */
     private void extendScannedChain(SegmentRange range, VerifiedSegment content) throws VerificationException {
         if (lastScanned != null && range.firstHeight() > lastScanned.height() + 1) {
-            // The plan has established that the blocks in between are expired, are in cold storage or hold no entry.
+            // The plan has established that the blocks in between are expired or hold no entry.
             shard.checkPrefix(lastScanned.toCheckpoint());
         } else if (lastScanned != null
                 && !content.checkpointDigests().contains(VerifiedSegment.computeDigest(lastScanned))) {

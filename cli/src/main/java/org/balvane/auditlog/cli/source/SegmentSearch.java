@@ -25,9 +25,6 @@ final class SegmentSearch {
     long unopenedCount;
     MemberSet unopenedMembers = MemberSet.EMPTY;
 
-    /** Whether the index has replaced a scan of the keys, because the segment is in cold storage. */
-    boolean isCold;
-
     /** Set by a successful scan. */
     @Nullable
     VerifiedSegment content;
@@ -50,10 +47,7 @@ final class SegmentSearch {
     SegmentSearch collectCandidates(ArchivedShard shard, LookupVerdict.Method method) {
         ArchivedSegments segments = shard.getSegments();
         try {
-            // A restore of every segment in the range would be slow and expensive, so only a complete lookup requests
-            // it.
-            isCold = method == LookupVerdict.Method.KEY_SCAN && segments.isCold(range);
-            if (method != LookupVerdict.Method.INDEX && !isCold) {
+            if (method != LookupVerdict.Method.INDEX) {
                 content = segments.useSegment(
                         range,
                         file -> Audit.verifySegment(

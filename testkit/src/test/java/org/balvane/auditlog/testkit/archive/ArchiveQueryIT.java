@@ -128,7 +128,7 @@ final class ArchiveQueryIT extends OfflineTestBase {
                     .filter(name -> name.endsWith(".segment"))
                     .forEach(server.coldKeys::add);
             for (int run = 0; run < 2; run++) {
-                assertThat(runOnS3(server, "lookup", "--key", key)
+                assertThat(runOnS3(server, "lookup --trust-index", "--key", key)
                                 .expectExitCode(3)
                                 .errors())
                         .contains("6 segments", "cold storage; a restore is requested");
@@ -136,9 +136,9 @@ final class ArchiveQueryIT extends OfflineTestBase {
             assertThat(server.restoreRequests).isEqualTo(matchingKeys).hasSizeLessThan(server.coldKeys.size());
 
             server.coldKeys.removeAll(matchingKeys);
-            Auditlog.Result restored = runOnS3(server, "lookup", "--key", key);
+            Auditlog.Result restored = runOnS3(server, "lookup --trust-index", "--key", key);
             assertThat(parseIndexes(restored)).isEqualTo(indexes);
-            assertThat(restored.errors()).contains("in cold storage were searched through unverified indexes");
+            assertThat(restored.errors()).contains("an unverified index can omit entries");
         }
     }
 
@@ -315,17 +315,38 @@ final class ArchiveQueryIT extends OfflineTestBase {
         long index = appendMatch(chain, "match");
         runOnArchive("archive", writeLog("data", chain)).expectExitCode(0);
         Path indexFile = archive.resolve(Archive.getIndexKey(0, findRange(index)));
-        byte[] content = Files.readAllBytes(indexFile);
+        Files.write(indexFile, eraseKeys(Files.readAllBytes(indexFile)));
+        assertThat(parseIndexes(runOnArchive("lookup", "--key", key)))
+                .as("the matches of a default lookup")
+                .containsExactly(index);
+    }
+
+    @Test
+    void aForgedIndexHidesNoEntryInColdStorage() throws Exception {
+        long index = appendMatch(chain, "match");
+        Path data = writeLog("data", appendBlocks(chain, 8));
+        try (MockS3 server = new MockS3()) {
+            runOnS3(server, "archive", data).expectExitCode(0);
+            SegmentRange range = findRange(data, index);
+            eraseKeys(server.objects.get(Archive.getIndexKey(0, range)));
+            server.coldKeys.add(Archive.getKey(0, range));
+
+            assertThat(runOnS3(server, "lookup", "--key", key).expectExitCode(3).errors())
+                    .contains("a restore is requested");
+            server.coldKeys.removeAll(server.restoreRequests);
+            assertThat(parseIndexes(runOnS3(server, "lookup", "--key", key))).containsExactly(index);
+        }
+    }
+
+    /** Changes and returns the {@code content} of an index. */
+    private static byte[] eraseKeys(byte[] content) {
         // The last page holds the keys, its number and its checksum.
         int pageOffset = content.length - 4096;
         Arrays.fill(content, pageOffset, content.length - 8, (byte) 0);
         CRC32C checksum = new CRC32C();
         checksum.update(content, pageOffset, 4092);
         ByteBuffer.wrap(content).putInt(content.length - 4, (int) checksum.getValue());
-        Files.write(indexFile, content);
-        assertThat(parseIndexes(runOnArchive("lookup", "--key", key)))
-                .as("the matches of a default lookup")
-                .containsExactly(index);
+        return content;
     }
 
     private Auditlog.Result verifyContent(JsonNode document) throws Exception {
@@ -333,7 +354,11 @@ final class ArchiveQueryIT extends OfflineTestBase {
     }
 
     private SegmentRange findRange(long index) throws IOException {
-        return SegmentFiles.list(archive).stream()
+        return findRange(archive, index);
+    }
+
+    private static SegmentRange findRange(Path directory, long index) throws IOException {
+        return SegmentFiles.list(directory).stream()
                 .map(SegmentFile::range)
                 .filter(range -> range.endIndex() > index)
                 .findFirst()

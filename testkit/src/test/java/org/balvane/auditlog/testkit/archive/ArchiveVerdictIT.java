@@ -9,7 +9,6 @@ import java.nio.file.Path;
 import java.util.List;
 import org.balvane.auditlog.audit.SegmentEditor;
 import org.balvane.auditlog.audit.TestLogs;
-import org.balvane.auditlog.format.ExpectedFailure;
 import org.balvane.auditlog.format.ProducerId;
 import org.balvane.auditlog.format.TestCluster;
 import org.balvane.auditlog.format.json.GenesisFile;
@@ -280,12 +279,12 @@ final class ArchiveVerdictIT extends OfflineTestBase {
             runOnS3(server, "archive", data).expectExitCode(0);
             server.coldKeys.add(decayedKey);
             assertThat(runOnS3(server, "archive", data).expectExitCode(0).output())
-                    .contains(COMPLETE, "1 of them were not read");
+                    .contains("before index 120", "cannot confirm 1 segments")
+                    .doesNotContain(COMPLETE);
         }
     }
 
     @Test
-    @ExpectedFailure(message = "the verdict on a decayed copy")
     void aCopyThatDecaysInColdStorageIsNotConfirmed() throws Exception {
         try (MockS3 server = new MockS3()) {
             server.coldKeys.add(archiveAndDecay(server));
@@ -305,7 +304,7 @@ final class ArchiveVerdictIT extends OfflineTestBase {
                 TestLogs.storeBlock(store, chain.appendEntries(1, 10), chain.createSnapshot(chain.getHeight()));
             }
             assertThat(runOnS3(server, "archive", data).expectExitCode(0).output())
-                    .contains(COMPLETE + " before index 121");
+                    .contains("archived 1 segments", "has a segment for every entry before index 121");
         }
     }
 

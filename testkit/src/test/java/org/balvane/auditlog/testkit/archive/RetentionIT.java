@@ -378,6 +378,49 @@ final class RetentionIT extends OfflineTestBase {
                 .contains("before index " + firstIndex, "expired by member-1");
     }
 
+    @Test
+    void aSegmentThatWasFetchedAgainIsArchivedWithoutItsExpiredEntries() throws Exception {
+        runExpire("expire --delete --before-index=100");
+        long firstIndex = getFirstArchivedIndex();
+        Path refilled = writeOneSegment("refilled", appendBlocks(chain, 2));
+
+        assertThat(runOnArchive("archive", refilled).expectExitCode(0).output())
+                .contains("from index " + firstIndex + " to before index "
+                        + chain.getBlock(chain.getHeight()).header().treeSize());
+        assertThat(getFirstArchivedIndex()).isEqualTo(firstIndex);
+        assertThat(runOnArchive("archive", refilled).expectExitCode(0).output()).contains("archived 0 segments");
+
+        runOnArchive("prune", "--before-index", 1000, refilled).expectExitCode(0);
+        assertThat(SegmentFiles.listPruned(refilled)).hasSize(1);
+        runOnArchive("archive", refilled).expectExitCode(0);
+        runOffline("verify log --all-signatures", refilled, archive).expectExitCode(0);
+        try (LogStore store = TestLogs.reopenStore(refilled, chain.getOrigin(), LogStore.MIN_SEGMENT_BYTES)) {
+            checkProofs(store, firstIndex);
+        }
+    }
+
+    @Test
+    void anExpiryNamesTheEntriesThatAnOverlappingSegmentStillHolds() throws Exception {
+        runExpire("expire --delete --before-index=100");
+        SegmentFile whole = SegmentFiles.list(writeOneSegment("whole", chain)).getFirst();
+        Files.copy(whole.path(), archive.resolve(Archive.getKey(0, whole.range())));
+
+        assertThat(runExpire("expire --delete --before-index=100")).contains("some of those from index 0 remain");
+    }
+
+    @Test
+    void aDownloadAcceptsAGapThatItsOutputDirectoryHasExpired() throws Exception {
+        Path source = root.resolve("source");
+        runOnArchive("download", source).expectExitCode(0);
+        Files.delete(findSegment(source, 0));
+        runExpire("expire --delete --before-index=100");
+
+        assertThat(runOffline("download", "--archive", source, archive)
+                        .expectExitCode(0)
+                        .output())
+                .contains("expired by member-0");
+    }
+
     private void checkOtherMemberDeletesNothing() throws Exception {
         writeAdminKey(cluster.adminKeys.get(1));
         runOnArchive("expire --delete --before-index=100 --shard 0", "--directory", root.resolve("member"));
