@@ -1,5 +1,6 @@
 package org.balvane.auditlog.testkit.simulator;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.balvane.auditlog.format.ExpectedFailure;
@@ -12,11 +13,55 @@ class ReplacementScenarioTest {
     @Test
     @ExpectedFailure(message = "the height after the activation")
     void shardOfFourContinuesIfADiskIsLostDuringAReplacement() {
-        Scenario scenario = new Scenario(Scenario.createSettings(4));
+        Scenario scenario = activateReplacement(Scenario.createSettings(4));
+        MemberSet.of(2, 3).forEach(scenario.shard::wipeDisk);
+
+        checkProgress(scenario);
+    }
+
+    /** The rejected fix: a newcomer's disk counts as intact, like one of a new cluster. */
+    @Test
+    void anInitializedNewcomerKeepsTheShardRunning() {
+        Scenario scenario = activateReplacement(Scenario.createSettings(4));
+        scenario.shard.wipeDisk(2);
+        scenario.shard.replaceDisk(3, new DiskImage(Scenario.createSettings(4), true));
+
+        checkProgress(scenario);
+    }
+
+    @Test
+    void aNewcomerThatJoinsAgainAfterALostDiskForksTheLogOnlyIfItIsInitialized() {
+        rejoinBesideALiar(false);
+
+        assertThatThrownBy(() -> rejoinBesideALiar(true)).hasMessageContaining("conflicts with an honest signature");
+    }
+
+    /** Members 1, 2 and 3 commit blocks that member 0 misses. Member 1 then lies by presenting its earlier state. */
+    private static void rejoinBesideALiar(boolean isInitialized) {
+        Settings settings = Scenario.createSettings(4);
+        // A stale read would end the run before the fork.
+        settings.readIntervalMillis = 1_000_000;
+        Scenario scenario = activateReplacement(settings);
+        scenario.runFor(2000);
+        scenario.shard.crash(0);
+        DiskImage earlierState = scenario.shard.getDisk(1).copy();
+        scenario.runFor(5000);
+
+        scenario.shard.crash(2);
+        scenario.shard.replaceDisk(1, earlierState);
+        scenario.shard.replaceDisk(3, new DiskImage(settings, isInitialized));
+        MemberSet.of(0, 1, 3).forEach(scenario.shard::start);
+        scenario.runFor(10_000);
+    }
+
+    private static Scenario activateReplacement(Settings settings) {
+        Scenario scenario = new Scenario(settings);
         scenario.simulation.rotateKeys(MemberSet.of(3));
         scenario.waitUntil(() -> scenario.shard.getNewestHeader().epoch() == 1);
+        return scenario;
+    }
 
-        MemberSet.of(2, 3).forEach(scenario.shard::wipeDisk);
+    private static void checkProgress(Scenario scenario) {
         MemberSet.of(2, 3).forEach(scenario.shard::start);
         scenario.runFor(1000);
         long height = scenario.shard.getNewestHeader().height();
