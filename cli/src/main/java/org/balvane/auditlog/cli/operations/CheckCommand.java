@@ -1,5 +1,9 @@
 package org.balvane.auditlog.cli.operations;
 
+import java.util.stream.LongStream;
+import java.util.concurrent.locks.LockSupport;
+import java.util.PrimitiveIterator;
+import java.time.InstantSource;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -32,6 +36,12 @@ import picocli.CommandLine.Spec;
 public final class CheckCommand implements Callable<Integer> {
     /** Log time trails the members' median clock by up to two scoring windows. */
     private static final Duration MAX_CLOCK_DIFFERENCE = Duration.ofSeconds(30);
+
+    /** After an outage, the log time needs this many advances to pass the windows that were open when it began. */
+    private static final int CATCH_UP_ADVANCE_COUNT = 3;
+
+    private static final Duration LOG_TIME_TIMEOUT = Duration.ofSeconds(60);
+    private static final Duration LOG_TIME_POLL_INTERVAL = Duration.ofMillis(500);
 
     private static final ClientOptions CLIENT_OPTIONS = ClientOptions.DEFAULT.withTimeout(Duration.ofSeconds(10));
 
@@ -148,8 +158,32 @@ public final class CheckCommand implements Callable<Integer> {
         }
     }
 
+    /** Returns how far {@code clock} is ahead of the log time. Takes further samples only while an outage may explain that. */
+    static Duration measureClockLead(InstantSource clock, PrimitiveIterator.OfLong logTimesMillis) throws CheckReport.Warning {
+        long newestMillis = 0;
+        int advanceCount = -1;
+        while (logTimesMillis.hasNext()) {
+            long sampleMillis = logTimesMillis.nextLong();
+            if (sampleMillis > newestMillis) {
+                newestMillis = sampleMillis;
+                advanceCount++;
+                Duration lead = Duration.between(Instant.ofEpochMilli(sampleMillis), clock.instant());
+                if (lead.compareTo(MAX_CLOCK_DIFFERENCE) <= 0 || advanceCount == CATCH_UP_ADVANCE_COUNT) {
+                    return lead;
+                }
+            }
+        }
+        throw new CheckReport.Warning("not checked, because the log time stays at " + Instant.ofEpochMilli(newestMillis));
+    }
+
     private static String checkClock(ClientConfig config, int shard) throws IOException {
-        ShardStatus status = fetchStatus(config, shard);
+        try (AuditLogClient client = AuditLogClient.open(config, CLIENT_OPTIONS)) {
+            return checkClock(client, shard);
+        }
+    }
+
+    private static String checkClock(AuditLogClient client, int shard) throws CheckReport.Warning {
+        ShardStatus status = client.fetchStatus(shard).join();
         if (!status.available() || status.timeMillis() == 0) {
             throw new CheckReport.Warning(
                     "not checked, because shard " + shard + " is unavailable or has no log time yet"
@@ -159,7 +193,11 @@ public final class CheckCommand implements Callable<Integer> {
                                     .map(node -> "; member " + node.member() + ": " + node.error())
                                     .orElse(""));
         }
-        Duration lead = Duration.between(Instant.ofEpochMilli(status.timeMillis()), Instant.now());
+        long deadlineNanos = System.nanoTime() + LOG_TIME_TIMEOUT.toNanos();
+        Duration lead = measureClockLead(InstantSource.system(), LongStream.iterate(status.timeMillis(), _ -> System.nanoTime() - deadlineNanos < 0, _ -> {
+            LockSupport.parkNanos(LOG_TIME_POLL_INTERVAL.toNanos());
+            return client.fetchStatus(shard).join().timeMillis();
+        }).iterator());
         if (lead.abs().compareTo(MAX_CLOCK_DIFFERENCE) > 0) {
             throw new FormatException("this machine's clock is " + lead.abs().toSeconds() + " s "
                     + (lead.isNegative() ? "behind" : "ahead of") + " the log time of shard " + shard
