@@ -50,6 +50,9 @@ public interface Archive extends Closeable {
     /** Makes a file durable, whichever program wrote it. Throws if it does not exist. */
     void syncFile(String key) throws IOException;
 
+    /** Makes the next read of a file come from its device, and not from this machine's memory. */
+    default void dropCachedContent(String key) throws IOException {}
+
     /** Returns whether {@code key} exists and is {@code path} itself under another name. */
     boolean isSameFile(String key, Path path) throws IOException;
 

@@ -36,7 +36,7 @@ public final class ArchiveListing {
     private static final Pattern SEGMENT_FILE_KEY =
             Pattern.compile(".*/([0-9-]+)\\.(segment|index|[0-9a-f-]+\\.verified)");
     private static final Pattern EXPIRY_KEY =
-            Pattern.compile(".*/[0-9]{12}(?:-[0-9]+){3}((?:\\.[0-9]+-[0-9]+)?)\\.expired");
+            Pattern.compile(".*/[0-9]{12}-([0-9]{1,18})(?:-[0-9]+){2}((?:\\.[0-9]+-[0-9]+)?)\\.expired");
     private static final String MEMBER_SUFFIX = ".member";
     private static final HexFormat HEX = HexFormat.of();
 
@@ -54,6 +54,7 @@ public final class ArchiveListing {
     private final Archive archive;
     private final int shard;
     private boolean hasCompleteMemberList;
+    private long claimedExpiryHeight;
 
     /**
      * The name of an empty file, which records that one version of a segment was read back and verified.
@@ -182,6 +183,11 @@ public final class ArchiveListing {
         return records;
     }
 
+    /** Returns the greatest height in the name of an expiry record, which nothing has verified, or 0. */
+    public long getClaimedExpiryHeight() {
+        return claimedExpiryHeight;
+    }
+
     /** Returns the names of the members whose nodes archive this shard here. */
     public SortedSet<String> getMemberNames() {
         return Collections.unmodifiableSortedSet(memberNames);
@@ -286,7 +292,8 @@ public final class ArchiveListing {
         } else if (range != null && key.equals(Archive.getIndexKey(shard, range))) {
             indexes.put(range, file);
         } else if (expiry.matches()) {
-            expiryKeysBySigner.merge(expiry.group(1), key, BinaryOperator.maxBy(Comparator.<String>naturalOrder()));
+            claimedExpiryHeight = Math.max(claimedExpiryHeight, Long.parseLong(expiry.group(1)));
+            expiryKeysBySigner.merge(expiry.group(2), key, BinaryOperator.maxBy(Comparator.<String>naturalOrder()));
         } else if (key.startsWith(getMemberPrefix(shard)) && key.endsWith(MEMBER_SUFFIX)) {
             memberNames.add(key.substring(getMemberPrefix(shard).length(), key.length() - MEMBER_SUFFIX.length()));
         } else if (key.equals(getCompleteMemberListKey())) {

@@ -104,10 +104,7 @@ public final class DirectoryArchive implements Archive {
 
     @Override
     public void syncFile(String key) throws IOException {
-        Path path = root.resolve(key);
-        try (FileChannel channel = disk.open(path, StandardOpenOption.READ)) {
-            disk.sync(channel);
-        }
+        Path path = syncContent(key);
         // Any directory on the way may be as new as the file. Those above the mount point may not support a sync.
         Object device = Files.getAttribute(path, "unix:dev");
         Set<Path> directories = new LinkedHashSet<>();
@@ -121,6 +118,12 @@ public final class DirectoryArchive implements Archive {
         for (Path directory : directories) {
             disk.syncDirectory(directory);
         }
+    }
+
+    @Override
+    public void dropCachedContent(String key) throws IOException {
+        // The kernel keeps the pages that it has not written yet.
+        PageCache.dropPages(syncContent(key));
     }
 
     @Override
@@ -174,6 +177,15 @@ public final class DirectoryArchive implements Archive {
     @Override
     public String toString() {
         return root.toString();
+    }
+
+    /** Returns the path of {@code key}. */
+    private Path syncContent(String key) throws IOException {
+        Path path = root.resolve(key);
+        try (FileChannel channel = disk.open(path, StandardOpenOption.READ)) {
+            disk.sync(channel);
+        }
+        return path;
     }
 
     /** Writes and syncs a temporary file, and returns the result of {@code publisher}, which gives it the name {@code target}. */

@@ -372,6 +372,7 @@ public final class HistoryMaintenance {
 
     private void checkRecords(SegmentRange range, Throttle throttle) throws IOException, InterruptedException {
         Path path = catalog.getLayout().getSegment(range);
+        PageCache.dropPages(path);
         try (ReadableFile input = catalog.getDisk().openZeroFilling(path)) {
             Origin origin = SegmentStart.read(input).origin();
             if (!origin.equals(catalog.getOrigin())) {

@@ -1,5 +1,6 @@
 package org.balvane.auditlog.cli.archive;
 
+import org.balvane.auditlog.storage.ColdStorageException;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -70,11 +71,16 @@ public final class ArchiveCommand implements Callable<Integer> {
 
         ShardTransfer transfer = new ShardTransfer(
                 archive, shard, directory::findLastHeader, spec.commandLine().getErr());
-        NodeExpiries expiries = NodeExpiries.read(
-                directory,
-                transfer.getListing(),
-                archive.getGenesis(),
-                spec.commandLine().getErr());
+        NodeExpiries expiries;
+        // Without the records, the segments up to this height may be expired, and no gap can be judged.
+        long undecidedHeight = 0;
+        try {
+            expiries = NodeExpiries.read(directory, transfer.getListing(), archive.getGenesis(), spec.commandLine().getErr());
+        } catch (ColdStorageException e) {
+            expiries = new NodeExpiries(NodeExpiries.readMemberName(directory, archive.getGenesis()), null, null);
+            undecidedHeight = transfer.getListing().getClaimedExpiryHeight();
+            addFailure(shard, "only the segments after height " + undecidedHeight + " are archived, and nothing is confirmed, since " + e.getMessage());
+        }
         transfer.getListing().registerMember(expiries.memberName());
         transfer.getListing().markMemberListComplete();
         // In a shared archive, such a file may belong to another account.
@@ -85,7 +91,7 @@ public final class ArchiveCommand implements Callable<Integer> {
         SegmentRange lastArchived = SegmentRange.EMPTY;
         for (SegmentFile file : files) {
             SegmentRange range = Objects.requireNonNull(file.range());
-            if ((ownExpiry == null || !ownExpiry.covers(range)) && !lastArchived.contains(range)) {
+            if (range.firstHeight() > undecidedHeight && (ownExpiry == null || !ownExpiry.covers(range)) && !lastArchived.contains(range)) {
                 SegmentRange part = transfer.getListing().findUnexpiredPart(range, ownExpiry);
                 transfer.copySegment(part, user -> {
                     VerifiedSegment content = Audit.verifySegment(archive.getGenesis(), shard, file);
@@ -110,6 +116,9 @@ public final class ArchiveCommand implements Callable<Integer> {
                     .orElseThrow()));
         }
         failures.addAll(transfer.listFailures());
+        if (undecidedHeight > 0) {
+            return;
+        }
         List<SegmentRange> gaps = transfer.printVerdict(
                 "archived", expected, expiries.excusing(), spec.commandLine().getOut());
         if (!gaps.isEmpty()) {

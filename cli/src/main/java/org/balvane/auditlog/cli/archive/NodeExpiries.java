@@ -55,6 +55,11 @@ record NodeExpiries(
             warnings.println(
                     "warning: shard " + directory.getOrigin().shard() + ": " + retired.describeRetiredSigner());
         }
-        return new NodeExpiries(chain.getNewest().members().get(member).name(), own, excusing);
+        return new NodeExpiries(readMemberName(directory, genesis), own, excusing);
+    }
+
+    /** Returns the value of {@link #memberName} without reading a record. */
+    static String readMemberName(DataDirectory directory, ConfigurationChain genesis) throws IOException, VerificationException {
+        return genesis.extendAll(directory.readSuccessors()).getNewest().members().get(directory.getMember()).name();
     }
 }

@@ -81,7 +81,7 @@ public final class PruneCommand implements Callable<Integer> {
                 throw new VerificationException("shard " + shard + ": " + archive + " lacks " + part
                         + ", so that segment and later ones were kept; run 'auditlog archive' first");
             }
-            archive.useVerifiedCopy(shard, part, file.path(), (copy, content) -> {
+            archive.useStoredCopy(shard, part, file.path(), (copy, content) -> {
                 if (!content.end().equals(end)) {
                     throw new VerificationException(
                             "shard " + shard + ": the copy of " + range + " in " + archive

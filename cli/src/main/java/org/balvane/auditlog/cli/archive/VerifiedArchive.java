@@ -104,8 +104,11 @@ final class VerifiedArchive implements Closeable {
      * segment is in cold storage, is readable only by another account, or has been deleted since the listing.
      */
     boolean scrubCopy(Archive.StoredFile segment) throws IOException, VerificationException {
-        try (InputStream content = archive.openStream(segment.key())) {
-            SegmentFiles.checkChecksums(content, segment.size());
+        try {
+            archive.dropCachedContent(segment.key());
+            try (InputStream content = archive.openStream(segment.key())) {
+                SegmentFiles.checkChecksums(content, segment.size());
+            }
             return true;
         } catch (FormatException e) {
             throw new VerificationException(segment.key() + " in " + archive + " has decayed: " + e.getMessage(), e);
@@ -149,13 +152,20 @@ final class VerifiedArchive implements Closeable {
             throws IOException, VerificationException {
         // The version is taken first, so that the marker does not apply to a file that changes during the read.
         Archive.StoredFile stored = archive.describeFile(Archive.getKey(shard, range));
-        return createMarker(useVerifiedCopy(shard, range, original, (copy, content) -> {
+        return createMarker(useStoredCopy(shard, range, original, (copy, content) -> {
             check.accept(copy, content);
             archive.syncFile(stored.key());
             // Two nodes' copies of one range differ in their offsets, so the node's own index may not fit.
             uploadAndCompare(Archive.getIndexKey(shard, range), SegmentFiles.buildIndex(copy.path(), range));
             archive.writeFile(createMarker(content).getKey(stored), new byte[0]);
         }));
+    }
+
+    /** Like {@link #useVerifiedCopy}, but reads the device, so that a marker or a deletion can rest on the result. */
+    VerifiedSegment useStoredCopy(int shard, SegmentRange range, @Nullable Path original, CopyUser user)
+            throws IOException, VerificationException {
+        archive.dropCachedContent(Archive.getKey(shard, range));
+        return useVerifiedCopy(shard, range, original, user);
     }
 
     /**

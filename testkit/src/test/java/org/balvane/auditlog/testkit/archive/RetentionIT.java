@@ -1,5 +1,6 @@
 package org.balvane.auditlog.testkit.archive;
 
+import org.balvane.auditlog.storage.DataDirectory;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -419,6 +420,28 @@ final class RetentionIT extends OfflineTestBase {
                         .expectExitCode(0)
                         .output())
                 .contains("expired by member-0");
+    }
+
+    @Test
+    void aRecordInColdStorageStopsNoUploadOfLaterSegments() throws Exception {
+        try (MockS3 server = new MockS3()) {
+            runOnS3(server, "archive", data).expectExitCode(0);
+            runOnS3(server, "expire --delete --before-index=100 --shard 0", "--directory", root.resolve("member"))
+                    .expectExitCode(0);
+            server.coldKeys.addAll(server.objects.keySet());
+            try (LogStore store = TestLogs.reopenStore(data, chain.getOrigin(), LogStore.MIN_SEGMENT_BYTES)) {
+                TestLogs.storeBlock(store, chain.appendEntries(1, 10), chain.createSnapshot(chain.getHeight()));
+            }
+
+            Auditlog.Result result = runOnS3(server, "archive", data).expectExitCode(3);
+
+            assertThat(result.errors()).contains(".expired", "cold storage");
+            assertThat(result.output()).doesNotContain("every entry");
+            List<SegmentFile> segments = DataDirectory.open(data).listSealedSegments();
+            assertThat(server.objects.keySet())
+                    .contains(Archive.getKey(0, segments.getLast().range()))
+                    .doesNotContain(Archive.getKey(0, segments.getFirst().range()));
+        }
     }
 
     private void checkOtherMemberDeletesNothing() throws Exception {
