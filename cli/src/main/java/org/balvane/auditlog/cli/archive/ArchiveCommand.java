@@ -1,6 +1,5 @@
 package org.balvane.auditlog.cli.archive;
 
-import org.balvane.auditlog.storage.ColdStorageException;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -14,6 +13,7 @@ import org.balvane.auditlog.cli.CommandException;
 import org.balvane.auditlog.cli.ExitCode;
 import org.balvane.auditlog.format.Snapshot;
 import org.balvane.auditlog.format.VerificationException;
+import org.balvane.auditlog.storage.ColdStorageException;
 import org.balvane.auditlog.storage.DataDirectory;
 import org.balvane.auditlog.storage.Expiry;
 import org.balvane.auditlog.storage.SegmentFile;
@@ -75,11 +75,18 @@ public final class ArchiveCommand implements Callable<Integer> {
         // Without the records, the segments up to this height may be expired, and no gap can be judged.
         long undecidedHeight = 0;
         try {
-            expiries = NodeExpiries.read(directory, transfer.getListing(), archive.getGenesis(), spec.commandLine().getErr());
+            expiries = NodeExpiries.read(
+                    directory,
+                    transfer.getListing(),
+                    archive.getGenesis(),
+                    spec.commandLine().getErr());
         } catch (ColdStorageException e) {
             expiries = new NodeExpiries(NodeExpiries.readMemberName(directory, archive.getGenesis()), null, null);
             undecidedHeight = transfer.getListing().getClaimedExpiryHeight();
-            addFailure(shard, "only the segments after height " + undecidedHeight + " are archived, and nothing is confirmed, since " + e.getMessage());
+            addFailure(
+                    shard,
+                    "only the segments after height " + undecidedHeight
+                            + " are archived, and nothing is confirmed, since " + e.getMessage());
         }
         transfer.getListing().registerMember(expiries.memberName());
         transfer.getListing().markMemberListComplete();
@@ -91,7 +98,9 @@ public final class ArchiveCommand implements Callable<Integer> {
         SegmentRange lastArchived = SegmentRange.EMPTY;
         for (SegmentFile file : files) {
             SegmentRange range = Objects.requireNonNull(file.range());
-            if (range.firstHeight() > undecidedHeight && (ownExpiry == null || !ownExpiry.covers(range)) && !lastArchived.contains(range)) {
+            if (range.firstHeight() > undecidedHeight
+                    && (ownExpiry == null || !ownExpiry.covers(range))
+                    && !lastArchived.contains(range)) {
                 SegmentRange part = transfer.getListing().findUnexpiredPart(range, ownExpiry);
                 transfer.copySegment(part, user -> {
                     VerifiedSegment content = Audit.verifySegment(archive.getGenesis(), shard, file);

@@ -59,7 +59,12 @@ record NodeExpiries(
     }
 
     /** Returns the value of {@link #memberName} without reading a record. */
-    static String readMemberName(DataDirectory directory, ConfigurationChain genesis) throws IOException, VerificationException {
-        return genesis.extendAll(directory.readSuccessors()).getNewest().members().get(directory.getMember()).name();
+    static String readMemberName(DataDirectory directory, ConfigurationChain genesis)
+            throws IOException, VerificationException {
+        return genesis.extendAll(directory.readSuccessors())
+                .getNewest()
+                .members()
+                .get(directory.getMember())
+                .name();
     }
 }

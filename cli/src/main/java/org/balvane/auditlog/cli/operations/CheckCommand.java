@@ -1,18 +1,18 @@
 package org.balvane.auditlog.cli.operations;
 
-import java.util.stream.LongStream;
-import java.util.concurrent.locks.LockSupport;
-import java.util.PrimitiveIterator;
-import java.time.InstantSource;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.PrimitiveIterator;
 import java.util.concurrent.Callable;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.balvane.auditlog.cli.CommandException;
 import org.balvane.auditlog.cli.ExitCode;
 import org.balvane.auditlog.client.AuditLogClient;
@@ -159,7 +159,8 @@ public final class CheckCommand implements Callable<Integer> {
     }
 
     /** Returns how far {@code clock} is ahead of the log time. Takes further samples only while an outage may explain that. */
-    static Duration measureClockLead(InstantSource clock, PrimitiveIterator.OfLong logTimesMillis) throws CheckReport.Warning {
+    static Duration measureClockLead(InstantSource clock, PrimitiveIterator.OfLong logTimesMillis)
+            throws CheckReport.Warning {
         long newestMillis = 0;
         int advanceCount = -1;
         while (logTimesMillis.hasNext()) {
@@ -173,7 +174,8 @@ public final class CheckCommand implements Callable<Integer> {
                 }
             }
         }
-        throw new CheckReport.Warning("not checked, because the log time stays at " + Instant.ofEpochMilli(newestMillis));
+        throw new CheckReport.Warning(
+                "not checked, because the log time stays at " + Instant.ofEpochMilli(newestMillis));
     }
 
     private static String checkClock(ClientConfig config, int shard) throws IOException {
@@ -194,10 +196,13 @@ public final class CheckCommand implements Callable<Integer> {
                                     .orElse(""));
         }
         long deadlineNanos = System.nanoTime() + LOG_TIME_TIMEOUT.toNanos();
-        Duration lead = measureClockLead(InstantSource.system(), LongStream.iterate(status.timeMillis(), _ -> System.nanoTime() - deadlineNanos < 0, _ -> {
-            LockSupport.parkNanos(LOG_TIME_POLL_INTERVAL.toNanos());
-            return client.fetchStatus(shard).join().timeMillis();
-        }).iterator());
+        Duration lead = measureClockLead(
+                InstantSource.system(),
+                LongStream.iterate(status.timeMillis(), _ -> System.nanoTime() - deadlineNanos < 0, _ -> {
+                            LockSupport.parkNanos(LOG_TIME_POLL_INTERVAL.toNanos());
+                            return client.fetchStatus(shard).join().timeMillis();
+                        })
+                        .iterator());
         if (lead.abs().compareTo(MAX_CLOCK_DIFFERENCE) > 0) {
             throw new FormatException("this machine's clock is " + lead.abs().toSeconds() + " s "
                     + (lead.isNegative() ? "behind" : "ahead of") + " the log time of shard " + shard

@@ -28,6 +28,7 @@ class CheckCommandTest {
     }
 
     private static Duration measureLead(long... logTimesMillis) throws CheckReport.Warning {
-        return CheckCommand.measureClockLead(CLOCK, LongStream.of(logTimesMillis).iterator());
+        return CheckCommand.measureClockLead(
+                CLOCK, LongStream.of(logTimesMillis).iterator());
     }
 }

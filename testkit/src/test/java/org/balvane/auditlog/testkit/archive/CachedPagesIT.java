@@ -9,10 +9,10 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.balvane.auditlog.audit.TestLogs;
+import org.balvane.auditlog.format.ExternalPrograms;
 import org.balvane.auditlog.storage.LogStore;
 import org.balvane.auditlog.storage.SegmentFile;
 import org.balvane.auditlog.storage.SegmentFiles;
-import org.balvane.auditlog.format.ExternalPrograms;
 import org.balvane.auditlog.testkit.faults.disk.DiskImage;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -60,7 +60,8 @@ final class CachedPagesIT extends OfflineTestBase {
         try (LogStore store = TestLogs.reopenStore(data, chain.getOrigin(), LogStore.MIN_SEGMENT_BYTES)) {
             damageOnDevice(segment.path());
 
-            assertThatThrownBy(() -> store.getMaintenance().scrub(segment.range(), _ -> {})).hasMessageContaining("is damaged");
+            assertThatThrownBy(() -> store.getMaintenance().scrub(segment.range(), _ -> {}))
+                    .hasMessageContaining("is damaged");
         }
     }
 

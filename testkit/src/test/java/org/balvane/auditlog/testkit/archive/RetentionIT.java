@@ -1,6 +1,5 @@
 package org.balvane.auditlog.testkit.archive;
 
-import org.balvane.auditlog.storage.DataDirectory;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -23,6 +22,7 @@ import org.balvane.auditlog.format.merkle.MerkleProofs;
 import org.balvane.auditlog.launcher.MemberDirectory;
 import org.balvane.auditlog.ledger.TestChain;
 import org.balvane.auditlog.storage.Archive;
+import org.balvane.auditlog.storage.DataDirectory;
 import org.balvane.auditlog.storage.LogStore;
 import org.balvane.auditlog.storage.SegmentFile;
 import org.balvane.auditlog.storage.SegmentFiles;

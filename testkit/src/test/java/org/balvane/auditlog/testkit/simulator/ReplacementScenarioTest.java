@@ -1,7 +1,7 @@
 package org.balvane.auditlog.testkit.simulator;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import org.balvane.auditlog.format.ExpectedFailure;
 import org.balvane.auditlog.format.MemberSet;
