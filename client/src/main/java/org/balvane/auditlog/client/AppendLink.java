@@ -217,6 +217,7 @@ final class AppendLink {
         }
         disconnect();
         LOG.debug("appending to member {} in shard {}", opened.getMember(), shard.getShard());
+        shard.recordAppendMember(opened.getMember());
         connection = opened;
         connectedMillis = Futures.getTimeMillis();
         progressMillis = connectedMillis;

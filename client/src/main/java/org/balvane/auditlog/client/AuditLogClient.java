@@ -127,6 +127,11 @@ public final class AuditLogClient implements AutoCloseable {
         return shards.stream().mapToLong(ShardContext::getHedgeCount).sum();
     }
 
+    /** For tests of failover. */
+    int getLastAppendMember(int shard) {
+        return shards.get(shard).getLastAppendMember();
+    }
+
     public int computeShard(Bytes key) {
         return shards.getFirst().computeShard(key);
     }
@@ -168,7 +173,7 @@ public final class AuditLogClient implements AutoCloseable {
 
     /**
      * Locks {@code stream}, for appends with explicit sequence numbers. A spool should use a number from {@link
-     * ProducerStream#FIRST_RESERVED_STREAM} to 65535.
+     * ProducerStream#FIRST_GATEWAY_STREAM} to 65535.
      */
     public ProducerStream lockStream(int stream) throws IOException {
         FormatException.checkRange("stream", stream, 0, 0xffff);

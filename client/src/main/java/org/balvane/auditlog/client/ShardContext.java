@@ -35,6 +35,7 @@ final class ShardContext {
     private final Map<Long, CompletableFuture<?>> pendingQueries = new ConcurrentHashMap<>();
     private final AtomicLong nextQueryId = new AtomicLong();
     private volatile boolean isClosed;
+    private volatile int lastAppendMember = -1;
 
     /** Supplies the member and shard counts, which never change. */
     private final Configuration genesis;
@@ -101,6 +102,15 @@ final class ShardContext {
 
     void recordHedge() {
         hedgeCount.increment();
+    }
+
+    void recordAppendMember(int member) {
+        lastAppendMember = member;
+    }
+
+    /** Returns the member to whose node a producer has moved last, or -1. */
+    int getLastAppendMember() {
+        return lastAppendMember;
     }
 
     long getHedgeCount() {

@@ -1,5 +1,6 @@
 package org.balvane.auditlog.testkit.gateway;
 
+import org.balvane.auditlog.client.ClientInternals;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.balvane.auditlog.testkit.gateway.GatewayProcess.waitUntil;
 
@@ -131,6 +132,9 @@ final class HedgingIT {
     void pausedHomeNodeIsHedged() throws Exception {
         for (int round = 0; round < 3; round++) {
             waitUntil("the gateway's producers use their home node", () -> countGatewayProducersAtHome() >= 2);
+            waitUntil(
+                    "the library's producer uses its home node",
+                    () -> ClientInternals.getLastAppendMember(clients.getClient(HOME), 0) == HOME);
             long libraryHedgeCount = clients.getClient(HOME).getHedgeCount();
             double gatewayHedgeCount = gateway.readMetric("hedges_total");
             cluster.pause(HOME_NODE);
