@@ -13,7 +13,12 @@ That includes the first part of an oversize record.
 is the same entry as a correct one. Every JSON record of a gateway's stream with seal version 1 therefore qualifies the verdict (`LookupTest.sealedJsonOfAnEarlierGatewayQualifiesTheVerdict`).
 Searching the record for the key was not chosen: it is usually stored in another shard than that of the missing key.
 
-**Still open.** A plaintext entry does not show its release: a current gateway without `key_pointer` appends the same bytes, and its log must be complete.
-`aGatewaysRecordWithAnUnusableKeyWithoutANoticeQualifiesTheVerdict` is expected to fail. A lookup also reads only one shard, so it does not notice an earlier gateway with no such record there in the range.
+**Plaintext.** A plaintext entry has no version, and a current gateway without `key_pointer` appends the same bytes. But every leaf has its stream, and earlier gateways accepted none below 1024.
+A plaintext gateway now uses 512 by default, and plaintext JSON from 1024 on qualifies the verdict, except for gap entries
+(`LookupTest.aGatewaysRecordWithAnUnusableKeyWithoutANoticeQualifiesTheVerdict`, `GatewaySettingsTest`). The upgrade is then a change of stream, which gateways support already. Not chosen: an entry that announces the release, since
+pruning removes it, and a mark in the session nonce, which only the first leaf of a session shows.
 
-**Cost.** No range with sealed JSON of an earlier gateway is "provably complete". The scan parses a gateway's plaintext entries, and a torn JSON record of a followed file among them qualifies the verdict too.
+**Still open.** A lookup reads one shard, so it does not notice an earlier gateway with no spooled JSON there in the range. And a single entry without an idempotency key skipped the spool, and has the stream of any client:
+the same leaf and bytes are a correct entry of `append`. What an earlier spool holds unnumbered, or under a credential that has ended, is delivered on the new stream. Counting all JSON of all streams would leave no plaintext JSON log complete. `anEarlierGatewaysUnspooledEventWithAMissedPatientQualifiesTheVerdict` is expected to fail.
+
+**Cost.** No range with spooled JSON of an earlier gateway is "provably complete", nor one with plaintext JSON of any producer whose stream is 1024 or higher. The scan parses a gateway's plaintext entries, and a torn JSON record of a followed file among them qualifies the verdict too.

@@ -54,7 +54,7 @@ final class ProducerStateQuery {
                 "the producers of member " + member,
                 connection -> connection
                         .call(
-                                new Request.ListProducers(member, ProducerStream.FIRST_RESERVED_STREAM, skipCount),
+                                new Request.ListProducers(member, ProducerStream.FIRST_GATEWAY_STREAM, skipCount),
                                 Response.ProducerList.class)
                         .thenApply(Response.ProducerList::producers));
         return AgreementQuery.start(shard, question, _ -> {}, () -> false)

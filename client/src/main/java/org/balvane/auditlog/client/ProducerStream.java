@@ -16,6 +16,12 @@ public final class ProducerStream implements AutoCloseable {
     /** Streams from this number on are never assigned automatically, so a spool can keep one across restarts. */
     public static final int FIRST_RESERVED_STREAM = 1024;
 
+    /**
+     * The lowest stream of a gateway's spool. The gateways of earlier releases could use none below {@link #FIRST_RESERVED_STREAM},
+     * so a lower stream shows the release of a plaintext entry.
+     */
+    public static final int FIRST_GATEWAY_STREAM = 512;
+
     private final IntFunction<ShardContext> shards;
     private final ProducerCredential credential;
     private final StreamLock lock;

@@ -24,7 +24,7 @@ record ReservedStreamSearch(
         for (Bytes key : storedKeys) {
             for (long index = 0; index < endIndex; ) {
                 Response.KeyMatches matches = fetchMatches(new Request.FindProducerKey(
-                        endIndex, index, key, member, ProducerStream.FIRST_RESERVED_STREAM, excludedProducers));
+                        endIndex, index, key, member, ProducerStream.FIRST_GATEWAY_STREAM, excludedProducers));
                 if (matches.nextIndex() <= index) {
                     throw new VerificationException(
                             "the search from index " + index + " continues at " + matches.nextIndex());

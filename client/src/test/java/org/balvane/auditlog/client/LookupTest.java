@@ -30,6 +30,7 @@ import org.balvane.auditlog.format.Entry;
 import org.balvane.auditlog.format.ExpectedFailure;
 import org.balvane.auditlog.format.Member;
 import org.balvane.auditlog.format.ProducerId;
+import org.balvane.auditlog.format.json.GapNotice;
 import org.balvane.auditlog.transport.api.RefusalReason;
 import org.balvane.auditlog.transport.api.Response;
 import org.balvane.auditlog.transport.tls.CertificateAuthority;
@@ -46,6 +47,8 @@ final class LookupTest extends ClientTestBase {
 
     private static final KeyQuery OPEN_ENDED_QUERY = new KeyQuery(QUERY.key(), 0, KeyQuery.END_OF_TIME_MILLIS);
     private static final ProducerId GATEWAY_PRODUCER = new ProducerId(1, 0, ProducerStream.FIRST_RESERVED_STREAM);
+    private static final ProducerId CURRENT_GATEWAY_PRODUCER =
+            new ProducerId(1, 0, ProducerStream.FIRST_GATEWAY_STREAM);
 
     private final List<Long> found = new ArrayList<>();
 
@@ -371,7 +374,8 @@ final class LookupTest extends ClientTestBase {
         for (String record : List.of("{\"p\":1,\"p\":2}", "[WARN] {text", "{\"p\":\"cut")) {
             Entry entry = new Entry(Bytes.fromUtf8("caller"), Bytes.fromUtf8(record));
             shard.addEntries(
-                    GATEWAY_PRODUCER, List.of(isSealed ? keys.createSealer(1).seal(entry) : entry));
+                    isSealed ? GATEWAY_PRODUCER : CURRENT_GATEWAY_PRODUCER,
+                    List.of(isSealed ? keys.createSealer(1).seal(entry) : entry));
 
             assertThat(client.openLookup(OPEN_ENDED_QUERY)
                             .withMatcher(matcher)
@@ -397,12 +401,31 @@ final class LookupTest extends ClientTestBase {
     }
 
     @Test
-    @ExpectedFailure(message = "the verdict after an unusable key")
     void aGatewaysRecordWithAnUnusableKeyWithoutANoticeQualifiesTheVerdict() throws Exception {
-        shard.addEntries(GATEWAY_PRODUCER, List.of(new Entry(Bytes.fromUtf8("caller"), Bytes.fromUtf8("{\"p\":1.5}"))));
+        List<Entry> records = List.of(new Entry(Bytes.fromUtf8("caller"), Bytes.fromUtf8("{\"p\":1.5}")));
+        shard.addEntries(CURRENT_GATEWAY_PRODUCER, records);
+        shard.addEntries(
+                GATEWAY_PRODUCER,
+                List.of(GapNotice.create("source", GapNotice.Cause.NOT_WATCHING, 0)
+                        .toEntry()));
+        assertThat(scanRange(OPEN_ENDED_QUERY)).endsWith("provably complete");
+
+        shard.addEntries(GATEWAY_PRODUCER, records);
 
         assertThat(scanRange(OPEN_ENDED_QUERY))
                 .as("the verdict after an unusable key")
+                .doesNotContain("provably complete");
+    }
+
+    /** Only spooled requests have a gateway's stream. */
+    @Test
+    @ExpectedFailure(message = "the verdict after a missed patient")
+    void anEarlierGatewaysUnspooledEventWithAMissedPatientQualifiesTheVerdict() throws Exception {
+        String event = "{\"resourceType\":\"AuditEvent\",\"patient\":{\"reference\":\"Patient/17/%24everything\"}}";
+        shard.addEntries(OTHER_PRODUCER, List.of(new Entry(Bytes.fromUtf8("caller"), Bytes.fromUtf8(event))));
+
+        assertThat(scanRange(new KeyQuery(Bytes.fromUtf8("Patient/17"), 0, KeyQuery.END_OF_TIME_MILLIS)))
+                .as("the verdict after a missed patient")
                 .doesNotContain("provably complete");
     }
 

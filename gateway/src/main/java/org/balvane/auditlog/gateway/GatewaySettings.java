@@ -18,7 +18,7 @@ import org.balvane.auditlog.gateway.GatewaySettings.LogFormat;
 /**
  * The content of gateway.toml, which docs/gateway.md describes. Paths are relative to that file.
  *
- * @param stream the first of the two producer streams that the spools use
+ * @param stream the first of the two producer streams that the spools use; 0 selects the default
  * @param newlineTimeoutSeconds how long the last record of a file that does not grow waits for its newline
  */
 public record GatewaySettings(
@@ -35,10 +35,11 @@ public record GatewaySettings(
         List<Caller> callers,
         List<FileSource> files) {
     private static final long MIN_SPOOL_BYTES = 8 << 20;
+    private static final int DEFAULT_STREAM = 0;
     private static final Map<String, ?> DEFAULTS = Map.ofEntries(
             Map.entry("data_directory", "gateway-data"),
             Map.entry("spool_bytes", 4L << 30),
-            Map.entry("stream", ProducerStream.FIRST_RESERVED_STREAM),
+            Map.entry("stream", DEFAULT_STREAM),
             Map.entry("plaintext", false),
             Map.entry("newline_timeout_seconds", 60),
             Map.entry("http", new Http("127.0.0.1", 8443, true, 16_384, 15)),
@@ -90,7 +91,12 @@ public record GatewaySettings(
 
     public GatewaySettings {
         Json.checkVersion(version);
-        FormatException.checkRange("stream", stream, ProducerStream.FIRST_RESERVED_STREAM, 0xfffe);
+        if (stream == DEFAULT_STREAM) {
+            // A sealed entry shows its release by itself, so a sealing gateway continues the streams of earlier
+            // releases.
+            stream = plaintext ? ProducerStream.FIRST_GATEWAY_STREAM : ProducerStream.FIRST_RESERVED_STREAM;
+        }
+        FormatException.checkRange("stream", stream, ProducerStream.FIRST_GATEWAY_STREAM, 0xfffe);
         FormatException.checkRange("newline_timeout_seconds", newlineTimeoutSeconds, 1, 86_400);
         if (spoolBytes < MIN_SPOOL_BYTES) {
             throw new FormatException("spool_bytes is " + spoolBytes + "; expected at least " + MIN_SPOOL_BYTES);

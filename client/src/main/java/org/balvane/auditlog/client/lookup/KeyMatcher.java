@@ -11,6 +11,7 @@ import org.balvane.auditlog.client.seal.KeyTagger;
 import org.balvane.auditlog.client.seal.Opener;
 import org.balvane.auditlog.format.Bytes;
 import org.balvane.auditlog.format.Entry;
+import org.balvane.auditlog.format.json.GapNotice;
 import org.balvane.auditlog.format.json.UnkeyedNotice;
 
 /**
@@ -73,7 +74,7 @@ public final class KeyMatcher {
                 if (view.key().equals(key)) {
                     yield Result.MATCH;
                 }
-                yield stream >= ProducerStream.FIRST_RESERVED_STREAM && mayLackNotice(data, view.data())
+                yield stream >= ProducerStream.FIRST_GATEWAY_STREAM && mayLackNotice(data, view, stream)
                         ? Result.UNKEYED_NOTICE
                         : Result.MISMATCH;
             }
@@ -83,11 +84,14 @@ public final class KeyMatcher {
 
     /**
      * The gateways of earlier releases missed keys of JSON records, well-formed or not, and appended no notices. Their seal
-     * version shows the release; a plaintext entry does not.
+     * version shows the release, and so does the stream of a plaintext entry. Every release appends gap entries in plaintext.
      */
-    private static boolean mayLackNotice(Bytes storedData, Bytes record) {
-        return Entry.isSealed(storedData)
-                ? !Opener.namesAuthor(storedData) && UnkeyedNotice.startsAsJsonRecord(record)
-                : UnkeyedNotice.isMalformedRecord(record);
+    private static boolean mayLackNotice(Bytes storedData, EntryView view, int stream) {
+        if (Entry.isSealed(storedData)) {
+            return !Opener.namesAuthor(storedData) && UnkeyedNotice.startsAsJsonRecord(view.data());
+        }
+        return (stream >= ProducerStream.FIRST_RESERVED_STREAM && !view.key().equals(GapNotice.KEY))
+                ? UnkeyedNotice.startsAsJsonRecord(view.data())
+                : UnkeyedNotice.isMalformedRecord(view.data());
     }
 }

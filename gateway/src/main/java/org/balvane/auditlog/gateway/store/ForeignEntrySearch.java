@@ -110,7 +110,7 @@ public record ForeignEntrySearch(
 
     private boolean isEarlierSpool(ProducerId producer) {
         return producer.member() == client.getClientId().member()
-                && producer.stream() >= ProducerStream.FIRST_RESERVED_STREAM
+                && producer.stream() >= ProducerStream.FIRST_GATEWAY_STREAM
                 && !producers.isCurrent(producer);
     }
 }

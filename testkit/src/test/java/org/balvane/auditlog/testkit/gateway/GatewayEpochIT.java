@@ -147,7 +147,7 @@ final class GatewayEpochIT {
         try (AuditLogClient client = AuditLogClient.open(config, ClientOptions.DEFAULT);
                 AuditLogClient failingClient =
                         AuditLogClient.open(config, ClientOptions.DEFAULT.withTimeout(Duration.ofMillis(1)));
-                ProducerStream stream = client.lockStream(ProducerStream.FIRST_RESERVED_STREAM)) {
+                ProducerStream stream = client.lockStream(ProducerStream.FIRST_GATEWAY_STREAM)) {
             // The spool's threads outlive this method, so the database stays open.
             Database database = new Database(
                     root.resolve("database"), client.getConfigurations().getGenesisHash());
